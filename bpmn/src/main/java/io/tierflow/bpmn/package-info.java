@@ -1,0 +1,5 @@
+/** BPMN and FEEL compiled to an immutable executable graph. */
+@NullMarked
+package io.tierflow.bpmn;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The tierflow command. */
+@NullMarked
+package io.tierflow.cli;
+
+import org.jspecify.annotations.NullMarked;

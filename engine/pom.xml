@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierflow</groupId>
+    <artifactId>tierflow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tierflow-engine</artifactId>
+  <description>Executes commands against workflow state.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-bpmn</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Executes commands against workflow state. */
+@NullMarked
+package io.tierflow.engine;
+
+import org.jspecify.annotations.NullMarked;

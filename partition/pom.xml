@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierflow</groupId>
+    <artifactId>tierflow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tierflow-partition</artifactId>
+  <description>Engine fencing, the state overlay and slot handoff.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierflow</groupId>
+    <artifactId>tierflow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tierflow-raft</artifactId>
+  <description>Raft, admission and the replica driver, for both tiers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tierflow</groupId>
+    <artifactId>tierflow</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tierflow-runtime</artifactId>
+  <description>Interfaces for the event loop, clock, network, files and key-value store.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+</project>
