@@ -1,0 +1,35 @@
+package io.tierflow.bpmn.expression;
+
+import io.tierflow.bpmn.json.JsonVariable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The variables visible from one scope. */
+@FunctionalInterface
+public interface VariableLookup {
+  /** A scope without variables. */
+  VariableLookup EMPTY = name -> null;
+
+  /**
+   * Returns the variable's raw JSON value, or null if it is undefined. A {@link RuntimeException}
+   * thrown here reaches the caller of the evaluation unchanged.
+   */
+  byte @Nullable [] getVariable(String name);
+
+  /** Returns a lookup over the given variables. */
+  static VariableLookup of(List<JsonVariable> variables) {
+    return EMPTY.withOverlay(variables);
+  }
+
+  /** Returns a lookup in which {@code variables}, a live view, shadow this lookup's. */
+  default VariableLookup withOverlay(List<JsonVariable> variables) {
+    return name -> {
+      for (int index = variables.size() - 1; index >= 0; index--) {
+        if (variables.get(index).name().equals(name)) {
+          return variables.get(index).value();
+        }
+      }
+      return getVariable(name);
+    };
+  }
+}

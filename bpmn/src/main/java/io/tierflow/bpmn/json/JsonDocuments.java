@@ -1,0 +1,249 @@
+package io.tierflow.bpmn.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits and joins JSON documents without re-serialising their values, so that every number and
+ * string comes back byte for byte.
+ */
+public final class JsonDocuments {
+  /** The largest accepted document, and the largest value that an expression may compute. */
+  public static final int MAX_DOCUMENT_BYTES = 4 * 1024 * 1024;
+
+  /** The deepest accepted nesting of objects and arrays, counting the document itself. */
+  public static final int MAX_NESTING_DEPTH = 128;
+
+  /** The longest accepted number literal. */
+  public static final int MAX_NUMBER_LENGTH = 1000;
+
+  /** The longest accepted variable name. */
+  public static final int MAX_VARIABLE_NAME_LENGTH = 1024;
+
+  private static final int LINEAR_SEARCH_LIMIT = 16;
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_NESTING_DEPTH)
+                  .maxNumberLength(MAX_NUMBER_LENGTH)
+                  .build())
+          .build();
+
+  private JsonDocuments() {}
+
+  /**
+   * Validates a JSON object and returns its properties in document order. An empty document and
+   * {@code null} have no variables. A repeated name keeps its first position and its last value.
+   */
+  public static List<JsonVariable> splitObject(byte[] document) throws InvalidJsonException {
+    List<JsonVariable> variables = new ArrayList<>();
+    readObject(document, variables);
+    return removeRepeatedNames(variables);
+  }
+
+  /** Accepts exactly the documents that {@link #splitObject} accepts, without copying values. */
+  public static void validateObject(byte[] document) throws InvalidJsonException {
+    readObject(document, null);
+  }
+
+  /** Returns the object with the given properties, whose names must be distinct. */
+  public static byte[] joinObject(Collection<JsonVariable> variables) {
+    int capacity = 2;
+    for (JsonVariable variable : variables) {
+      capacity += variable.name().length() + variable.value().length + 4;
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream(capacity);
+    output.write('{');
+    for (JsonVariable variable : variables) {
+      if (output.size() > 1) {
+        output.write(',');
+      }
+      output.writeBytes(encodeString(variable.name()));
+      output.write(':');
+      output.writeBytes(variable.value());
+    }
+    output.write('}');
+    return output.toByteArray();
+  }
+
+  /** Returns the raw items of a JSON array. */
+  public static List<byte[]> splitArray(byte[] array) throws InvalidJsonException {
+    try (JsonParser parser = createParser(array)) {
+      if (parser.nextToken() != JsonToken.START_ARRAY) {
+        throw new InvalidJsonException("Expected a JSON array");
+      }
+      List<byte[]> items = new ArrayList<>();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        items.add(sliceValue(parser, array));
+      }
+      return items;
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  /** Returns the array of the given raw items. */
+  public static byte[] joinArray(List<byte[]> items) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write('[');
+    for (byte[] item : items) {
+      if (output.size() > 1) {
+        output.write(',');
+      }
+      output.writeBytes(item);
+    }
+    output.write(']');
+    return output.toByteArray();
+  }
+
+  /** Returns the raw value of a property, or null if {@code value} is no object or lacks it. */
+  public static byte @Nullable [] findProperty(byte[] value, String name)
+      throws InvalidJsonException {
+    try (JsonParser parser = createParser(value)) {
+      byte[] found = null;
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String property = parser.nextFieldName();
+            property != null;
+            property = parser.nextFieldName()) {
+          parser.nextToken();
+          if (property.equals(name)) {
+            found = sliceValue(parser, value);
+          } else {
+            parser.skipChildren();
+          }
+        }
+      }
+      return found;
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  /** Returns {@code text} as a JSON string. */
+  public static byte[] encodeString(String text) {
+    StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
+    JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+    return quoted.append('"').toString().getBytes(UTF_8);
+  }
+
+  /** Returns {@code number} as a JSON number. */
+  public static byte[] encodeLong(long number) {
+    return Long.toString(number).getBytes(UTF_8);
+  }
+
+  /** Returns the JSON value {@code null}. */
+  public static byte[] encodeNull() {
+    return new byte[] {'n', 'u', 'l', 'l'};
+  }
+
+  /** Returns a parser of UTF-8 bytes that enforces the limits of this class. */
+  public static JsonParser createParser(byte[] json) throws IOException {
+    return FACTORY.createParser(json);
+  }
+
+  private static void readObject(byte[] document, @Nullable List<JsonVariable> variables)
+      throws InvalidJsonException {
+    if (document.length > MAX_DOCUMENT_BYTES) {
+      throw new InvalidJsonException(
+          "The variables have " + document.length + " bytes; the limit is " + MAX_DOCUMENT_BYTES);
+    }
+    try (JsonParser parser = createParser(document)) {
+      JsonToken first = parser.nextToken();
+      if (first == JsonToken.START_OBJECT) {
+        readProperties(parser, document, variables);
+      } else if (first != null && first != JsonToken.VALUE_NULL) {
+        throw new InvalidJsonException("The variables must be a JSON object");
+      }
+      if (parser.nextToken() != null) {
+        throw new InvalidJsonException("The variables have content after the JSON object");
+      }
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+  }
+
+  private static void readProperties(
+      JsonParser parser, byte[] document, @Nullable List<JsonVariable> variables)
+      throws IOException, InvalidJsonException {
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (name.length() > MAX_VARIABLE_NAME_LENGTH) {
+        throw new InvalidJsonException(
+            "A variable name has "
+                + name.length()
+                + " characters; the limit is "
+                + MAX_VARIABLE_NAME_LENGTH);
+      }
+      parser.nextToken();
+      if (variables == null) {
+        parser.skipChildren();
+      } else {
+        variables.add(new JsonVariable(name, sliceValue(parser, document)));
+      }
+    }
+  }
+
+  private static byte[] sliceValue(JsonParser parser, byte[] source) throws IOException {
+    int start = (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren();
+    parser.finishToken();
+    return Arrays.copyOfRange(source, start, (int) parser.currentLocation().getByteOffset());
+  }
+
+  private static List<JsonVariable> removeRepeatedNames(List<JsonVariable> variables) {
+    if (variables.size() <= LINEAR_SEARCH_LIMIT && !hasRepeatedName(variables)) {
+      return variables;
+    }
+    Map<String, JsonVariable> byName = new LinkedHashMap<>();
+    variables.forEach(variable -> byName.put(variable.name(), variable));
+    return new ArrayList<>(byName.values());
+  }
+
+  private static boolean hasRepeatedName(List<JsonVariable> variables) {
+    for (int later = 1; later < variables.size(); later++) {
+      for (int earlier = 0; earlier < later; earlier++) {
+        if (variables.get(earlier).name().equals(variables.get(later).name())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Jackson's syntax messages quote the input, so only their location is kept. */
+  private static InvalidJsonException describeFailure(IOException failure) {
+    if (failure instanceof StreamConstraintsException limit) {
+      return new InvalidJsonException(
+          "The JSON exceeds a limit: "
+              + limit.getOriginalMessage().replaceFirst(", from `.*`", ""));
+    }
+    JsonLocation location =
+        failure instanceof JsonProcessingException syntax ? syntax.getLocation() : null;
+    return new InvalidJsonException(
+        location == null
+            ? "Malformed JSON"
+            : "Malformed JSON at line "
+                + location.getLineNr()
+                + ", column "
+                + location.getColumnNr());
+  }
+}

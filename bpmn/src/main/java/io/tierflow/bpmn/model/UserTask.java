@@ -1,0 +1,41 @@
+package io.tierflow.bpmn.model;
+
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.VariableLookup;
+
+/** A task that waits for a person. */
+public final class UserTask extends Activity {
+  /** The job type of user tasks without a {@code zeebe:userTask} element. */
+  public static final String JOB_TYPE = "io.camunda.zeebe:userTask";
+
+  private final boolean jobBased;
+  private final JobDefinition job;
+  private final UserTaskProperties properties;
+
+  UserTask(
+      ElementHeader header, boolean jobBased, JobDefinition job, UserTaskProperties properties) {
+    super(header);
+    this.jobBased = jobBased;
+    this.job = job;
+    this.properties = properties;
+  }
+
+  /** Returns true if job workers complete the task, false if the user task API does. */
+  public boolean isJobBased() {
+    return jobBased;
+  }
+
+  /** Returns a job of type {@link #JOB_TYPE} with the task's static headers. */
+  public JobDefinition getJob() {
+    return job;
+  }
+
+  /**
+   * Returns the static headers plus the evaluated assignment, schedule, priority and form, as a
+   * JSON object of strings with names such as {@code io.camunda.zeebe:assignee}.
+   */
+  public String evaluateHeadersJson(VariableLookup lookup, long nowMillis)
+      throws EvaluationException {
+    return properties.evaluateHeadersJson(lookup, nowMillis);
+  }
+}
