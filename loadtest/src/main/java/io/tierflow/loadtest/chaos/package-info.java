@@ -1,0 +1,5 @@
+/** Fault scenarios that run against a cluster under load. */
+@NullMarked
+package io.tierflow.loadtest.chaos;
+
+import org.jspecify.annotations.NullMarked;
