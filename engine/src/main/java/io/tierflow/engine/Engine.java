@@ -1,0 +1,48 @@
+package io.tierflow.engine;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SlotRange;
+
+/**
+ * The workflow logic of one partition in one term, confined to one thread. The host discards it
+ * when the term ends. A method that takes a {@link Transaction} may run several times, and changes
+ * nothing outside the transaction before {@link Transaction#afterSuccess}.
+ */
+public interface Engine {
+  /** Executes a request for an owned slot. It answers, now or later, through the host. */
+  void executeRequest(GatewayId gateway, Request request, Transaction transaction);
+
+  /** Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot. */
+  void executeSlotCommand(ByteString payload, Transaction transaction);
+
+  /**
+   * Called once per deployment over the partition's life, in order, in the definition namespace.
+   */
+  void installDeployment(Deployment deployment, Transaction transaction);
+
+  void updateJobDemand(GatewayId gateway, JobDemand demand);
+
+  /**
+   * Called for the owned slots when the term starts, and after each handoff to this partition. The
+   * engine finds their timers, backlog, leases and outbox in the background.
+   */
+  void onSlotsAcquired(SlotRange slots);
+
+  /** No further transaction runs for these slots. Their records move as they are. */
+  void onSlotsReleased(SlotRange slots);
+
+  /** Called about every 20 ms of monotonic time. */
+  void onTick();
+
+  /** A leader or a slot owner changed, so unacknowledged slot commands should be resent now. */
+  void onRoutingChanged();
+
+  /**
+   * Returns the minimum of the current time, the oldest unacknowledged subscription open and the
+   * match time of the oldest pending delivery in the owned slots, or 0 while any is unknown.
+   */
+  long getPurgeBoundMillis();
+}

@@ -1,0 +1,60 @@
+package io.tierflow.engine;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What a partition offers its engine. No method calls the engine before it returns.
+ *
+ * <p>The send methods are effects: call them from {@link Transaction#afterSuccess} or outside any
+ * transaction. The host releases an effect, in call order, once all transactions that succeeded
+ * before it have committed and a later quorum round has confirmed the term. Effects may be lost.
+ */
+public interface EngineHost {
+  long getTerm();
+
+  /** Partition time. It never decreases, across terms and slot moves. */
+  long getTimeMillis();
+
+  /** For resend intervals and expiry of volatile state, which must not follow clock jumps. */
+  long getMonotonicMillis();
+
+  /** Messages that expired before this time can no longer match a delayed subscription. */
+  long getPurgeWatermarkMillis();
+
+  boolean ownsSlot(int slot);
+
+  /**
+   * Runs {@code task} in a transaction on {@code slot} in a coming batch. The task is dropped if
+   * the slot is not owned by then. Background tasks share each batch with requests, so the engine
+   * bounds how many it has outstanding.
+   */
+  void submitTask(int slot, Task task);
+
+  /**
+   * Scans the store once it holds every transaction that has succeeded so far; later ones may or
+   * may not be visible. The result is a list of hints, one list per range, that a transaction must
+   * check. At most {@code maxCount} records are returned per range.
+   */
+  void scan(List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback);
+
+  void sendResponse(GatewayId gateway, Response response);
+
+  void sendJobEvent(GatewayId gateway, JobEvent event);
+
+  void sendSlotCommand(int slot, ByteString payload);
+
+  /** Background work of the engine. */
+  @FunctionalInterface
+  interface Task {
+    void execute(Transaction transaction);
+
+    /** {@link #execute} threw an exception other than a state miss, and left no mutation. */
+    default void onFailure(RuntimeException failure) {}
+  }
+}

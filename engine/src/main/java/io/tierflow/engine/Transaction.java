@@ -1,0 +1,46 @@
+package io.tierflow.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic step on one slot. It sees its own writes and those of all earlier transactions. It
+ * writes only keys of its slot, and also reads the definition namespace.
+ *
+ * <p>A read of a record that is not in memory throws {@link StateMiss}. The host then discards the
+ * writes, loads the record without blocking, and runs the step again from its start.
+ */
+public interface Transaction {
+  int getSlot();
+
+  /** Partition time, constant within the transaction. */
+  long getTimeMillis();
+
+  /** Returns a new public key in this slot. The keys of one slot increase. */
+  long generateKey();
+
+  @Nullable ByteString get(ByteString key);
+
+  /** Adds {@code key} to the load that the next miss starts, which saves a round of reads. */
+  void prefetch(ByteString key);
+
+  /**
+   * Reads an immutable record that is expensive to decode. {@code decoder} runs on another thread,
+   * and its result is cached by {@code key} for the term.
+   */
+  <T> @Nullable T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder);
+
+  void put(ByteString key, ByteString value);
+
+  void delete(ByteString key);
+
+  /**
+   * Deletes the keys from {@code start} to {@code end} exclusive, which must be dead: until the
+   * term ends, {@link #get} may still return them. One call costs about as much as 100 deletes.
+   */
+  void deleteRange(ByteString start, ByteString end);
+
+  /** Runs {@code action} right after the transaction has succeeded, before the next one starts. */
+  void afterSuccess(Runnable action);
+}

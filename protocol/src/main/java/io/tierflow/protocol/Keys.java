@@ -1,0 +1,24 @@
+package io.tierflow.protocol;
+
+/** Public keys are {@code slot << 49 | counter}, so a key stays valid when its slot moves. */
+public final class Keys {
+  public static final int COUNTER_BITS = 49;
+
+  /** Lower values are reserved for the control group's deployment and definition keys. */
+  public static final long FIRST_COUNTER = 1L << 28;
+
+  private Keys() {}
+
+  public static long createKey(int slot, long counter) {
+    return (long) slot << COUNTER_BITS | counter;
+  }
+
+  /** Returns a valid slot for any input, so that an unknown key is answered by a partition. */
+  public static int getSlot(long key) {
+    return (int) (key >>> COUNTER_BITS) & (Slots.COUNT - 1);
+  }
+
+  public static long getCounter(long key) {
+    return key & ((1L << COUNTER_BITS) - 1);
+  }
+}

@@ -1,0 +1,26 @@
+package io.tierflow.protocol;
+
+/** Limits on which the gateway, the engine and the transport must agree. */
+public final class Limits {
+  /** The largest variable document or deployment in one request. */
+  public static final int MAX_PAYLOAD_BYTES = 4 << 20;
+
+  /** The most that one transaction may write. A larger one fails and leaves no mutation. */
+  public static final int MAX_TRANSACTION_BYTES = 24 << 20;
+
+  /** The largest message between nodes. Senders end a batch once it exceeds BATCH_BYTES. */
+  public static final int MAX_ENVELOPE_BYTES = 32 << 20;
+
+  public static final int BATCH_BYTES = 1 << 20;
+
+  /** The gateway stops retrying a call after this duration, whatever the call's deadline. */
+  public static final long MAX_RETRY_MILLIS = 60_000;
+
+  /** How long a request record outlives Request.issued_at_millis. */
+  public static final long REQUEST_RETENTION_MILLIS = 120_000;
+
+  /** How long the result of a request with a client-supplied id is retained. */
+  public static final long IDEMPOTENCY_RETENTION_MILLIS = 3_600_000;
+
+  private Limits() {}
+}

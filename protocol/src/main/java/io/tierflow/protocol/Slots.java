@@ -1,0 +1,31 @@
+package io.tierflow.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierflow.protocol.schema.SlotRange;
+import java.util.zip.CRC32C;
+
+/** The fixed set of slots to which all workflow state belongs. */
+public final class Slots {
+  public static final int BITS = 14;
+  public static final int COUNT = 1 << BITS;
+
+  private Slots() {}
+
+  /** The result is part of the disk format: stored subscriptions and messages depend on it. */
+  public static int getSlotOfCorrelationKey(String correlationKey) {
+    CRC32C crc = new CRC32C();
+    crc.update(correlationKey.getBytes(UTF_8));
+    // A CRC is linear, so the multiplication is what spreads keys that differ in a few digits.
+    return (int) ((crc.getValue() * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - BITS));
+  }
+
+  /** Returns the slots from {@code start} inclusive to {@code end} exclusive. */
+  public static SlotRange createRange(int start, int end) {
+    return SlotRange.newBuilder().setStart(start).setEnd(end).build();
+  }
+
+  public static boolean contains(SlotRange range, int slot) {
+    return slot >= range.getStart() && slot < range.getEnd();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tierflow.runtime;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * One directory of files. All methods block, are thread-safe, and throw UncheckedIOException. A
+ * crash may lose or tear any write that was not synced.
+ */
+public interface FileStore {
+  /** Returns the file names in lexicographic order. */
+  List<String> listFiles();
+
+  /** Creates the file if it is absent. Its name is durable after {@link #syncDirectory}. */
+  File openFile(String name);
+
+  /** Atomically replaces {@code target}. Durable after {@link #syncDirectory}. */
+  void renameFile(String source, String target);
+
+  void deleteFile(String name);
+
+  void syncDirectory();
+
+  long getUsableBytes();
+
+  long getTotalBytes();
+
+  /** An open file. */
+  interface File extends AutoCloseable {
+    long getSize();
+
+    /** Fills {@code target}, or reads up to the end of the file. */
+    void read(long offset, ByteBuffer target);
+
+    /** Writes all remaining bytes of {@code source}. */
+    void write(long offset, ByteBuffer source);
+
+    void truncate(long size);
+
+    /** Makes the contents and the size durable. */
+    void sync();
+
+    @Override
+    void close();
+  }
+}

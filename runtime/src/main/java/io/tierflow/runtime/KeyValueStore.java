@@ -1,0 +1,29 @@
+package io.tierflow.runtime;
+
+import io.tierflow.protocol.schema.MutationBatch;
+import java.util.List;
+
+/**
+ * The committed state of one group. It has no log of its own: after a crash it holds a prefix of
+ * the writes that includes all those before the last completed {@link #flush}.
+ */
+public interface KeyValueStore extends KeyValueReader {
+  /** Applies all batches in order, atomically for readers and crashes. Blocks. */
+  void write(List<MutationBatch> batches);
+
+  /** Blocks until all completed writes are durable. */
+  void flush();
+
+  /** Returns a view of the completed writes. Does not block. */
+  Snapshot createSnapshot();
+
+  /** Blocks briefly. */
+  long estimateSizeBytes();
+
+  /** An immutable view, whose scans bypass the cache. */
+  interface Snapshot extends KeyValueReader, AutoCloseable {
+    /** Does not block, and is safe while a read is in progress. */
+    @Override
+    void close();
+  }
+}

@@ -1,0 +1,27 @@
+package io.tierflow.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside a deterministic state machine, for the components of one event loop.
+ *
+ * @param random confined to {@code loop}
+ * @param readPool runs short reads concurrently and in any order
+ * @param stateWriter runs key-value store writes one at a time, in submission order
+ * @param backgroundPool runs long work such as flushes and compilation, in any order
+ */
+public record LoopContext(
+    int nodeId,
+    EventLoop loop,
+    RandomGenerator random,
+    Network network,
+    Executor readPool,
+    Executor stateWriter,
+    Executor backgroundPool) {
+
+  /** Returns an adapter that runs work on {@code executor} and continues on this loop. */
+  public BlockingExecutor bindExecutor(Executor executor) {
+    return new BlockingExecutor(executor, loop);
+  }
+}

@@ -1,0 +1,29 @@
+package io.tierflow.runtime;
+
+import io.tierflow.protocol.schema.Envelope;
+
+/** Messages between nodes. A message may be lost, delayed or reordered. Thread-safe. */
+public interface Network {
+  /**
+   * Never blocks and never calls a listener before it returns. {@code nodeId} may be the local
+   * node. The message is dropped if the peer is unreachable or its send queue is full.
+   */
+  void send(int nodeId, Envelope envelope);
+
+  /** Sets the HOST:PORT of a peer. A peer that connects to this node supplies its own. */
+  void setPeerAddress(int nodeId, String address);
+
+  /** From now on, peers that have another non-zero cluster id are rejected. */
+  void setClusterId(long clusterId);
+
+  /** Receives network events. */
+  interface Listener {
+    void onMessage(int fromNodeId, Envelope envelope);
+
+    /**
+     * An established connection to {@code nodeId} ended, so its process has probably died and
+     * messages in both directions may have been lost. A hint only: silent failures produce none.
+     */
+    void onConnectionReset(int nodeId);
+  }
+}
