@@ -1,0 +1,30 @@
+package io.tierflow.loadtest;
+
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Reads durations such as 500ms, 60s, 5m and 2h. A bare number is seconds. */
+final class DurationConverter implements ITypeConverter<Duration> {
+  private static final Pattern FORMAT = Pattern.compile("([0-9]{1,6})(ms|s|m|h|)");
+
+  @Override
+  public Duration convert(String text) {
+    Matcher matcher = FORMAT.matcher(text);
+    if (!matcher.matches()) {
+      throw new TypeConversionException(
+          "'" + text + "' is not a duration such as 500ms, 60s or 5m");
+    }
+    ChronoUnit unit =
+        switch (matcher.group(2)) {
+          case "ms" -> ChronoUnit.MILLIS;
+          case "m" -> ChronoUnit.MINUTES;
+          case "h" -> ChronoUnit.HOURS;
+          default -> ChronoUnit.SECONDS;
+        };
+    return Duration.of(Long.parseLong(matcher.group(1)), unit);
+  }
+}

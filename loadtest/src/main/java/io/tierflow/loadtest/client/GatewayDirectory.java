@@ -1,0 +1,126 @@
+package io.tierflow.loadtest.client;
+
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyRequest;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Tracks which gateways are up, as a load balancer would. A broken connection marks a gateway down
+ * at once. A periodic Topology probe finds gateways that are silent or have returned. Thread-safe.
+ */
+public final class GatewayDirectory implements AutoCloseable {
+  private static final long PROBE_INTERVAL_MS = 100;
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+
+  private final List<InetSocketAddress> addresses;
+  private final EventLoop probeLoop;
+  private final AtomicIntegerArray upFlags;
+  private final Set<Link> links = ConcurrentHashMap.newKeySet();
+  private final Queue<IntConsumer> returnListeners = new ConcurrentLinkedQueue<>();
+  private volatile boolean isClosed;
+
+  /** {@code probeLoop} must carry no load, or a busy client would look like a silent gateway. */
+  public GatewayDirectory(List<InetSocketAddress> addresses, EventLoop probeLoop) {
+    this.addresses = List.copyOf(addresses);
+    this.probeLoop = probeLoop;
+    upFlags = new AtomicIntegerArray(addresses.size());
+  }
+
+  public void startProbes() {
+    for (int gateway = 0; gateway < addresses.size(); gateway++) {
+      probeGateway(openLink(gateway, probeLoop));
+    }
+  }
+
+  public int getGatewayCount() {
+    return addresses.size();
+  }
+
+  public int[] getUpGateways() {
+    return IntStream.range(0, addresses.size()).filter(this::isUp).toArray();
+  }
+
+  boolean isUp(int gateway) {
+    return upFlags.get(gateway) == 1 && !isClosed;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  Link openLink(int gateway, EventLoop loop) {
+    Link link = new Link(gateway, addresses.get(gateway), loop);
+    links.add(link);
+    return link;
+  }
+
+  /** The listener receives each gateway that comes back, on the probe thread. */
+  void addReturnListener(IntConsumer listener) {
+    returnListeners.add(listener);
+  }
+
+  /** A link that this client closed itself says nothing about its gateway. */
+  void reportDisconnect(Link link) {
+    if (!link.isClosed()) {
+      upFlags.set(link.gateway, 0);
+      link.closeGracefully();
+    }
+  }
+
+  private void probeGateway(Link link) {
+    link.startCall(
+        GatewayGrpc.getTopologyMethod(),
+        TopologyRequest.getDefaultInstance(),
+        new Metadata(),
+        PROBE_TIMEOUT_MS,
+        _ -> {},
+        (status, outcome) -> Loops.runOn(probeLoop, () -> handleProbe(link, status, outcome)));
+  }
+
+  private void handleProbe(Link link, Status status, Link.Outcome outcome) {
+    int gateway = link.gateway;
+    if (isClosed) {
+      return;
+    }
+    if (status.isOk()) {
+      if (upFlags.getAndSet(gateway, 1) == 0) {
+        links.removeIf(Link::isTerminated);
+        returnListeners.forEach(listener -> listener.accept(gateway));
+      }
+    } else if (outcome == Link.Outcome.DISCONNECTED) {
+      reportDisconnect(link);
+      links.remove(link);
+    } else if (status.getCode() == Status.Code.UNAVAILABLE) {
+      upFlags.set(gateway, 0);
+    } else if (outcome == Link.Outcome.UNKNOWN && isUp(gateway) && getUpGateways().length > 1) {
+      upFlags.set(gateway, 0);
+      links.stream().filter(each -> each.gateway == gateway).forEach(Link::abortCalls);
+    }
+    Loops.runLater(
+        probeLoop,
+        PROBE_INTERVAL_MS,
+        () -> {
+          if (!isClosed) {
+            probeGateway(link.isClosed() ? openLink(gateway, probeLoop) : link);
+          }
+        });
+  }
+
+  /** Ends all calls and retries. */
+  @Override
+  public void close() {
+    isClosed = true;
+    links.forEach(Link::abortCalls);
+  }
+}

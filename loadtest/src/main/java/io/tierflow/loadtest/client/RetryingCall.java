@@ -1,0 +1,112 @@
+package io.tierflow.loadtest.client;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import io.tierflow.loadtest.history.Answer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats a command until its outcome is known. */
+public final class RetryingCall<Q, R> {
+  /** The default of the Zeebe Java client. */
+  private static final long ATTEMPT_TIMEOUT_MS = 10_000;
+
+  private static final Metadata.Key<String> IDEMPOTENCY_KEY =
+      Metadata.Key.of("idempotency-key", Metadata.ASCII_STRING_MARSHALLER);
+
+  private final Command<Q, R> command;
+  private final Supplier<GatewayConnection> connections;
+  private final EventLoop loop;
+  private final Consumer<Reply<R>> callback;
+  private volatile @Nullable R response;
+  private boolean lostGateway;
+  private boolean hasUnknownOutcome;
+  private int refusalCount;
+  private int errorCount;
+  private int retryCount;
+
+  private RetryingCall(
+      Command<Q, R> command,
+      Supplier<GatewayConnection> connections,
+      EventLoop loop,
+      Consumer<Reply<R>> callback) {
+    this.command = command;
+    this.connections = connections;
+    this.loop = loop;
+    this.callback = callback;
+  }
+
+  /**
+   * Sends a command from {@code loop}, where {@code callback} runs too.
+   *
+   * @param connections supplies the connection of each attempt
+   */
+  public static <Q, R> void sendCommand(
+      Command<Q, R> command,
+      Supplier<GatewayConnection> connections,
+      EventLoop loop,
+      Consumer<Reply<R>> callback) {
+    new RetryingCall<>(command, connections, loop, callback).sendAttempt();
+  }
+
+  private void sendAttempt() {
+    GatewayConnection connection = connections.get();
+    Link link = connection.getLink();
+    if (link == null) {
+      lostGateway = true;
+      scheduleRetry(connection);
+      return;
+    }
+    Metadata headers = new Metadata();
+    if (command.idempotencyKey() != null) {
+      headers.put(IDEMPOTENCY_KEY, command.idempotencyKey());
+    }
+    link.startCall(
+        command.method(),
+        command.request(),
+        headers,
+        ATTEMPT_TIMEOUT_MS,
+        received -> response = received,
+        (status, outcome) ->
+            Loops.runOn(loop, () -> handleClose(connection, link, status, outcome)));
+  }
+
+  private void handleClose(
+      GatewayConnection connection, Link link, Status status, Link.Outcome outcome) {
+    boolean isFinal =
+        switch (outcome) {
+          case ANSWERED -> true;
+          case REFUSED -> {
+            refusalCount++;
+            yield command.isDroppable()
+                && !hasUnknownOutcome
+                && status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
+          }
+          case UNKNOWN -> {
+            errorCount++;
+            hasUnknownOutcome = true;
+            yield false;
+          }
+          case DISCONNECTED -> {
+            connection.directory.reportDisconnect(link);
+            lostGateway = true;
+            hasUnknownOutcome = true;
+            yield false;
+          }
+        };
+    if (isFinal) {
+      Answer answer = new Answer(status, hasUnknownOutcome);
+      callback.accept(new Reply<>(answer, response, lostGateway, refusalCount, errorCount));
+    } else {
+      scheduleRetry(connection);
+    }
+  }
+
+  private void scheduleRetry(GatewayConnection connection) {
+    if (!connection.directory.isClosed()) {
+      Loops.runLater(loop, Loops.drawBackoffMs(retryCount++), this::sendAttempt);
+    }
+  }
+}

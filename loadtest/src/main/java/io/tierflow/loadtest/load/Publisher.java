@@ -1,0 +1,141 @@
+package io.tierflow.loadtest.load;
+
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.tierflow.loadtest.client.Command;
+import io.tierflow.loadtest.client.GatewayConnection;
+import io.tierflow.loadtest.client.GatewayDirectory;
+import io.tierflow.loadtest.client.Reply;
+import io.tierflow.loadtest.client.RetryingCall;
+import io.tierflow.loadtest.history.Answer;
+import io.tierflow.loadtest.history.HistoryEvent.CreationAnswered;
+import io.tierflow.loadtest.history.HistoryEvent.CreationSent;
+import io.tierflow.loadtest.history.HistoryEvent.DuplicateAnswered;
+import io.tierflow.loadtest.history.HistoryEvent.MessageAnswered;
+import io.tierflow.loadtest.history.HistoryEvent.MessageSent;
+import io.tierflow.loadtest.metrics.Timing;
+import io.tierflow.loadtest.metrics.WindowStats.Measure;
+import io.tierflow.loadtest.workload.JobId;
+import io.tierflow.loadtest.workload.Message;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a lane's creations and messages to all gateways in turn, and records them in the history.
+ * Work with a timing is open-loop load: it is measured, and dropped if refused. Work without one is
+ * retried until it is accepted.
+ */
+final class Publisher {
+  private final LaneContext lane;
+  private final List<GatewayConnection> connections;
+
+  /** The timing of each message whose notification job has not arrived yet. */
+  private final Map<JobId, Timing> triggers = new HashMap<>();
+
+  private int connectionIndex;
+  private int inFlightCount;
+
+  Publisher(LaneContext lane, GatewayDirectory directory) {
+    this.lane = lane;
+    connections =
+        IntStream.range(0, directory.getGatewayCount())
+            .mapToObj(gateway -> new GatewayConnection(directory, gateway, lane.loop()))
+            .toList();
+  }
+
+  int getInFlightCount() {
+    return inFlightCount;
+  }
+
+  int getAwaitedJobCount() {
+    return triggers.size();
+  }
+
+  void createInstance(
+      int instance, int position, @Nullable Timing timing, Consumer<Answer> callback) {
+    lane.checker().checkEvent(new CreationSent(instance, position, System.currentTimeMillis()));
+    sendCommand(
+        new Command<>(
+            GatewayGrpc.getCreateProcessInstanceMethod(),
+            lane.requests().createCreation(instance, position),
+            lane.requests().getInstanceName(instance),
+            timing != null),
+        reply -> {
+          var response = reply.response();
+          long instanceKey = response == null ? 0 : response.getProcessInstanceKey();
+          lane.checker().checkEvent(new CreationAnswered(instance, reply.answer(), instanceKey));
+          if (timing != null) {
+            timing.recordReply(Measure.CREATION, reply, reply.answer().status().isOk());
+          }
+          callback.accept(reply.answer());
+        });
+  }
+
+  void publishMessage(
+      int instance, int position, @Nullable Timing timing, Consumer<Answer> callback) {
+    Message message = lane.plan().getMessage(instance, position);
+    lane.checker().checkEvent(new MessageSent(message, System.currentTimeMillis()));
+    if (timing != null && message.notifies()) {
+      triggers.put(message.getTriggeredJob(), timing);
+    }
+    var command =
+        new Command<>(
+            GatewayGrpc.getPublishMessageMethod(),
+            lane.requests().createPublication(message),
+            null,
+            timing != null);
+    sendCommand(
+        command,
+        reply -> {
+          lane.checker().checkEvent(new MessageAnswered(message, reply.answer()));
+          if (timing != null) {
+            recordPublication(message, command, reply, timing);
+          }
+          callback.accept(reply.answer());
+        });
+  }
+
+  private void recordPublication(
+      Message message, Command<?, ?> command, Reply<?> reply, Timing timing) {
+    boolean isPublished = reply.answer().isPublished();
+    timing.recordReply(Measure.PUBLISH, reply, isPublished);
+    if (!isPublished && message.notifies()) {
+      triggers.remove(message.getTriggeredJob());
+    }
+    if (isPublished && lane.random().nextDouble() < lane.workload().getDuplicateProbability()) {
+      sendCommand(
+          command,
+          second -> {
+            lane.checker().checkEvent(new DuplicateAnswered(message, second.answer()));
+            timing.recordReply(Measure.PUBLISH, second, false);
+          });
+    }
+  }
+
+  void recordJobArrival(JobId job) {
+    Timing timing = triggers.remove(job);
+    if (timing != null) {
+      timing.recordJobArrival();
+    }
+  }
+
+  <Q, R> void sendCommand(Command<Q, R> command, Consumer<Reply<R>> callback) {
+    inFlightCount++;
+    RetryingCall.sendCommand(
+        command,
+        this::selectConnection,
+        lane.loop(),
+        reply -> {
+          inFlightCount--;
+          callback.accept(reply);
+        });
+  }
+
+  private GatewayConnection selectConnection() {
+    connectionIndex = (connectionIndex + 1) % connections.size();
+    return connections.get(connectionIndex);
+  }
+}

@@ -1,0 +1,100 @@
+package io.tierflow.loadtest.load;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
+import io.grpc.Status;
+import io.tierflow.loadtest.client.GatewayConnection;
+import io.tierflow.loadtest.client.GatewayDirectory;
+import io.tierflow.loadtest.client.Loops;
+import io.tierflow.loadtest.client.Worker;
+import io.tierflow.loadtest.history.Answer;
+import io.tierflow.loadtest.history.HistoryEvent.ActivationFailed;
+import io.tierflow.loadtest.workload.JobType;
+import io.tierflow.loadtest.workload.JobVariables;
+import io.tierflow.loadtest.workload.ProcessModels;
+import io.tierflow.loadtest.workload.RequestFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** All workers of a run. Each job is handed to the lane that owns its instance. */
+final class WorkerFleet {
+  /** Of ten pairs of workers, three serve the other types: about the shares of the jobs. */
+  private static final int TYPE_CYCLE = 10;
+
+  private final String runId;
+  private final List<Lane> lanes;
+  private final List<Worker> workers = new ArrayList<>();
+
+  WorkerFleet(LoadSettings settings, String runId, List<Lane> lanes, GatewayDirectory directory) {
+    this.runId = runId;
+    this.lanes = lanes;
+    ProcessModels models = new ProcessModels(settings.workload(), settings.shard());
+    JobType[] types = JobType.values();
+    for (int index = 0; index < settings.workerCount(); index++) {
+      JobType type = types[Math.min(index / 2 % TYPE_CYCLE, types.length - 1)];
+      // The offset keeps a worker's gateway and lane independent of its type and mode.
+      int spreadIndex = index + index / (2 * TYPE_CYCLE);
+      Lane lane = lanes.get(spreadIndex % lanes.size());
+      workers.add(
+          new Worker(
+              new Worker.Settings(
+                  "bench-" + index,
+                  models.qualifyName(type.getTypeName()),
+                  settings.jobTimeout().toMillis(),
+                  index % 2 == 0),
+              new GatewayConnection(
+                  directory, spreadIndex % directory.getGatewayCount(), lane.context.loop()),
+              new Dispatcher(type, lane)));
+    }
+  }
+
+  /** The result completes when every worker has been served. */
+  CompletableFuture<?> startWorkers() {
+    return applyToAll(Worker::startFetching);
+  }
+
+  /** The result completes when every worker has been served on a new connection. */
+  CompletableFuture<?> dropConnections() {
+    return applyToAll(Worker::dropConnection);
+  }
+
+  private CompletableFuture<?> applyToAll(Function<Worker, CompletableFuture<Boolean>> action) {
+    return CompletableFuture.allOf(
+        workers.stream().map(action).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private final class Dispatcher implements Worker.Listener {
+    private final JobType type;
+    private final Lane workerLane;
+
+    Dispatcher(JobType type, Lane workerLane) {
+      this.type = type;
+      this.workerLane = workerLane;
+    }
+
+    @Override
+    public void onJob(Worker worker, ActivatedJob job) {
+      JobVariables variables = JobVariables.parseJson(type, job.getVariables());
+      if (variables == null) {
+        // Another application uses this job type. Its job is not ours to complete.
+        worker.releaseJob();
+      } else if (variables.name().runId().equals(runId)) {
+        Lane owner = lanes.get(variables.name().lane());
+        Loops.runOn(owner.context.loop(), () -> owner.jobHandler.handleJob(worker, job, variables));
+      } else {
+        CompleteJobRequest request =
+            RequestFactory.createCompletion(job.getKey(), variables.job(), variables.name());
+        Loops.runOn(
+            workerLane.context.loop(),
+            () -> workerLane.jobHandler.completeForeignJob(worker, request));
+      }
+    }
+
+    @Override
+    public void onUnexpectedStatus(Status status) {
+      workerLane.context.checker().checkEvent(new ActivationFailed(new Answer(status, false)));
+    }
+  }
+}

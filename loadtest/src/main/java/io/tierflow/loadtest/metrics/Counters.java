@@ -1,0 +1,83 @@
+package io.tierflow.loadtest.metrics;
+
+/** What happened to the work that was scheduled in some interval. Not thread-safe. */
+public final class Counters {
+  /** The limit for the 99th percentile of a sustained load. */
+  public static final long LATENCY_LIMIT_MS = 50;
+
+  long messageCount;
+  long refusalCount;
+  long errorCount;
+  long skippedCount;
+  long timedOutJobCount;
+  long maxWaitNanos;
+  long maxFailoverWaitNanos;
+
+  /** Successful requests that never lost their gateway, and those of them over the limit. */
+  long requestCount;
+
+  long slowRequestCount;
+
+  /** Jobs that messages triggered, and those of them that arrived over the limit. */
+  long jobCount;
+
+  long slowJobCount;
+
+  void addCounters(Counters other) {
+    messageCount += other.messageCount;
+    refusalCount += other.refusalCount;
+    errorCount += other.errorCount;
+    skippedCount += other.skippedCount;
+    timedOutJobCount += other.timedOutJobCount;
+    maxWaitNanos = Math.max(maxWaitNanos, other.maxWaitNanos);
+    maxFailoverWaitNanos = Math.max(maxFailoverWaitNanos, other.maxFailoverWaitNanos);
+    requestCount += other.requestCount;
+    slowRequestCount += other.slowRequestCount;
+    jobCount += other.jobCount;
+    slowJobCount += other.slowJobCount;
+  }
+
+  boolean isWithinLatencyLimit() {
+    return requestCount > 0
+        && slowRequestCount * 100 <= requestCount
+        && slowJobCount * 100 <= jobCount;
+  }
+
+  public long getMessageCount() {
+    return messageCount;
+  }
+
+  /** Returns the number of attempts that a gateway refused. */
+  public long getRefusalCount() {
+    return refusalCount;
+  }
+
+  /** Returns the number of attempts that timed out or failed on a working connection. */
+  public long getErrorCount() {
+    return errorCount;
+  }
+
+  /** Returns the number of arrivals that were never sent, for lack of an idle key or capacity. */
+  public long getSkippedCount() {
+    return skippedCount;
+  }
+
+  public long getTimedOutJobCount() {
+    return timedOutJobCount;
+  }
+
+  /** Returns the stall: the longest wait of a request whose gateway did not fail. */
+  public double getMaxWaitMs() {
+    return convertToMs(maxWaitNanos);
+  }
+
+  /** Returns the longest wait of a request that had to change its gateway. */
+  public double getMaxFailoverWaitMs() {
+    return convertToMs(maxFailoverWaitNanos);
+  }
+
+  /** Converts to milliseconds with one decimal. */
+  public static double convertToMs(long nanos) {
+    return Math.round(nanos / 1e5) / 10.0;
+  }
+}

@@ -1,0 +1,32 @@
+package io.tierflow.loadtest.metrics;
+
+/** The current window and the timeline of one thread. */
+public final class Recorder {
+  private final Timeline timeline;
+  private WindowStats window = new WindowStats();
+
+  public Recorder(long originNanos) {
+    timeline = new Timeline(originNanos);
+  }
+
+  public Timeline getTimeline() {
+    return timeline;
+  }
+
+  /** Starts a new window, and returns the previous one, which still receives its late results. */
+  public WindowStats rotateWindow() {
+    WindowStats previous = window;
+    window = new WindowStats();
+    return previous;
+  }
+
+  public Timing createTiming(long scheduledNanos) {
+    return new Timing(scheduledNanos, window, timeline.getBucket(scheduledNanos));
+  }
+
+  /** Counts a job that has waited for its timeout since {@code sinceEpochMs}. */
+  public void recordJobTimeout(long sinceEpochMs) {
+    long ageNanos = (System.currentTimeMillis() - sinceEpochMs) * 1_000_000;
+    timeline.getBucket(System.nanoTime() - ageNanos).timedOutJobCount++;
+  }
+}

@@ -1,0 +1,171 @@
+package io.tierflow.loadtest.report;
+
+import io.tierflow.loadtest.metrics.Counters;
+import io.tierflow.loadtest.metrics.Timeline;
+import io.tierflow.loadtest.metrics.WindowStats;
+import io.tierflow.loadtest.metrics.WindowStats.Measure;
+import io.tierflow.loadtest.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results of one measured window at one scale.
+ *
+ * @param stallMs the longest wait of a request whose gateway did not fail
+ * @param failoverWaitMs the longest wait of a request that had to change its gateway
+ */
+public record StepReport(
+    double scale,
+    double seconds,
+    boolean sustained,
+    long messagesPerSecond,
+    long creationsPerSecond,
+    long jobsPerSecond,
+    long refusals,
+    long errors,
+    long skipped,
+    long timedOutJobs,
+    LatencySummary publish,
+    LatencySummary messageToJob,
+    LatencySummary creation,
+    LatencySummary completion,
+    LatencySummary schedulingLag,
+    double stallMs,
+    double failoverWaitMs,
+    @Nullable Double serverCpuMicrosPerMessage,
+    @Nullable Double generatorCpuMicrosPerMessage,
+    List<Second> timeline) {
+
+  /** The work that was scheduled in one second of the window. */
+  public record Second(
+      int second,
+      long messages,
+      long refusals,
+      long errors,
+      double maxWaitMs,
+      double maxFailoverWaitMs) {}
+
+  /**
+   * The raw results of a window.
+   *
+   * @param isSettled whether every answer and triggered job of the window arrived
+   */
+  public record Measurement(
+      double scale,
+      long startNanos,
+      long endNanos,
+      WindowStats stats,
+      boolean isSettled,
+      @Nullable Duration serverCpuTime,
+      @Nullable Duration generatorCpuTime) {
+
+    /** Whether the cluster kept the latency limit and refused nothing. */
+    public boolean isSustained() {
+      Counters counters = stats.getCounters();
+      double offeredCount = scale * Workload.MESSAGE_RATE * (endNanos - startNanos) / 1e9;
+      return isSettled
+          && counters.getMessageCount() >= 0.99 * offeredCount - 5 * Math.sqrt(offeredCount)
+          && counters.getRefusalCount() + counters.getErrorCount() + counters.getSkippedCount() == 0
+          && summarize(Measure.PUBLISH).p99Ms() <= Counters.LATENCY_LIMIT_MS
+          && summarize(Measure.MESSAGE_TO_JOB).p99Ms() <= Counters.LATENCY_LIMIT_MS;
+    }
+
+    private LatencySummary summarize(Measure measure) {
+      return LatencySummary.summarizeHistogram(stats.getHistogramMicros(measure));
+    }
+
+    private long computeRate(Measure measure) {
+      return Math.round(summarize(measure).count() * 1e9 / (endNanos - startNanos));
+    }
+
+    private @Nullable Double computeMicrosPerMessage(@Nullable Duration cpuTime) {
+      long messageCount = stats.getCounters().getMessageCount();
+      return cpuTime == null || messageCount == 0
+          ? null
+          : Math.round(cpuTime.toNanos() / 100.0 / messageCount) / 10.0;
+    }
+
+    private List<Second> listSeconds(Timeline timeline) {
+      return IntStream.range(0, (int) ((endNanos - startNanos) / Timeline.SECOND_NANOS))
+          .mapToObj(second -> {
+            long fromNanos = startNanos + second * Timeline.SECOND_NANOS;
+            Counters sum = timeline.sumInterval(fromNanos, fromNanos + Timeline.SECOND_NANOS);
+            return new Second(
+                second,
+                sum.getMessageCount(),
+                sum.getRefusalCount(),
+                sum.getErrorCount(),
+                sum.getMaxWaitMs(),
+                sum.getMaxFailoverWaitMs());
+          })
+          .toList();
+    }
+
+    /** {@code isCorrect} is whether the whole run was free of violations. */
+    public StepReport createReport(Timeline timeline, boolean listsSeconds, boolean isCorrect) {
+      Counters counters = stats.getCounters();
+      return new StepReport(
+          scale,
+          Math.round((endNanos - startNanos) / 1e8) / 10.0,
+          isCorrect && isSustained(),
+          computeRate(Measure.PUBLISH),
+          computeRate(Measure.CREATION),
+          computeRate(Measure.COMPLETION),
+          counters.getRefusalCount(),
+          counters.getErrorCount(),
+          counters.getSkippedCount(),
+          timeline.sumInterval(startNanos, endNanos).getTimedOutJobCount(),
+          summarize(Measure.PUBLISH),
+          summarize(Measure.MESSAGE_TO_JOB),
+          summarize(Measure.CREATION),
+          summarize(Measure.COMPLETION),
+          summarize(Measure.SCHEDULING_LAG),
+          counters.getMaxWaitMs(),
+          counters.getMaxFailoverWaitMs(),
+          computeMicrosPerMessage(serverCpuTime),
+          computeMicrosPerMessage(generatorCpuTime),
+          listsSeconds ? listSeconds(timeline) : List.of());
+    }
+  }
+
+  public String formatText() {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        "Scale %s for %.0f s: %s%n"
+            .formatted(scale, seconds, sustained ? "sustained" : "not sustained"));
+    text.append(
+        "  %,d messages/s, %,d creations/s, %,d jobs/s; %,d refusals, %,d errors, %,d skipped%n"
+            .formatted(
+                messagesPerSecond, creationsPerSecond, jobsPerSecond, refusals, errors, skipped));
+    text.append(
+        "  %-16s %11s %9s %9s %9s %9s%n"
+            .formatted("latency in ms", "count", "p50", "p99", "p99.9", "max"));
+    text.append(publish.formatRow("publish"));
+    text.append(messageToJob.formatRow("message to job"));
+    text.append(creation.formatRow("creation"));
+    text.append(completion.formatRow("completion"));
+    text.append(schedulingLag.formatRow("generator lag"));
+    text.append(
+        "  stall %.1f ms, wait after a gateway failure %.1f ms, %,d jobs waited for their timeout%n"
+            .formatted(stallMs, failoverWaitMs, timedOutJobs));
+    text.append(
+        "  CPU per message in us: servers %s, generator %s%n"
+            .formatted(
+                Reports.formatValue(serverCpuMicrosPerMessage),
+                Reports.formatValue(generatorCpuMicrosPerMessage)));
+    for (Second each : timeline) {
+      text.append(
+          "  %5d s: %,8d messages, %,d refusals, %,d errors, max wait %.1f ms (failover %.1f ms)%n"
+              .formatted(
+                  each.second(),
+                  each.messages(),
+                  each.refusals(),
+                  each.errors(),
+                  each.maxWaitMs(),
+                  each.maxFailoverWaitMs()));
+    }
+    return text.toString();
+  }
+}

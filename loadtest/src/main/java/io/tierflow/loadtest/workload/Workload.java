@@ -1,0 +1,90 @@
+package io.tierflow.loadtest.workload;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/** A traffic mix. All rates are per second at scale 1. */
+public enum Workload {
+  SHIPMENT(500, 463, 1_500, 1_000, 0.10, 0.10),
+  SIMPLE(300, 30_000 / 65.0, 0, 0, 0, 0.03);
+
+  public static final double MESSAGE_RATE = 30_000;
+  static final int MESSAGE_VARIABLES_BYTES = 150;
+  private static final double SERVICE_MEDIAN_NANOS = 100e6;
+
+  /** Puts the 99th percentile (2.326 standard deviations) at 20 times the median. */
+  private static final double SERVICE_SIGMA = Math.log(20) / 2.326;
+
+  final int startVariablesBytes;
+  final double customsShare;
+  final double notifyShare;
+  private final double creationRate;
+  private final double depotMessageRate;
+  private final int depotCount;
+
+  Workload(
+      int startVariablesBytes,
+      double creationRate,
+      double depotMessageRate,
+      int depotCount,
+      double customsShare,
+      double notifyShare) {
+    this.startVariablesBytes = startVariablesBytes;
+    this.creationRate = creationRate;
+    this.depotMessageRate = depotMessageRate;
+    this.depotCount = depotCount;
+    this.customsShare = customsShare;
+    this.notifyShare = notifyShare;
+  }
+
+  public String getProcessId() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  List<String> getProcessIds() {
+    return depotCount > 0
+        ? List.of(getProcessId(), ProcessModels.DEPOT_PROCESS_ID)
+        : List.of(getProcessId());
+  }
+
+  public double getShipmentMessageRate() {
+    return MESSAGE_RATE - depotMessageRate;
+  }
+
+  public double getDepotMessageRate() {
+    return depotMessageRate;
+  }
+
+  public int getDepotCount() {
+    return depotCount;
+  }
+
+  /** Returns the mean number of messages in a shipment's life, closing messages included. */
+  public double getMessagesPerShipment() {
+    return getShipmentMessageRate() / creationRate;
+  }
+
+  public double getDuplicateProbability() {
+    return this == SHIPMENT ? 0.01 : 0;
+  }
+
+  public double getJobFailureProbability() {
+    return this == SHIPMENT ? 0.005 : 0;
+  }
+
+  public long drawServiceNanos(RandomGenerator random) {
+    return this == SHIPMENT
+        ? (long) (SERVICE_MEDIAN_NANOS * Math.exp(SERVICE_SIGMA * random.nextGaussian()))
+        : 0;
+  }
+
+  /** Returns a population that keeps idle keys available through a stall of about two seconds. */
+  public int getDefaultPopulation(double scale) {
+    return this == SHIPMENT ? (int) Math.max(2_000, 50_000 * scale) : 2_000;
+  }
+
+  public int getDefaultWorkerCount(double scale) {
+    return this == SHIPMENT ? (int) Math.max(20, 2_000 * scale) : 60;
+  }
+}
