@@ -6,18 +6,22 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The fields of {@code status --json} that fault scenarios read. An absent leader is -1.
  *
- * @param pendingCount entries of {@code operations} and {@code problems}
+ * @param controlReplicas {@code control.replicas}; if absent, every node counts as one
+ * @param problemCount entries of {@code problems}, such as replicas that are not admitted
  */
 public record ClusterStatus(
     int controlLeader,
     long controlTerm,
+    List<Integer> controlReplicas,
     List<Node> nodes,
     List<Partition> partitions,
-    int pendingCount) {
+    int operationCount,
+    int problemCount) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** A member of the cluster. */
@@ -27,7 +31,12 @@ public record ClusterStatus(
   public record Engine(int node, long term) {}
 
   /** A partition, with its leader record and the engines that nodes report. */
-  public record Partition(int id, int recordedLeader, long recordedTerm, List<Engine> engines) {}
+  public record Partition(
+      int id,
+      List<Integer> replicas,
+      int recordedLeader,
+      long recordedTerm,
+      List<Engine> engines) {}
 
   /** Parses the output of {@code status --json}. */
   public static ClusterStatus parseJson(String json) throws IOException {
@@ -35,17 +44,24 @@ public record ClusterStatus(
     return new ClusterStatus(
         root.path("control").path("leader").asInt(-1),
         root.path("control").path("term").asLong(),
+        parseNodeIds(root.path("control").path("replicas")),
         root.path("nodes")
             .valueStream()
             .map(node -> new Node(node.path("id").asInt(), node.path("state").asText()))
             .toList(),
         root.path("partitions").valueStream().map(ClusterStatus::parsePartition).toList(),
-        root.path("operations").size() + root.path("problems").size());
+        root.path("operations").size(),
+        root.path("problems").size());
+  }
+
+  private static List<Integer> parseNodeIds(JsonNode array) {
+    return array.valueStream().map(JsonNode::asInt).toList();
   }
 
   private static Partition parsePartition(JsonNode partition) {
     return new Partition(
         partition.path("id").asInt(),
+        parseNodeIds(partition.path("replicas")),
         partition.path("recordedLeader").asInt(-1),
         partition.path("recordedTerm").asLong(),
         partition
@@ -70,10 +86,15 @@ public record ClusterStatus(
                                 new Engine(partition.recordedLeader(), partition.recordedTerm()))));
   }
 
-  boolean isHealthy() {
-    return pendingCount == 0
+  /** Whether every node and replica is back, so that the next fault is the only one. */
+  boolean hasAllReplicas() {
+    return problemCount == 0
         && hasMatchingLeaders(List.of())
         && nodes.stream().allMatch(node -> node.state().equals("UP"));
+  }
+
+  boolean isHealthy() {
+    return operationCount == 0 && hasAllReplicas();
   }
 
   List<Integer> getNodeIds() {
@@ -81,16 +102,30 @@ public record ClusterStatus(
   }
 
   /** Returns the node that leads the most partitions. */
-  int findBusiestLeader() {
-    return getNodeIds().stream()
+  int findBusiestLeader(List<Integer> candidateIds) {
+    return candidateIds.stream()
         .max(
             Comparator.comparingLong(
                 id -> partitions.stream().filter(each -> each.recordedLeader() == id).count()))
         .orElseThrow();
   }
 
-  /** Returns the sum of all groups' terms, which every election increases. */
-  long sumTerms() {
-    return controlTerm + partitions.stream().mapToLong(Partition::recordedTerm).sum();
+  /** Whether every group keeps a majority without the given nodes. */
+  boolean keepsQuorumsWithout(List<Integer> nodeIds) {
+    return Stream.concat(
+            Stream.of(controlReplicas.isEmpty() ? getNodeIds() : controlReplicas),
+            partitions.stream().map(Partition::replicas))
+        .allMatch(group -> 2 * group.stream().filter(nodeIds::contains).count() < group.size());
+  }
+
+  /** Returns by how much the terms of the groups in {@code earlier} have grown since. */
+  long countElectionsSince(ClusterStatus earlier) {
+    long count = controlTerm - earlier.controlTerm;
+    for (Partition before : earlier.partitions) {
+      for (Partition now : partitions) {
+        count += now.id() == before.id() ? now.recordedTerm() - before.recordedTerm() : 0;
+      }
+    }
+    return count;
   }
 }

@@ -1,0 +1,30 @@
+package io.tierflow.loadtest.chaos;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects of one fault. Times count from its injection, and are null if they do not apply or
+ * the state was never reached.
+ *
+ * @param stallMs the longest wait through a surviving gateway while the failed nodes were away
+ * @param rejoinStallMs the same, after they came back
+ * @param failoverWaitMs the longest wait of a request that had to change its gateway
+ * @param recoveryMs until the 99th percentiles were under 50 ms for a second
+ * @param leadersMatchedMs until the recorded leaders and the running engines matched
+ * @param workersServedMs until every reconnecting worker had an activation answered
+ * @param healthyMs until all nodes were up and no operation was left
+ * @param elections the growth of all groups' terms, planned handovers included
+ */
+public record FaultReport(
+    String description,
+    double stallMs,
+    @Nullable Double rejoinStallMs,
+    double failoverWaitMs,
+    @Nullable Double recoveryMs,
+    @Nullable Double leadersMatchedMs,
+    @Nullable Double workersServedMs,
+    @Nullable Double healthyMs,
+    long timedOutJobs,
+    long refusals,
+    long errors,
+    long elections) {}

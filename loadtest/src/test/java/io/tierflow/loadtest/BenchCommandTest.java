@@ -1,0 +1,133 @@
+package io.tierflow.loadtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.loadtest.fake.FakeCluster;
+import io.tierflow.loadtest.fake.FakeEngine.Defect;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class BenchCommandTest {
+  private static CommandResult runBench(FakeCluster cluster, String arguments) {
+    return CommandResult.runCommand(
+        new BenchCommand(),
+        "--address " + String.join(",", cluster.getAddresses()) + " " + arguments);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shipment", "simple"})
+  void verifiesEveryInstanceAndMessageOverSeveralSteps(String workload) throws IOException {
+    try (FakeCluster cluster = new FakeCluster(3, Defect.NONE)) {
+      CommandResult result =
+          runBench(
+              cluster,
+              "--json --timeline --scale 0.01,0.03 --workload "
+                  + workload
+                  + " --node-pids "
+                  + ProcessHandle.current().pid());
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      JsonNode checker = result.parseReport().get("checker");
+      assertThat(checker.get("verifiedInstances")).isEqualTo(checker.get("acknowledgedInstances"));
+      assertThat(checker.get("verifiedMessages")).isEqualTo(checker.get("acknowledgedMessages"));
+      assertThat(cluster.getEngine().getInstanceCount()).isZero();
+      JsonNode steps = result.parseReport().get("steps");
+      assertThat(steps).hasSize(2);
+      assertThat(steps.at("/1/publish/count").asLong()).isPositive();
+      assertThat(steps.at("/1/messageToJob/count").asLong()).isPositive();
+      assertThat(steps.at("/1/serverCpuMicrosPerMessage").asDouble()).isPositive();
+      assertThat(steps.at("/1/timeline")).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LOSE_MESSAGE, LOST_MESSAGE",
+    "DUPLICATE_MESSAGE, DUPLICATED_MESSAGE",
+    "APPLY_REFUSED_MESSAGE, REFUSED_BUT_APPLIED",
+    "FORGET_MESSAGE_IDS, DUPLICATE_ACCEPTED",
+    "LOSE_INSTANCE, INSTANCE_NOT_ENDED",
+    "DUPLICATE_INSTANCE, DUPLICATED_INSTANCE",
+    "LEASE_TWICE, EARLY_LEASE",
+    "APPLY_COMPLETION_TWICE, WRONG_RECEIPT_SUM"
+  })
+  void failsOnADefectiveCluster(Defect defect, String expectedViolation) throws IOException {
+    try (FakeCluster cluster = new FakeCluster(1, defect)) {
+      CommandResult result =
+          runBench(cluster, "--scale 0.06 --job-timeout 200ms --progress-timeout 3s");
+
+      assertThat(result.exitCode()).as(result.toString()).isOne();
+      assertThat(result.out()).contains(expectedViolation).doesNotContain(": sustained");
+    }
+  }
+
+  @Test
+  void reportsRefusalsWithoutViolations() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(2, Defect.REFUSE_COMMAND)) {
+      CommandResult result = runBench(cluster, "--json");
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      assertThat(result.parseReport().at("/steps/0/refusals").asLong()).isPositive();
+      assertThat(result.parseReport().get("sustained").asBoolean()).isFalse();
+    }
+  }
+
+  @Test
+  void verifiesASampleAndLeavesTheRestForALaterRunToIgnore() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(1, Defect.NONE)) {
+      CommandResult first = runBench(cluster, "--json --verify-sample 20");
+      int leftCount = cluster.getEngine().getInstanceCount();
+      CommandResult second = runBench(cluster, "");
+
+      assertThat(first.exitCode()).as(first.toString()).isZero();
+      JsonNode checker = first.parseReport().get("checker");
+      assertThat(
+              checker.get("acknowledgedInstances").asInt()
+                  - checker.get("verifiedInstances").asInt())
+          .isPositive()
+          .isEqualTo(leftCount);
+      assertThat(second.exitCode()).as(second.toString()).isZero();
+    }
+  }
+
+  @Test
+  void keepsConcurrentShardsApart() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(1, Defect.NONE)) {
+      var first =
+          CompletableFuture.supplyAsync(
+              () -> runBench(cluster, "--shard a"), Thread::startVirtualThread);
+      CommandResult second = runBench(cluster, "--shard b");
+
+      assertThat(first.join().exitCode()).as(first.join().toString()).isZero();
+      assertThat(second.exitCode()).as(second.toString()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--scale 0, scale must be between",
+    "--workers 3, workers must be between 8",
+    "--population -1, population must be between",
+    "--shard a/b, shard must be",
+    "--workload other, workload must be",
+    "--duration soon, is not a duration",
+    "--address 127.0.0.1, address must be HOST:PORT"
+  })
+  void rejectsInvalidOptions(String arguments, String expectedError) throws IOException {
+    try (FakeCluster cluster = new FakeCluster(1, Defect.NONE)) {
+      CommandResult result = runBench(cluster, arguments);
+
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(result.err()).contains(expectedError);
+      assertThat(result.out()).isEmpty();
+    }
+  }
+}
