@@ -1,0 +1,163 @@
+package io.tierflow.partition;
+
+import io.tierflow.engine.Engine;
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.runtime.BatchTrigger;
+import java.util.List;
+
+/** A running engine with its request intake, handoffs and reports, for one term. */
+final class ActivePartition {
+  private static final long REPORT_INTERVAL_MILLIS = 1000;
+
+  /** An idle partition commits its time this often, so that the purge watermark advances. */
+  private static final long IDLE_COMMIT_INTERVAL_MILLIS = 5000;
+
+  private final PartitionState state;
+  private final Engine engine;
+  private final SlotLoadCounter loadCounter;
+  private final RequestIntake intake;
+  private final DeploymentInstaller deployments;
+  private final HandoffSource handoffSource;
+  private final HandoffTarget handoffTarget;
+  private final BatchTrigger reportTrigger;
+  private List<SlotMove> outgoingMoves = List.of();
+  private List<SlotMove> incomingMoves = List.of();
+  private long reportSequence;
+  private long nextReportMillis;
+  private long reportedAssignmentEpoch;
+  private long stateBytes;
+
+  ActivePartition(PartitionState state) {
+    this.state = state;
+    engine = state.environment.engineFactory.apply(new PartitionEngineHost(state));
+    loadCounter = new SlotLoadCounter(state.environment.getMonotonicMillis());
+    intake = new RequestIntake(state, engine, loadCounter);
+    reportTrigger = new BatchTrigger(state.environment.context.loop(), 0, this::sendReport);
+    deployments = new DeploymentInstaller(state, engine, reportTrigger::requestRun);
+    handoffSource = new HandoffSource(state, engine, reportTrigger::requestRun);
+    handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
+  }
+
+  void start() {
+    state.directory.getServingRanges().forEach(engine::onSlotsAcquired);
+    onMetadataChanged();
+    reportTrigger.requestRun();
+  }
+
+  void stop() {
+    state.ended = true;
+    state.scheduler.stop();
+    handoffSource.close();
+  }
+
+  EngineStatus getStatus() {
+    return new EngineStatus(
+        state.getPartitionId(),
+        state.leader.getTerm(),
+        state.directory.getServingSlotCount(),
+        state.scheduler.getCommandCount());
+  }
+
+  void onMessage(int fromNodeId, Envelope envelope) {
+    if (envelope.hasRequests()) {
+      intake.acceptRequests(fromNodeId, envelope.getRequests());
+    } else if (envelope.hasSlotCommands()) {
+      intake.acceptSlotCommands(fromNodeId, envelope.getSlotCommands());
+    } else if (envelope.getHandoff().hasChunk()) {
+      handoffTarget.onChunk(fromNodeId, envelope.getHandoff().getChunk());
+    } else {
+      handoffSource.onAck(envelope.getHandoff().getAck());
+    }
+  }
+
+  void onMetadataChanged() {
+    List<SlotMove> moves = state.environment.metadata.getMovesList();
+    int partitionId = state.getPartitionId();
+    outgoingMoves =
+        moves.stream().filter(move -> move.getSourcePartitionId() == partitionId).toList();
+    incomingMoves =
+        moves.stream().filter(move -> move.getTargetPartitionId() == partitionId).toList();
+    advanceControlOrders();
+    if (!outgoingMoves.isEmpty() || !incomingMoves.isEmpty()) {
+      reportTrigger.requestRun();
+    }
+  }
+
+  void onRoutingChanged(boolean leaderChanged) {
+    engine.onRoutingChanged();
+    if (leaderChanged) {
+      handoffSource.onLeaderChanged();
+    }
+  }
+
+  void onSessionProgress() {
+    state.pipeline.runAppliedActions();
+    state.scheduler.requestRun();
+    if (state.pipeline.hasPendingBatch()) {
+      state.environment.proposalTrigger.requestRun();
+    }
+  }
+
+  void proposeBatch() {
+    state.pipeline.proposeBatch();
+    state.pipeline.runAppliedActions();
+  }
+
+  void onTick(long cacheBytes) {
+    state.clock.advanceTime();
+    state.overlay.evictCells(state.session.getAppliedIndex(), cacheBytes);
+    // Without a commit in sight, background work would only fill the queues.
+    if (!state.session.isAcceptingProposals()) {
+      return;
+    }
+    engine.onTick();
+    advanceControlOrders();
+    long nowMillis = state.environment.getMonotonicMillis();
+    if (nowMillis >= nextReportMillis) {
+      nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
+      loadCounter.completeWindow(nowMillis);
+      state.runInBackground(state.session.getStore()::estimateSizeBytes, size -> stateBytes = size);
+      reportTrigger.requestRun();
+    } else if (state.session.getCommittedAssignment().getEpoch() != reportedAssignmentEpoch) {
+      reportTrigger.requestRun();
+    }
+  }
+
+  private void advanceControlOrders() {
+    deployments.installNextDeployment();
+    if (state.session.isAcceptingProposals()) {
+      handoffSource.advanceMoves(outgoingMoves);
+      incomingMoves.forEach(handoffTarget::advanceMove);
+    }
+  }
+
+  /** Describes the state with its uncommitted changes, and sends the report after their commit. */
+  private void sendReport() {
+    if (state.ended) {
+      return;
+    }
+    long committedTimeMillis = state.pipeline.getProposedTimeMillis();
+    if (state.counters.timeMillis - committedTimeMillis >= IDLE_COMMIT_INTERVAL_MILLIS) {
+      state.pipeline.requestHeaderWrite();
+      committedTimeMillis = state.counters.timeMillis;
+    }
+    Assignment assignment = state.session.getCommittedAssignment();
+    reportedAssignmentEpoch = assignment.getEpoch();
+    GroupReport.Builder builder =
+        loadCounter.getLoad().toBuilder()
+            .setGroupId(state.getPartitionId())
+            .setTerm(state.leader.getTerm())
+            .setSequence(++reportSequence)
+            .setCommitted(assignment)
+            .setDeploymentSequence(state.counters.deploymentSequence)
+            .setPurgeBoundMillis(Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
+            .setStateBytes(stateBytes);
+    outgoingMoves.forEach(move -> builder.addMoves(handoffSource.createReport(move)));
+    incomingMoves.forEach(move -> builder.addMoves(handoffTarget.createReport(move)));
+    GroupReport report = builder.build();
+    state.runAfterCommit(() -> state.environment.observer.onReport(report));
+  }
+}

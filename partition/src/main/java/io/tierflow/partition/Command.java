@@ -1,0 +1,34 @@
+package io.tierflow.partition;
+
+import io.tierflow.engine.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Work that runs in a transaction on one slot or in the definition namespace. */
+abstract class Command {
+  final int slot;
+
+  /**
+   * Commands with equal ordering keys succeed in arrival order, even if an earlier one is parked.
+   */
+  final @Nullable Object orderingKey;
+
+  final int sizeBytes;
+
+  /** The records that the last attempt read, while the command is parked. */
+  List<StateOverlay.Cell> pinnedCells = List.of();
+
+  Command(int slot, @Nullable Object orderingKey, int sizeBytes) {
+    this.slot = slot;
+    this.orderingKey = orderingKey;
+    this.sizeBytes = sizeBytes;
+  }
+
+  abstract void execute(Transaction transaction);
+
+  /** {@link #execute} threw, and left no mutation. */
+  void onFailure(RuntimeException failure) {}
+
+  /** The command was not executed. */
+  void onSlotNotOwned() {}
+}

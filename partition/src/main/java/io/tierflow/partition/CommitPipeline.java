@@ -1,0 +1,148 @@
+package io.tierflow.partition;
+
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.raft.LeaderSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Collects mutations and effects into batches, and holds each effect until its batch has committed
+ * and a later quorum round has confirmed the term. No other path leads out of a partition's engine.
+ */
+final class CommitPipeline {
+  private record ApplyWaiter(long index, Runnable action) {}
+
+  private final PartitionEnvironment environment;
+  private final LeaderSession session;
+  private final PartitionCounters counters;
+  private final LeaderHint leader;
+  private final List<Consumer<MutationBatch>> commitListeners = new ArrayList<>();
+  private final List<Runnable> unproposedApplyActions = new ArrayList<>();
+  private final ArrayDeque<ApplyWaiter> applyWaiters = new ArrayDeque<>();
+  private PendingEntry entry = new PendingEntry();
+  private EffectBatch effects = new EffectBatch();
+  private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
+  private boolean headerWriteRequested;
+  private long lastProposedIndex;
+
+  CommitPipeline(
+      PartitionEnvironment environment,
+      LeaderSession session,
+      PartitionCounters counters,
+      LeaderHint leader) {
+    this.environment = environment;
+    this.session = session;
+    this.counters = counters;
+    this.leader = leader;
+  }
+
+  /** Returns the next entry, which will be proposed without a further call. */
+  PendingEntry openEntry() {
+    environment.proposalTrigger.requestRun();
+    return entry;
+  }
+
+  /** Returns the effects of the next entry, which will be released without a further call. */
+  EffectBatch openEffects() {
+    environment.proposalTrigger.requestRun();
+    return effects;
+  }
+
+  /** Makes the next entry carry the header even if it has no other mutation. */
+  void requestHeaderWrite() {
+    headerWriteRequested = true;
+    environment.proposalTrigger.requestRun();
+  }
+
+  /** Runs {@code action} once the store holds all mutations that were added before this call. */
+  void runAfterApply(Runnable action) {
+    if (entry.isEmpty()) {
+      applyWaiters.add(new ApplyWaiter(lastProposedIndex, action));
+      environment.proposalTrigger.requestRun();
+    } else {
+      unproposedApplyActions.add(action);
+    }
+  }
+
+  /** The listener receives each batch that commits from now on, before the batch's effects. */
+  void addCommitListener(Consumer<MutationBatch> listener) {
+    commitListeners.add(listener);
+  }
+
+  void removeCommitListener(Consumer<MutationBatch> listener) {
+    commitListeners.remove(listener);
+  }
+
+  long getProposedTimeMillis() {
+    return proposedHeader.getTimeMillis();
+  }
+
+  /** Proposes a full entry at once. Returns whether further mutations may be added now. */
+  boolean ensureCapacity() {
+    if (entry.getSizeBytes() >= Limits.BATCH_BYTES) {
+      proposeBatch();
+    }
+    return session.isAcceptingProposals();
+  }
+
+  boolean hasPendingBatch() {
+    return !entry.isEmpty() || !effects.isEmpty() || headerWriteRequested;
+  }
+
+  void proposeBatch() {
+    if (!hasPendingBatch() || !session.isAcceptingProposals()) {
+      return;
+    }
+    MutationBatch mutations = proposeEntry();
+    EffectBatch batchEffects = effects;
+    effects = new EffectBatch();
+    long proposalNanos = environment.context.loop().getMonotonicNanos();
+    session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
+  }
+
+  void runAppliedActions() {
+    while (!applyWaiters.isEmpty()
+        && applyWaiters.getFirst().index() <= session.getAppliedIndex()) {
+      applyWaiters.removeFirst().action().run();
+    }
+  }
+
+  private MutationBatch proposeEntry() {
+    // A key that an effect exposes must never be generated again, even if nothing else was written.
+    if (entry.isEmpty()
+        && !headerWriteRequested
+        && counters.nextKeyCounter == proposedHeader.getNextKeyCounter()) {
+      return MutationBatch.getDefaultInstance();
+    }
+    headerWriteRequested = false;
+    proposedHeader = counters.toHeader();
+    entry.addMutation(
+        Mutation.newBuilder()
+            .setKey(PartitionCounters.STORAGE_KEY)
+            .setValue(proposedHeader.toByteString())
+            .build());
+    MutationBatch mutations = entry.propose(session);
+    lastProposedIndex = entry.getIndex();
+    entry = new PendingEntry();
+    for (Runnable action : unproposedApplyActions) {
+      applyWaiters.add(new ApplyWaiter(lastProposedIndex, action));
+    }
+    unproposedApplyActions.clear();
+    return mutations;
+  }
+
+  private void releaseBatch(MutationBatch mutations, EffectBatch batchEffects, long proposalNanos) {
+    for (Consumer<MutationBatch> listener : List.copyOf(commitListeners)) {
+      listener.accept(mutations);
+    }
+    long commitNanos = environment.context.loop().getMonotonicNanos() - proposalNanos;
+    environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
+    batchEffects.release(environment, leader, counters.timeMillis);
+  }
+}

@@ -1,0 +1,4 @@
+package io.tierflow.partition;
+
+/** An engine that runs on this node. */
+public record EngineStatus(int partitionId, long term, int slotCount, int queuedCommandCount) {}

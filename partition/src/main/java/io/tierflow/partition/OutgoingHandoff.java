@@ -1,0 +1,211 @@
+package io.tierflow.partition;
+
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.HandoffAck;
+import io.tierflow.protocol.schema.HandoffAttempt;
+import io.tierflow.protocol.schema.HandoffChunk;
+import io.tierflow.protocol.schema.HandoffMessage;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.SlotMove;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt of the source to hand slots to the target. The source serves the slots during the
+ * copy, and releases them when the target has nearly caught up. Nothing here ever unfreezes them.
+ */
+final class OutgoingHandoff {
+  private static final Logger LOG = LoggerFactory.getLogger(OutgoingHandoff.class);
+  private static final int MAX_UNACKNOWLEDGED_CHUNKS = 8;
+  private static final long RESEND_TIMEOUT_MILLIS = 250;
+
+  /** Slots that are written faster than they are copied are released after this many chunks. */
+  private static final int MAX_CATCH_UP_CHUNKS = 64;
+
+  private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+  private enum Stage {
+    COPYING,
+    RELEASE_PROPOSED,
+    RELEASE_COMMITTED,
+    LAST_CHUNK_SENT,
+    FINISHED
+  }
+
+  private final PartitionState state;
+  private final SlotMove move;
+  private final HandoffAttempt attempt;
+  private final Runnable releaseSlots;
+  private final SlotCopyStream stream;
+  private final ArrayDeque<HandoffChunk> unacknowledgedChunks = new ArrayDeque<>();
+  private Stage stage;
+  private long nextSequence;
+  private long copiedBytes;
+  private int catchUpChunkCount;
+  private long earliestSendNanos;
+  private long resendDeadlineMillis;
+  private @Nullable HandoffAck lastAck;
+  private long lastAckMillis;
+
+  /** {@code releaseSlots} adds the release to the next entry. */
+  OutgoingHandoff(PartitionState state, SlotMove move, long attemptNumber, Runnable releaseSlots) {
+    this.state = state;
+    this.move = move;
+    this.releaseSlots = releaseSlots;
+    attempt =
+        HandoffAttempt.newBuilder()
+            .setMoveEpoch(move.getEpoch())
+            .setSourceTerm(state.leader.getTerm())
+            .setNumber(attemptNumber)
+            .build();
+    stage = Stage.COPYING;
+    stream = new SlotCopyStream(state, move.getSlots(), this::advance);
+  }
+
+  void start() {
+    stream.open();
+    if (state.directory.hasReleasedCopy(move.getSlots())) {
+      awaitReleaseCommit();
+    }
+  }
+
+  long getCopiedBytes() {
+    return copiedBytes;
+  }
+
+  /** The target is too slow or unreachable, and the attempt must be replaced to bound the heap. */
+  boolean hasOverflowed() {
+    return stage == Stage.COPYING && stream.getBacklogBytes() > MAX_BACKLOG_BYTES;
+  }
+
+  void close() {
+    stage = Stage.FINISHED;
+    unacknowledgedChunks.clear();
+    stream.close();
+  }
+
+  void onAck(HandoffAck ack) {
+    if (!ack.getAttempt().equals(attempt) || stage == Stage.FINISHED) {
+      return;
+    }
+    if (ack.getFinished()) {
+      close();
+      return;
+    }
+    lastAck = ack;
+    lastAckMillis = state.environment.getMonotonicMillis();
+    while (!unacknowledgedChunks.isEmpty()
+        && unacknowledgedChunks.getFirst().getSequence() < ack.getNextSequence()) {
+      unacknowledgedChunks.removeFirst();
+      resendDeadlineMillis = lastAckMillis + RESEND_TIMEOUT_MILLIS;
+    }
+    advance();
+  }
+
+  void resendChunks() {
+    resendDeadlineMillis = state.environment.getMonotonicMillis() + RESEND_TIMEOUT_MILLIS;
+    unacknowledgedChunks.forEach(this::sendChunk);
+  }
+
+  void advance() {
+    if (stage == Stage.FINISHED) {
+      return;
+    }
+    if (state.environment.getMonotonicMillis() >= resendDeadlineMillis) {
+      resendChunks();
+      if (stage == Stage.COPYING && unacknowledgedChunks.isEmpty()) {
+        // The acknowledgement shows that the target is alive, and which deployments it has.
+        appendChunk(HandoffChunk.newBuilder());
+      }
+    }
+    if (stage == Stage.COPYING && isReadyForRelease()) {
+      LOG.debug(
+          "Partition {} releases the slots of move {}", state.getPartitionId(), move.getEpoch());
+      releaseSlots.run();
+      awaitReleaseCommit();
+    }
+    sendAvailableChunks();
+  }
+
+  private boolean isReadyForRelease() {
+    if (lastAck == null
+        || !stream.isSnapshotConsumed()
+        || lastAck.getDeploymentSequence() < state.counters.deploymentSequence
+        || state.environment.getMonotonicMillis() - lastAckMillis > RESEND_TIMEOUT_MILLIS) {
+      return false;
+    }
+    return catchUpChunkCount >= MAX_CATCH_UP_CHUNKS
+        || (unacknowledgedChunks.size() <= 1
+            && stream.getBacklogBytes() <= state.environment.settings.handoffChunkBytes());
+  }
+
+  private void awaitReleaseCommit() {
+    stage = Stage.RELEASE_PROPOSED;
+    state.runAfterCommit(() -> {
+      if (stage == Stage.RELEASE_PROPOSED) {
+        stage = Stage.RELEASE_COMMITTED;
+        advance();
+      }
+    });
+  }
+
+  private void sendAvailableChunks() {
+    while (stage != Stage.LAST_CHUNK_SENT
+        && unacknowledgedChunks.size() < MAX_UNACKNOWLEDGED_CHUNKS) {
+      // Clients wait for released slots, so the rate limit applies only before the release.
+      if (stage == Stage.COPYING
+          && state.environment.context.loop().getMonotonicNanos() < earliestSendNanos) {
+        return;
+      }
+      MutationBatch batch = stream.pollBatch();
+      if (batch != null) {
+        catchUpChunkCount += stream.isSnapshotConsumed() ? 1 : 0;
+        chargeRateLimit(batch.getSerializedSize());
+        appendChunk(HandoffChunk.newBuilder().setMutations(batch));
+      } else if (stage == Stage.RELEASE_COMMITTED && stream.isSnapshotConsumed()) {
+        stage = Stage.LAST_CHUNK_SENT;
+        appendChunk(HandoffChunk.newBuilder().setSourceHeader(state.counters.toHeader()));
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void chargeRateLimit(int sizeBytes) {
+    copiedBytes += sizeBytes;
+    if (move.getMaxBytesPerSecond() > 0) {
+      // Allowance accumulates for one tick, since a tick is what resumes a throttled copy.
+      long oldestNanos =
+          state.environment.context.loop().getMonotonicNanos() - PartitionHost.TICK_NANOS;
+      earliestSendNanos =
+          Math.max(earliestSendNanos, oldestNanos)
+              + sizeBytes * 1_000_000_000L / move.getMaxBytesPerSecond();
+    }
+  }
+
+  private void appendChunk(HandoffChunk.Builder builder) {
+    if (unacknowledgedChunks.isEmpty()) {
+      resendDeadlineMillis = state.environment.getMonotonicMillis() + RESEND_TIMEOUT_MILLIS;
+    }
+    HandoffChunk chunk =
+        builder
+            .setAttempt(attempt)
+            .setSourcePartitionId(state.getPartitionId())
+            .setSlots(move.getSlots())
+            .setSequence(nextSequence++)
+            .build();
+    unacknowledgedChunks.add(chunk);
+    sendChunk(chunk);
+  }
+
+  private void sendChunk(HandoffChunk chunk) {
+    int targetId = move.getTargetPartitionId();
+    state.environment.sendToLeader(
+        targetId,
+        Envelope.newBuilder()
+            .setHandoff(HandoffMessage.newBuilder().setToPartitionId(targetId).setChunk(chunk))
+            .build());
+  }
+}

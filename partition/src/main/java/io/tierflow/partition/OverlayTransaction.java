@@ -1,0 +1,175 @@
+package io.tierflow.partition;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.StateMiss;
+import io.tierflow.engine.Transaction;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a command. Nothing outside it changes before {@link #commitTo}. */
+final class OverlayTransaction implements Transaction {
+  private static final StateMiss STATE_MISS = new StateMiss();
+
+  private final StateOverlay overlay;
+  private final DecodedRecordCache decodedRecords;
+  private final PartitionCounters counters;
+  private final int slot;
+  private final Runnable onMissResolved;
+  private final List<StateOverlay.Cell> readCells = new ArrayList<>(4);
+  private final List<Mutation> mutations = new ArrayList<>(4);
+  private final Map<ByteString, Mutation> lastMutationByKey = new HashMap<>();
+  private final List<ByteString> prefetchKeys = new ArrayList<>(0);
+  private final List<Runnable> successActions = new ArrayList<>(4);
+  private long nextKeyCounter;
+  private long writtenBytes;
+  private boolean missed;
+
+  /** Calls {@code onMissResolved} once, in a later task, if the transaction misses. */
+  OverlayTransaction(
+      StateOverlay overlay,
+      DecodedRecordCache decodedRecords,
+      PartitionCounters counters,
+      int slot,
+      Runnable onMissResolved) {
+    this.overlay = overlay;
+    this.decodedRecords = decodedRecords;
+    this.counters = counters;
+    this.slot = slot;
+    this.onMissResolved = onMissResolved;
+    this.nextKeyCounter = counters.nextKeyCounter;
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return counters.timeMillis;
+  }
+
+  @Override
+  public long generateKey() {
+    return Keys.createKey(slot, nextKeyCounter++);
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    Mutation written = lastMutationByKey.get(key);
+    if (written != null) {
+      return written.hasValue() ? written.getValue() : null;
+    }
+    if (StorageKeys.getSlotOrNamespace(key) != StorageKeys.DEFINITION_NAMESPACE) {
+      checkSlot(key);
+    }
+    StateOverlay.Cell cell = readCell(key);
+    if (!cell.isLoaded()) {
+      throw registerMiss(cell::awaitLoad);
+    }
+    return cell.getValue();
+  }
+
+  @Override
+  public void prefetch(ByteString key) {
+    prefetchKeys.add(key);
+  }
+
+  @Override
+  public <T> @Nullable T getDecoded(
+      ByteString key, Class<T> type, Function<ByteString, T> decoder) {
+    Object decoded = decodedRecords.getDecoded(key);
+    if (decoded != null) {
+      return type.cast(decoded);
+    }
+    ByteString value = get(key);
+    if (value == null) {
+      return null;
+    }
+    throw registerMiss(
+        waiter -> decodedRecords.decodeRecord(key, () -> decoder.apply(value), waiter));
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    addMutation(Mutation.newBuilder().setKey(key).setValue(value).build());
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    addMutation(Mutation.newBuilder().setKey(key).build());
+  }
+
+  @Override
+  public void deleteRange(ByteString start, ByteString end) {
+    checkSlot(end);
+    addMutation(Mutation.newBuilder().setKey(start).setRangeEnd(end).build());
+  }
+
+  @Override
+  public void afterSuccess(Runnable action) {
+    successActions.add(action);
+  }
+
+  /** True even if the command has caught the miss, whose result would rest on a missing record. */
+  boolean hasMissed() {
+    return missed;
+  }
+
+  List<StateOverlay.Cell> getReadCells() {
+    return readCells;
+  }
+
+  void commitTo(PendingEntry entry) {
+    for (Mutation mutation : mutations) {
+      overlay.write(mutation, entry);
+    }
+    counters.nextKeyCounter = nextKeyCounter;
+    successActions.forEach(Runnable::run);
+  }
+
+  private StateOverlay.Cell readCell(ByteString key) {
+    StateOverlay.Cell cell = overlay.getOrLoadCell(key);
+    readCells.add(cell);
+    return cell;
+  }
+
+  private StateMiss registerMiss(Consumer<Runnable> awaitResolution) {
+    if (!missed) {
+      missed = true;
+      awaitResolution.accept(onMissResolved);
+      prefetchKeys.forEach(this::readCell);
+    }
+    return STATE_MISS;
+  }
+
+  private void addMutation(Mutation mutation) {
+    checkSlot(mutation.getKey());
+    writtenBytes += mutation.getSerializedSize();
+    if (writtenBytes > Limits.MAX_TRANSACTION_BYTES) {
+      throw new IllegalStateException(
+          "The step writes more than " + Limits.MAX_TRANSACTION_BYTES + " bytes");
+    }
+    mutations.add(mutation);
+    if (!mutation.hasRangeEnd()) {
+      lastMutationByKey.put(mutation.getKey(), mutation);
+    }
+  }
+
+  private void checkSlot(ByteString key) {
+    int keySlot = StorageKeys.getSlotOrNamespace(key);
+    if (keySlot != slot) {
+      throw new IllegalArgumentException(
+          "A transaction on slot " + slot + " used a key of slot " + keySlot);
+    }
+  }
+}

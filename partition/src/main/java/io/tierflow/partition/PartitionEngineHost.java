@@ -1,0 +1,91 @@
+package io.tierflow.partition;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.Transaction;
+import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotCommand;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.KeyValueReader;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Binds an engine to the state of one term. */
+final class PartitionEngineHost implements EngineHost {
+  private final PartitionState state;
+
+  PartitionEngineHost(PartitionState state) {
+    this.state = state;
+  }
+
+  @Override
+  public long getTerm() {
+    return state.leader.getTerm();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return state.counters.timeMillis;
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return state.environment.getMonotonicMillis();
+  }
+
+  @Override
+  public long getPurgeWatermarkMillis() {
+    return state.environment.metadata.getPurgeWatermarkMillis();
+  }
+
+  @Override
+  public boolean ownsSlot(int slot) {
+    return state.directory.isServing(slot);
+  }
+
+  @Override
+  public void submitTask(int slot, Task task) {
+    state.scheduler.submitCommand(
+        new Command(slot, null, 0) {
+          @Override
+          void execute(Transaction transaction) {
+            task.execute(transaction);
+          }
+
+          @Override
+          void onFailure(RuntimeException failure) {
+            task.onFailure(failure);
+          }
+        });
+  }
+
+  @Override
+  public void scan(List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+    KeyValueReader store = state.session.getStore();
+    List<KeyRange> scannedRanges = List.copyOf(ranges);
+    state.pipeline.runAfterApply(() ->
+        state.runInBackground(
+            () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback));
+  }
+
+  @Override
+  public void sendResponse(GatewayId gateway, Response response) {
+    state.pipeline.openEffects().addResponse(gateway, response);
+  }
+
+  @Override
+  public void sendJobEvent(GatewayId gateway, JobEvent event) {
+    state.pipeline.openEffects().addJobEvent(gateway, event);
+  }
+
+  @Override
+  public void sendSlotCommand(int slot, ByteString payload) {
+    state
+        .pipeline
+        .openEffects()
+        .addSlotCommand(SlotCommand.newBuilder().setSlot(slot).setPayload(payload).build());
+  }
+}

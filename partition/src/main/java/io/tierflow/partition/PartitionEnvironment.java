@@ -1,0 +1,54 @@
+package io.tierflow.partition;
+
+import io.tierflow.engine.Engine;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.protocol.RoutingTable;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.runtime.BatchTrigger;
+import io.tierflow.runtime.LoopContext;
+import java.util.function.Function;
+
+/** What the partition leaders of one event loop share. Confined to that loop. */
+final class PartitionEnvironment {
+  final LoopContext context;
+  final PartitionSettings settings;
+  final PartitionObserver observer;
+  final Function<EngineHost, Engine> engineFactory;
+  final RoutingTable routingTable = new RoutingTable();
+  final RecordLoader recordLoader;
+
+  /** One trigger for all partitions, so that they share each fsync and each write to a peer. */
+  final BatchTrigger proposalTrigger;
+
+  Metadata metadata = Metadata.getDefaultInstance();
+  boolean diskNearlyFull;
+
+  PartitionEnvironment(
+      LoopContext context,
+      PartitionSettings settings,
+      PartitionObserver observer,
+      Function<EngineHost, Engine> engineFactory,
+      Runnable proposeBatches) {
+    this.context = context;
+    this.settings = settings;
+    this.observer = observer;
+    this.engineFactory = engineFactory;
+    this.recordLoader = new RecordLoader(context);
+    this.proposalTrigger =
+        new BatchTrigger(context.loop(), settings.batchIntervalNanos(), proposeBatches);
+  }
+
+  long getMonotonicMillis() {
+    return context.loop().getMonotonicNanos() / 1_000_000;
+  }
+
+  /** Drops the message if no leader is known; every sender resends. */
+  void sendToLeader(int partitionId, Envelope envelope) {
+    LeaderHint leader = routingTable.getLeader(partitionId);
+    if (leader != null) {
+      context.network().send(leader.getNodeId(), envelope);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.tierflow.partition;
+
+import io.tierflow.engine.Engine;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.raft.LeaderSession;
+import io.tierflow.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * The partition leaders of one event loop, and the routing of their traffic. Confined to the loop.
+ */
+public final class PartitionHost {
+  static final long TICK_NANOS = 20_000_000;
+
+  private static final long MAX_HOLD_MILLIS = 500;
+  private static final long MAX_HELD_BYTES = 32 << 20;
+
+  /** A message for a partition that has elected this node, whose engine has not started yet. */
+  private record HeldMessage(
+      int partitionId, int fromNodeId, Envelope envelope, long deadlineMillis) {}
+
+  private final PartitionEnvironment environment;
+  private final Map<Integer, PartitionLeader> startingLeaders = new TreeMap<>();
+  private final Map<Integer, ActivePartition> activePartitions = new TreeMap<>();
+  private final Map<Integer, Long> lastEndedTermByPartition = new HashMap<>();
+  private final List<HeldMessage> heldMessages = new ArrayList<>();
+  private long heldBytes;
+
+  public PartitionHost(
+      LoopContext context,
+      PartitionSettings settings,
+      PartitionObserver observer,
+      Function<EngineHost, Engine> engineFactory) {
+    environment =
+        new PartitionEnvironment(context, settings, observer, engineFactory, this::proposeBatches);
+  }
+
+  public void start() {
+    environment.context.loop().schedule(TICK_NANOS, this::onTick);
+  }
+
+  /** The only way in which an engine starts. */
+  public LeaderSession.Listener onSessionStarted(LeaderSession session) {
+    PartitionLeader leader = new PartitionLeader(environment, session, new LeaderListener());
+    startingLeaders.put(session.getGroupId(), leader);
+    leader.loadState();
+    return leader;
+  }
+
+  /** Handles requests, slot commands and handoff messages for {@code partitionId}. */
+  public void onMessage(int partitionId, int fromNodeId, Envelope envelope) {
+    ActivePartition partition = activePartitions.get(partitionId);
+    if (partition != null) {
+      partition.onMessage(fromNodeId, envelope);
+    } else if (isAboutToLead(partitionId) && heldBytes < MAX_HELD_BYTES) {
+      heldBytes += envelope.getSerializedSize();
+      heldMessages.add(
+          new HeldMessage(
+              partitionId,
+              fromNodeId,
+              envelope,
+              environment.getMonotonicMillis() + MAX_HOLD_MILLIS));
+    } else {
+      refuseMessage(partitionId, fromNodeId, envelope);
+    }
+  }
+
+  public void onLeaderHint(LeaderHint hint) {
+    if (environment.routingTable.mergeLeader(hint)) {
+      notifyRoutingChanged(true);
+    }
+  }
+
+  public void onSlotOwner(SlotAssignment owner) {
+    if (environment.routingTable.mergeSlotOwner(owner)) {
+      notifyRoutingChanged(false);
+    }
+  }
+
+  public void onMetadata(Metadata metadata) {
+    environment.metadata = metadata;
+    if (environment.routingTable.mergeMetadata(metadata)) {
+      notifyRoutingChanged(false);
+    }
+    activePartitions.values().forEach(ActivePartition::onMetadataChanged);
+  }
+
+  /** While true, new instances and messages are refused, and all other commands are served. */
+  public void setDiskNearlyFull(boolean diskNearlyFull) {
+    environment.diskNearlyFull = diskNearlyFull;
+  }
+
+  public List<EngineStatus> getEngineStatuses() {
+    return activePartitions.values().stream().map(ActivePartition::getStatus).toList();
+  }
+
+  private boolean isAboutToLead(int partitionId) {
+    LeaderHint leader = environment.routingTable.getLeader(partitionId);
+    return leader != null
+        && leader.getNodeId() == environment.context.nodeId()
+        && leader.getTerm() > lastEndedTermByPartition.getOrDefault(partitionId, 0L);
+  }
+
+  private void refuseMessage(int partitionId, int fromNodeId, Envelope envelope) {
+    LeaderHint leader = environment.routingTable.getLeader(partitionId);
+    if (envelope.hasRequests()) {
+      List<Response> refusals =
+          envelope.getRequests().getRequestsList().stream()
+              .map(request ->
+                  RequestIntake.createResponse(request, Response.Status.NOT_LEADER).build())
+              .toList();
+      RequestIntake.sendRefusals(environment, fromNodeId, envelope.getRequests(), leader, refusals);
+    } else if (leader != null && leader.getNodeId() != environment.context.nodeId()) {
+      environment
+          .context
+          .network()
+          .send(fromNodeId, Envelope.newBuilder().setLeader(leader).build());
+    }
+  }
+
+  private void dispatchHeldMessages() {
+    List<HeldMessage> messages = List.copyOf(heldMessages);
+    heldMessages.clear();
+    for (HeldMessage held : messages) {
+      ActivePartition partition = activePartitions.get(held.partitionId());
+      if (partition != null) {
+        partition.onMessage(held.fromNodeId(), held.envelope());
+      } else if (isAboutToLead(held.partitionId())
+          && environment.getMonotonicMillis() < held.deadlineMillis()) {
+        heldMessages.add(held);
+        continue;
+      } else {
+        refuseMessage(held.partitionId(), held.fromNodeId(), held.envelope());
+      }
+      heldBytes -= held.envelope().getSerializedSize();
+    }
+  }
+
+  private void notifyRoutingChanged(boolean leaderChanged) {
+    activePartitions.values().forEach(partition -> partition.onRoutingChanged(leaderChanged));
+  }
+
+  private void proposeBatches() {
+    activePartitions.values().forEach(ActivePartition::proposeBatch);
+  }
+
+  private void onTick() {
+    environment.context.loop().schedule(TICK_NANOS, this::onTick);
+    List.copyOf(startingLeaders.values()).forEach(PartitionLeader::tryStartEngine);
+    dispatchHeldMessages();
+    long cacheBytes = environment.settings.cacheBytes() / Math.max(1, activePartitions.size());
+    activePartitions.values().forEach(partition -> partition.onTick(cacheBytes));
+  }
+
+  private final class LeaderListener implements PartitionLeader.Listener {
+    @Override
+    public void onEngineStarted(LeaderHint leader, ActivePartition partition) {
+      startingLeaders.remove(leader.getGroupId());
+      activePartitions.put(leader.getGroupId(), partition);
+      onLeaderHint(leader);
+      dispatchHeldMessages();
+    }
+
+    @Override
+    public void onLeadershipEnded(int partitionId, long term) {
+      startingLeaders.remove(partitionId);
+      activePartitions.remove(partitionId);
+      lastEndedTermByPartition.put(partitionId, term);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.tierflow.partition;
+
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.SlotRange;
+
+/**
+ * Receives the events of partition leaders on their event loop, for metrics and invariant checks.
+ */
+public interface PartitionObserver {
+  default void onEngineStarted(int partitionId, long term) {}
+
+  default void onEngineStopped(int partitionId, long term) {}
+
+  /** A batch's effects are about to be sent, {@code commitNanos} after its proposal. */
+  default void onEffectsReleased(int partitionId, long term, long commitNanos) {}
+
+  default void onSlotsAcquired(int partitionId, SlotRange slots, long epoch) {}
+
+  /** The release has committed. */
+  default void onSlotsReleased(int partitionId, SlotRange slots, long epoch) {}
+
+  /** The report describes committed state, and is meant for the control tier. */
+  default void onReport(GroupReport report) {}
+}

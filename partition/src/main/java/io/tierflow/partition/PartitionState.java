@@ -1,0 +1,75 @@
+package io.tierflow.partition;
+
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.SlotDirectoryRecord;
+import io.tierflow.raft.LeaderSession;
+import io.tierflow.runtime.LoopContext;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The state of one partition in one term. All of it is discarded when the term ends. */
+final class PartitionState {
+  final PartitionEnvironment environment;
+  final LeaderSession session;
+  final LeaderHint leader;
+  final PartitionCounters counters;
+  final PartitionClock clock;
+  final SlotDirectory directory;
+  final StateOverlay overlay;
+  final CommitPipeline pipeline;
+  final CommandScheduler scheduler;
+
+  /** Callbacks of blocking work check it; those of the session never run after its end. */
+  boolean ended;
+
+  PartitionState(
+      PartitionEnvironment environment,
+      LeaderSession session,
+      PartitionHeader header,
+      SlotDirectoryRecord slots) {
+    this.environment = environment;
+    this.session = session;
+    leader =
+        LeaderHint.newBuilder()
+            .setGroupId(session.getGroupId())
+            .setTerm(session.getTerm())
+            .setNodeId(environment.context.nodeId())
+            .build();
+    counters = new PartitionCounters();
+    counters.mergeHeader(header);
+    counters.deploymentSequence = header.getDeploymentSequence();
+    clock = new PartitionClock(environment, session, counters);
+    directory = new SlotDirectory(session.getGroupId(), slots);
+    overlay = new StateOverlay(session.getStore(), environment.recordLoader);
+    pipeline = new CommitPipeline(environment, session, counters, leader);
+    scheduler =
+        new CommandScheduler(environment.context, overlay, counters, clock, pipeline, directory);
+  }
+
+  int getPartitionId() {
+    return leader.getGroupId();
+  }
+
+  /** Runs {@code work} on the background pool, and {@code continuation} only if the term lasts. */
+  <T> void runInBackground(Supplier<T> work, Consumer<T> continuation) {
+    LoopContext context = environment.context;
+    context
+        .bindExecutor(context.backgroundPool())
+        .submit(
+            work,
+            result -> {
+              if (!ended) {
+                continuation.accept(result);
+              }
+            });
+  }
+
+  void runAfterCommit(Runnable action) {
+    pipeline.openEffects().addAction(action);
+  }
+
+  void writeDirectory() {
+    directory.writeTo(pipeline.openEntry());
+  }
+}

@@ -1,0 +1,56 @@
+package io.tierflow.partition;
+
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.LeaderSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The mutations of the next log entry. */
+final class PendingEntry {
+  /** Null where a later write to the same key replaced the mutation. */
+  private List<@Nullable Mutation> mutations = new ArrayList<>();
+
+  private int sizeBytes;
+  private long index = Long.MAX_VALUE;
+
+  /** Returns the mutation's position, for {@link #removeMutation}. */
+  int addMutation(Mutation mutation) {
+    mutations.add(mutation);
+    sizeBytes += mutation.getSerializedSize();
+    return mutations.size() - 1;
+  }
+
+  void removeMutation(int position) {
+    sizeBytes -= Objects.requireNonNull(mutations.set(position, null)).getSerializedSize();
+  }
+
+  boolean isEmpty() {
+    return mutations.isEmpty();
+  }
+
+  int getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Higher than every real index until the entry is proposed. */
+  long getIndex() {
+    return index;
+  }
+
+  MutationBatch propose(LeaderSession session) {
+    MutationBatch.Builder builder = MutationBatch.newBuilder();
+    for (Mutation mutation : mutations) {
+      if (mutation != null) {
+        builder.addMutations(mutation);
+      }
+    }
+    // Cached records keep this object for its index, and must not keep its contents alive.
+    mutations = List.of();
+    MutationBatch batch = builder.build();
+    index = session.propose(batch);
+    return batch;
+  }
+}

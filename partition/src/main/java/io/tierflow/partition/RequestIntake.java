@@ -1,0 +1,182 @@
+package io.tierflow.partition;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.Engine;
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.Transaction;
+import io.tierflow.protocol.RoutingTable;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestBatch;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.protocol.schema.SlotCommand;
+import io.tierflow.protocol.schema.SlotCommandBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns requests and slot commands into scheduled commands, or refuses them on arrival. */
+final class RequestIntake {
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private final PartitionState state;
+  private final Engine engine;
+  private final SlotLoadCounter loadCounter;
+
+  RequestIntake(PartitionState state, Engine engine, SlotLoadCounter loadCounter) {
+    this.state = state;
+    this.engine = engine;
+    this.loadCounter = loadCounter;
+  }
+
+  void acceptRequests(int fromNodeId, RequestBatch batch) {
+    GatewayId gateway = new GatewayId(fromNodeId, batch.getGatewayIncarnation());
+    if (batch.hasJobDemand()) {
+      engine.updateJobDemand(gateway, batch.getJobDemand());
+    }
+    List<Response> refusals = new ArrayList<>(0);
+    for (Request request : batch.getRequestsList()) {
+      Response.Status refusal = findRefusal(request);
+      if (refusal == null) {
+        loadCounter.countCommand(request.getSlot());
+        state.scheduler.submitCommand(new RequestCommand(gateway, request));
+      } else {
+        refusals.add(createResponse(request, refusal).build());
+      }
+    }
+    if (!refusals.isEmpty()) {
+      // These refusals depend on no workflow state, so they need no quorum round.
+      sendRefusals(state.environment, fromNodeId, batch, state.leader, refusals);
+    }
+  }
+
+  void acceptSlotCommands(int fromNodeId, SlotCommandBatch batch) {
+    for (SlotCommand command : batch.getCommandsList()) {
+      if (!exceedsQueueShare(100)) {
+        loadCounter.countCommand(command.getSlot());
+        state.scheduler.submitCommand(new RemoteSlotCommand(fromNodeId, command));
+      }
+    }
+  }
+
+  static Response.Builder createResponse(Request request, Response.Status status) {
+    return Response.newBuilder().setCallId(request.getCallId()).setStatus(status);
+  }
+
+  static void sendRefusals(
+      PartitionEnvironment environment,
+      int gatewayNodeId,
+      RequestBatch requests,
+      @Nullable LeaderHint leader,
+      List<Response> refusals) {
+    ResponseBatch.Builder batch =
+        ResponseBatch.newBuilder()
+            .setPartitionId(requests.getPartitionId())
+            .setGatewayIncarnation(requests.getGatewayIncarnation())
+            .addAllResponses(refusals);
+    if (leader != null) {
+      batch.setLeader(leader);
+    }
+    environment
+        .context
+        .network()
+        .send(gatewayNodeId, Envelope.newBuilder().setResponses(batch).build());
+  }
+
+  /** New instances are refused first, and commands that finish work last. */
+  private Response.@Nullable Status findRefusal(Request request) {
+    int queueSharePercent =
+        switch (request.getCommandCase()) {
+          case CREATE_INSTANCE -> 50;
+          case PUBLISH_MESSAGE, BROADCAST_SIGNAL -> 75;
+          default -> 100;
+        };
+    // A retry may only be asking for its stored result.
+    if (queueSharePercent < 100 && state.environment.diskNearlyFull && !request.getIsRetry()) {
+      return Response.Status.DISK_FULL;
+    }
+    return exceedsQueueShare(queueSharePercent) ? Response.Status.OVERLOADED : null;
+  }
+
+  private boolean exceedsQueueShare(int percent) {
+    long maxCount = state.environment.settings.maxQueuedCommands();
+    return state.scheduler.getCommandCount() * 100L >= maxCount * percent
+        || state.scheduler.getCommandBytes() * 100 >= MAX_QUEUED_BYTES * percent;
+  }
+
+  /** The result reflects uncommitted releases, so it may leave only as an effect. */
+  private @Nullable SlotAssignment findOtherOwner(int slot) {
+    SlotAssignment recorded = state.directory.getAssignment(slot);
+    SlotAssignment routed = state.environment.routingTable.getSlotOwner(slot);
+    SlotAssignment newest = recorded.getEpoch() > routed.getEpoch() ? recorded : routed;
+    int ownerId = newest.getPartitionId();
+    return ownerId == RoutingTable.UNKNOWN_PARTITION || ownerId == state.getPartitionId()
+        ? null
+        : newest;
+  }
+
+  private final class RequestCommand extends Command {
+    private final GatewayId gateway;
+    private final Request request;
+
+    RequestCommand(GatewayId gateway, Request request) {
+      super(
+          request.getSlot(),
+          request.hasPublishMessage() ? request.getPublishMessage().getCorrelationKey() : null,
+          request.getSerializedSize());
+      this.gateway = gateway;
+      this.request = request;
+    }
+
+    @Override
+    void execute(Transaction transaction) {
+      engine.executeRequest(gateway, request, transaction);
+    }
+
+    @Override
+    void onFailure(RuntimeException failure) {
+      sendResponse(
+          createResponse(request, Response.Status.INTERNAL)
+              .setErrorMessage("The command failed and was not applied: " + failure.getMessage()));
+    }
+
+    @Override
+    void onSlotNotOwned() {
+      Response.Builder response = createResponse(request, Response.Status.SLOT_NOT_OWNED);
+      SlotAssignment owner = findOtherOwner(slot);
+      sendResponse(owner == null ? response : response.setSlotOwner(owner));
+    }
+
+    private void sendResponse(Response.Builder response) {
+      state.pipeline.openEffects().addResponse(gateway, response.build());
+    }
+  }
+
+  private final class RemoteSlotCommand extends Command {
+    private final int fromNodeId;
+    private final ByteString payload;
+
+    RemoteSlotCommand(int fromNodeId, SlotCommand command) {
+      super(command.getSlot(), command.getSlot(), command.getPayload().size());
+      this.fromNodeId = fromNodeId;
+      this.payload = command.getPayload();
+    }
+
+    @Override
+    void execute(Transaction transaction) {
+      engine.executeSlotCommand(payload, transaction);
+    }
+
+    @Override
+    void onSlotNotOwned() {
+      SlotAssignment owner = findOtherOwner(slot);
+      if (owner != null) {
+        Envelope hint = Envelope.newBuilder().setSlotOwner(owner).build();
+        state.runAfterCommit(() -> state.environment.context.network().send(fromNodeId, hint));
+      }
+    }
+  }
+}
