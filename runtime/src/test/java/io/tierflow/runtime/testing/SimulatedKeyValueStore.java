@@ -1,0 +1,140 @@
+package io.tierflow.runtime.testing;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.KeyValueStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A key-value store in memory that can lose its unflushed writes. */
+public final class SimulatedKeyValueStore extends SortedRecords implements KeyValueStore {
+  private record Undo(ByteString key, @Nullable ByteString value) {}
+
+  private final ArrayDeque<List<Undo>> unflushedWrites = new ArrayDeque<>();
+  private Runnable writeListener = () -> {};
+  private long stateHash;
+  private boolean discarded;
+
+  @Override
+  public void write(List<MutationBatch> batches) {
+    if (discarded) {
+      return;
+    }
+    List<Undo> undoLog = new ArrayList<>();
+    for (MutationBatch batch : batches) {
+      for (Mutation mutation : batch.getMutationsList()) {
+        if (mutation.hasRangeEnd()) {
+          List.copyOf(getRange(mutation.getKey(), mutation.getRangeEnd()))
+              .forEach(record -> undoLog.add(setValue(record.key(), null)));
+        } else {
+          undoLog.add(
+              setValue(mutation.getKey(), mutation.hasValue() ? mutation.getValue() : null));
+        }
+      }
+    }
+    unflushedWrites.add(undoLog);
+    writeListener.run();
+  }
+
+  @Override
+  public void flush() {
+    unflushedWrites.clear();
+  }
+
+  @Override
+  public Snapshot createSnapshot() {
+    return new SnapshotView();
+  }
+
+  @Override
+  public long estimateSizeBytes() {
+    return records.values().stream().mapToLong(SortedRecords::getSizeBytes).sum();
+  }
+
+  /** Returns all records in key order. */
+  public List<KeyValue> getRecords() {
+    return List.copyOf(records.values());
+  }
+
+  /** Returns a hash of the records outside the Raft namespace, in constant time. */
+  public long getStateHash() {
+    return stateHash;
+  }
+
+  /** Reverts a random suffix of the unflushed writes: most often all of them. */
+  public void crash(RandomGenerator random) {
+    int keptCount = random.nextBoolean() ? 0 : random.nextInt(unflushedWrites.size() + 1);
+    while (unflushedWrites.size() > keptCount) {
+      unflushedWrites.removeLast().reversed().forEach(undo -> setValue(undo.key, undo.value));
+    }
+    flush();
+  }
+
+  void setWriteListener(Runnable listener) {
+    writeListener = listener;
+  }
+
+  void discard() {
+    discarded = true;
+    records.clear();
+    unflushedWrites.clear();
+    stateHash = 0;
+  }
+
+  SimulatedKeyValueStore createCopy() {
+    SimulatedKeyValueStore copy = new SimulatedKeyValueStore();
+    copy.records.putAll(records);
+    copy.unflushedWrites.addAll(unflushedWrites);
+    copy.stateHash = stateHash;
+    return copy;
+  }
+
+  private Undo setValue(ByteString key, @Nullable ByteString value) {
+    KeyValue previous =
+        value == null
+            ? records.remove(key.toByteArray())
+            : records.put(key.toByteArray(), new KeyValue(key, value));
+    ByteString previousValue = previous == null ? null : previous.value();
+    if (key.size() < 2 || StorageKeys.getSlotOrNamespace(key) != StorageKeys.RAFT_NAMESPACE) {
+      stateHash += hashRecord(key, value) - hashRecord(key, previousValue);
+    }
+    return new Undo(key, previousValue);
+  }
+
+  private static long hashRecord(ByteString key, @Nullable ByteString value) {
+    if (value == null) {
+      return 0;
+    }
+    long hash = (((long) key.hashCode() << 32) + value.hashCode()) * 0x9E3779B97F4A7C15L;
+    return hash ^ (hash >>> 31);
+  }
+
+  private final class SnapshotView extends SortedRecords implements Snapshot {
+    SnapshotView() {
+      records.putAll(SimulatedKeyValueStore.this.records);
+    }
+
+    @Override
+    public @Nullable ByteString get(ByteString key) {
+      return discarded ? null : super.get(key);
+    }
+
+    @Override
+    Collection<KeyValue> getRange(ByteString start, ByteString end) {
+      return discarded ? List.of() : super.getRange(start, end);
+    }
+
+    /** A read that is still queued finds the snapshot empty, so its result must be ignored. */
+    @Override
+    public void close() {
+      records.clear();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tierflow.runtime.testing;
+
+import io.tierflow.runtime.StateStorage;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+import java.util.random.RandomGenerator;
+
+/** The key-value stores of one machine. Call {@link #crash} whenever its process ends. */
+public final class SimulatedStateStorage implements StateStorage {
+  private final RandomGenerator random;
+  private final TreeMap<Integer, SimulatedKeyValueStore> stores = new TreeMap<>();
+  private final TreeMap<Integer, SimulatedKeyValueStore> stagingStores = new TreeMap<>();
+  private ObjIntConsumer<SimulatedKeyValueStore> writeListener = (_, _) -> {};
+
+  public SimulatedStateStorage(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** The listener receives a group's current store and id after each write and promotion. */
+  public void setWriteListener(ObjIntConsumer<SimulatedKeyValueStore> listener) {
+    writeListener = listener;
+  }
+
+  /** Returns the current stores by group id. */
+  public SortedMap<Integer, SimulatedKeyValueStore> getStores() {
+    return Collections.unmodifiableSortedMap(stores);
+  }
+
+  /** Each store keeps a prefix of its writes that includes its last flush. */
+  public void crash() {
+    discardAll(stagingStores);
+    stores.values().forEach(store -> store.crash(random));
+  }
+
+  public void wipe() {
+    discardAll(stagingStores);
+    discardAll(stores);
+  }
+
+  /** Returns a backup, which like a crash holds a prefix of each store's unflushed writes. */
+  public SimulatedStateStorage createCopy() {
+    SimulatedStateStorage copy = new SimulatedStateStorage(random);
+    copy.restoreFrom(this);
+    copy.crash();
+    return copy;
+  }
+
+  public void restoreFrom(SimulatedStateStorage backup) {
+    wipe();
+    backup.stores.forEach((groupId, store) -> installStore(groupId, store.createCopy()));
+  }
+
+  @Override
+  public SimulatedKeyValueStore openStore(int groupId) {
+    if (!stores.containsKey(groupId)) {
+      installStore(groupId, new SimulatedKeyValueStore());
+    }
+    return stores.get(groupId);
+  }
+
+  @Override
+  public SimulatedKeyValueStore createStagingStore(int groupId) {
+    discardStore(stagingStores, groupId);
+    return stagingStores.computeIfAbsent(groupId, _ -> new SimulatedKeyValueStore());
+  }
+
+  @Override
+  public SimulatedKeyValueStore promoteStagingStore(int groupId) {
+    SimulatedKeyValueStore store = stagingStores.remove(groupId);
+    if (store == null) {
+      throw new IllegalStateException("Group " + groupId + " has no staging store");
+    }
+    store.flush();
+    discardStore(stores, groupId);
+    installStore(groupId, store);
+    writeListener.accept(store, groupId);
+    return store;
+  }
+
+  @Override
+  public void deleteStores(int groupId) {
+    discardStore(stagingStores, groupId);
+    discardStore(stores, groupId);
+  }
+
+  private void installStore(int groupId, SimulatedKeyValueStore store) {
+    store.setWriteListener(() -> writeListener.accept(store, groupId));
+    stores.put(groupId, store);
+  }
+
+  private static void discardStore(Map<Integer, SimulatedKeyValueStore> from, int groupId) {
+    SimulatedKeyValueStore store = from.remove(groupId);
+    if (store != null) {
+      store.discard();
+    }
+  }
+
+  private static void discardAll(Map<Integer, SimulatedKeyValueStore> from) {
+    from.values().forEach(SimulatedKeyValueStore::discard);
+    from.clear();
+  }
+}
