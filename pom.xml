@@ -35,6 +35,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- javac stops at the first file with a warning; -Djavac.warnings=-g lists all of them. -->
+    <javac.warnings>-Werror</javac.warnings>
     <camunda.version>8.9.0</camunda.version>
     <protobuf.version>4.36.2</protobuf.version>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
@@ -194,7 +196,7 @@
         <configuration>
           <compilerArgs>
             <arg>-Xlint:all,-processing,-classfile,-serial</arg>
-            <arg>-Werror</arg>
+            <arg>${javac.warnings}</arg>
           </compilerArgs>
         </configuration>
         <executions>

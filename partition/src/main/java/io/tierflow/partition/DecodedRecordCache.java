@@ -35,7 +35,7 @@ final class DecodedRecordCache {
 
   /** Runs {@code waiter} once {@link #getDecoded} has a result for {@code key}. */
   void decodeRecord(ByteString key, Supplier<Object> decoder, Runnable waiter) {
-    List<Runnable> waiters = waitersByKey.computeIfAbsent(key, unused -> new ArrayList<>());
+    List<Runnable> waiters = waitersByKey.computeIfAbsent(key, _ -> new ArrayList<>());
     waiters.add(waiter);
     if (waiters.size() > 1) {
       return;

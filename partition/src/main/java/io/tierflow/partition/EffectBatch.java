@@ -90,7 +90,7 @@ final class EffectBatch {
     for (SlotCommand command : slotCommands) {
       int partitionId = environment.routingTable.getPartitionId(command.getSlot());
       if (partitionId != RoutingTable.UNKNOWN_PARTITION) {
-        commandsByPartition.computeIfAbsent(partitionId, unused -> new ArrayList<>()).add(command);
+        commandsByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(command);
       }
     }
     commandsByPartition.forEach((partitionId, commands) -> {

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command. Nothing outside it changes before {@link #commitTo}. */
 final class OverlayTransaction implements Transaction {
-  private static final StateMiss STATE_MISS = new StateMiss();
-
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
   private final PartitionCounters counters;
@@ -149,7 +147,7 @@ final class OverlayTransaction implements Transaction {
       awaitResolution.accept(onMissResolved);
       prefetchKeys.forEach(this::readCell);
     }
-    return STATE_MISS;
+    return new StateMiss();
   }
 
   private void addMutation(Mutation mutation) {
