@@ -29,7 +29,13 @@ public final class ControlPlane {
   public void onConnectionReset(int nodeId) {}
 
   public LeaderSession.Listener onSessionStarted(LeaderSession session) {
-    throw new UnsupportedOperationException("The control leader is not implemented");
+    return new LeaderSession.Listener() {
+      @Override
+      public void onProgress() {}
+
+      @Override
+      public void onSessionEnded(String reason) {}
+    };
   }
 
   public void reportGroup(GroupReport report) {}
