@@ -1,12 +1,44 @@
 package io.tierflow.bpmn;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.ProcessCompiler;
+import io.tierflow.bpmn.xml.BpmnXmlParser;
+import io.tierflow.bpmn.xml.DesignTimeValidation;
+import io.tierflow.bpmn.xml.ModelException;
+import io.tierflow.bpmn.xml.XmlElement;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Compiles BPMN 2.0 XML to executable graphs. Thread-safe and deterministic. */
 public final class BpmnCompiler {
   /** The largest accepted resource. */
   public static final int MAX_RESOURCE_BYTES = 4 * 1024 * 1024;
+
+  private static final String WARM_UP_MODEL =
+      """
+      <definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL"
+          xmlns:zeebe="http://camunda.org/schema/zeebe/1.0" targetNamespace="warm-up">
+        <process id="process" isExecutable="true">
+          <startEvent id="start">
+            <timerEventDefinition>
+              <timeDate>=if count([1]) + 1 > 1 then now() + duration("PT1S") else a.b</timeDate>
+            </timerEventDefinition>
+          </startEvent>
+          <sequenceFlow id="flow" sourceRef="start" targetRef="task"/>
+          <serviceTask id="task">
+            <extensionElements>
+              <zeebe:taskDefinition type="job"/>
+              <zeebe:ioMapping>
+                <zeebe:output source="=a = 1 and modulo(b * 2 + 1, 3) > 0" target="c"/>
+              </zeebe:ioMapping>
+            </extensionElements>
+          </serviceTask>
+        </process>
+      </definitions>
+      """;
 
   private BpmnCompiler() {}
 
@@ -16,14 +48,50 @@ public final class BpmnCompiler {
    */
   public static List<ExecutableProcess> compile(String resourceName, byte[] xml)
       throws InvalidModelException {
-    if (xml.length > MAX_RESOURCE_BYTES) {
-      return List.of();
-    }
-    throw new InvalidModelException(resourceName, "the compiler is not implemented yet");
+    return compileResource(resourceName, xml, true);
   }
 
   /**
-   * Loads the XML schema and the FEEL parser, so that the first deployment does not wait for them.
+   * Compiles a resource that {@link #compile} has accepted before, with the same result. It skips
+   * the design-time validators, whose cost is quadratic in the size of the model.
    */
-  public static void warmUp() {}
+  public static List<ExecutableProcess> compileDeployed(String resourceName, byte[] xml)
+      throws InvalidModelException {
+    return compileResource(resourceName, xml, false);
+  }
+
+  /**
+   * Loads the XML schema and FEEL, so that the first deployment or failover does not wait for them.
+   */
+  public static void warmUp() {
+    try {
+      compile("warm-up", WARM_UP_MODEL.getBytes(UTF_8));
+    } catch (InvalidModelException e) {
+      throw new IllegalStateException("The warm-up model is invalid", e);
+    }
+  }
+
+  static List<ExecutableProcess> compileResource(
+      String resourceName, byte[] xml, boolean validating) throws InvalidModelException {
+    if (xml.length > MAX_RESOURCE_BYTES) {
+      throw new InvalidModelException(
+          resourceName, "it has " + xml.length + " bytes; the limit is " + MAX_RESOURCE_BYTES);
+    }
+    try {
+      XmlElement definitions = BpmnXmlParser.parseDefinitions(xml);
+      if (validating) {
+        DesignTimeValidation.validateDefinitions(definitions);
+      }
+      List<ExecutableProcess> processes = new ArrayList<>();
+      for (XmlElement child : definitions.getChildren()) {
+        if (child.getType().equals("process")
+            && Boolean.parseBoolean(child.getAttribute("isExecutable"))) {
+          processes.add(ProcessCompiler.compileProcess(child));
+        }
+      }
+      return List.copyOf(processes);
+    } catch (ModelException e) {
+      throw new InvalidModelException(resourceName, requireNonNull(e.getMessage()));
+    }
+  }
 }

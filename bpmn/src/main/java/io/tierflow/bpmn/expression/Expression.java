@@ -1,23 +1,47 @@
 package io.tierflow.bpmn.expression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tierflow.bpmn.json.InvalidJsonException;
+import io.tierflow.bpmn.json.JsonDocuments;
+import java.math.BigDecimal;
 import java.util.List;
+import org.camunda.feel.syntaxtree.ConstString;
+import org.camunda.feel.syntaxtree.Ref;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An attribute of a model: FEEL if its text starts with {@code =}, otherwise a constant string.
- * Immutable and thread-safe. A result depends only on the variables and on {@code nowMillis}.
+ * Immutable and thread-safe. A result depends only on the lookup and on {@code nowMillis}.
+ *
+ * <p>Returned arrays may be shared with the lookup or between calls, so never modify them.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Expression {
-  private final String text;
+  private static final int MAX_QUOTED_LENGTH = 120;
 
-  private Expression(String text) {
+  private final String text;
+  private final FeelSyntax syntax;
+  private final @Nullable DirectNode directNode;
+  private final @Nullable String constantString;
+
+  private Expression(String text, FeelSyntax syntax) {
     this.text = text;
+    this.syntax = syntax;
+    this.directNode = DirectCompiler.compile(syntax);
+    this.constantString = syntax.root() instanceof ConstString constant ? constant.value() : null;
   }
 
   /** Parses an attribute's text. */
   public static Expression parse(String text) throws InvalidExpressionException {
-    return new Expression(text);
+    if (!text.startsWith("=")) {
+      return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1));
+    }
+    try {
+      return new Expression(text, FeelSyntax.parse(text.substring(1)));
+    } catch (InvalidExpressionException e) {
+      throw new InvalidExpressionException(
+          "expression '" + abbreviate(text, MAX_QUOTED_LENGTH) + "' is invalid: " + e.getMessage());
+    }
   }
 
   /** Returns the text as written in the model. */
@@ -27,43 +51,131 @@ public final class Expression {
 
   /** Returns the string if the expression is a constant string, otherwise null. */
   public @Nullable String getConstantString() {
-    return text.startsWith("=") ? null : text;
+    return constantString;
   }
 
   /** Returns the names that an evaluation may pass to the lookup, sorted. */
   public List<String> getVariableNames() {
-    return List.of();
+    return syntax.variableNames();
+  }
+
+  /**
+   * Returns {@code a} if the expression is {@code a} or a path such as {@code a.b}, otherwise null.
+   */
+  public @Nullable String getPathRoot() {
+    return syntax.root() instanceof Ref reference ? reference.names().head() : null;
   }
 
   /** Returns the result as raw JSON; an undefined variable gives JSON null. */
   public byte[] evaluate(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    byte[] result = directNode == null ? null : directNode.evaluateJson(lookup);
+    if (result != null) {
+      return result;
+    }
+    FeelEvaluation.Outcome outcome = FeelEvaluation.evaluate(syntax, lookup, nowMillis);
+    byte[] interpreted = outcome.json();
+    if (interpreted == null) {
+      throw createFailure("failed: " + outcome.problem());
+    }
+    return interpreted;
   }
 
   /** Returns the result, which must be a boolean. */
   public boolean evaluateBoolean(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    return RawJson.isTrue(evaluateAs(RawJson.Type.BOOLEAN, lookup, nowMillis));
   }
 
-  /** Returns the result, which must be a string. */
+  /** Returns the result, which must be a string or a temporal value, as a string. */
   public String evaluateString(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    return constantString != null
+        ? constantString
+        : RawJson.decodeString(evaluateAs(RawJson.Type.STRING, lookup, nowMillis));
   }
 
   /** Returns a string result, or the canonical text of a number, so that 42 and "42" agree. */
   public String evaluateCorrelationKey(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    return evaluateScalarText("a string or a number", lookup, nowMillis);
   }
 
   /** Returns the raw items of the result, which must be a list. */
   public List<byte[]> evaluateList(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    try {
+      return JsonDocuments.splitArray(evaluateAs(RawJson.Type.LIST, lookup, nowMillis));
+    } catch (InvalidJsonException e) {
+      throw createFailure("failed: " + e.getMessage());
+    }
   }
 
   /** Returns the result, which must be a 32-bit integer or a string that holds one. */
   public int evaluateInteger(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    try {
+      return Integer.parseInt(
+          constantString != null
+              ? constantString
+              : evaluateScalarText("an integer", lookup, nowMillis));
+    } catch (NumberFormatException e) {
+      throw createFailure("must be a 32-bit integer");
+    }
+  }
+
+  /** Returns an exception whose message is this expression followed by {@code problem}. */
+  public EvaluationException createFailure(String problem) {
+    return new EvaluationException(
+        "Expression '" + abbreviate(text, MAX_QUOTED_LENGTH) + "' " + problem);
+  }
+
+  @Override
+  public String toString() {
+    return text;
+  }
+
+  static String abbreviate(String text, int maxLength) {
+    return text.length() <= maxLength
+        ? text
+        : text.substring(0, text.offsetByCodePoints(maxLength - 1, 1)) + "...";
+  }
+
+  private String evaluateScalarText(String expected, VariableLookup lookup, long nowMillis)
+      throws EvaluationException {
+    byte[] result = evaluate(lookup, nowMillis);
+    return switch (RawJson.getType(result)) {
+      case STRING -> RawJson.decodeString(result);
+      case NUMBER -> formatNumber(result);
+      default -> throw createTypeFailure(expected, result, lookup, nowMillis);
+    };
+  }
+
+  private String formatNumber(byte[] number) throws EvaluationException {
+    long integer = RawJson.parseLong(number);
+    try {
+      return integer != RawJson.NOT_LONG
+          ? Long.toString(integer)
+          : FeelJson.formatNumber(new BigDecimal(new String(number, UTF_8)));
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw createFailure("is a number whose exponent is out of range");
+    }
+  }
+
+  private byte[] evaluateAs(RawJson.Type type, VariableLookup lookup, long nowMillis)
+      throws EvaluationException {
+    byte[] result = evaluate(lookup, nowMillis);
+    if (RawJson.getType(result) != type) {
+      throw createTypeFailure(type.description, result, lookup, nowMillis);
+    }
+    return result;
+  }
+
+  /** Evaluates again with feel-engine, which can say why a result is null. */
+  private EvaluationException createTypeFailure(
+      String expected, byte[] result, VariableLookup lookup, long nowMillis) {
+    String cause = FeelEvaluation.evaluate(syntax, lookup, nowMillis).problem();
+    return createFailure(
+        "must be "
+            + expected
+            + ", but is "
+            + RawJson.getType(result).description
+            + (cause == null ? "" : " (" + cause + ")"));
   }
 }

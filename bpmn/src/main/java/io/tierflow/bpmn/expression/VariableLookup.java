@@ -2,6 +2,7 @@ package io.tierflow.bpmn.expression;
 
 import io.tierflow.bpmn.json.JsonVariable;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The variables visible from one scope. */
@@ -16,6 +17,14 @@ public interface VariableLookup {
    */
   byte @Nullable [] getVariable(String name);
 
+  /**
+   * Supplies the bits of FEEL's {@code uuid()} and {@code random number()}. Override it with a
+   * seeded generator to make these two functions repeatable.
+   */
+  default long nextRandomLong() {
+    return ThreadLocalRandom.current().nextLong();
+  }
+
   /** Returns a lookup over the given variables. */
   static VariableLookup of(List<JsonVariable> variables) {
     return EMPTY.withOverlay(variables);
@@ -23,13 +32,22 @@ public interface VariableLookup {
 
   /** Returns a lookup in which {@code variables}, a live view, shadow this lookup's. */
   default VariableLookup withOverlay(List<JsonVariable> variables) {
-    return name -> {
-      for (int index = variables.size() - 1; index >= 0; index--) {
-        if (variables.get(index).name().equals(name)) {
-          return variables.get(index).value();
+    VariableLookup base = this;
+    return new VariableLookup() {
+      @Override
+      public byte @Nullable [] getVariable(String name) {
+        for (int index = variables.size() - 1; index >= 0; index--) {
+          if (variables.get(index).name().equals(name)) {
+            return variables.get(index).value();
+          }
         }
+        return base.getVariable(name);
       }
-      return getVariable(name);
+
+      @Override
+      public long nextRandomLong() {
+        return base.nextRandomLong();
+      }
     };
   }
 }

@@ -5,17 +5,27 @@ import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.VariableLookup;
 
 /** The {@code timeDuration}, {@code timeDate} or {@code timeCycle} of a timer event. */
-@SuppressWarnings("DoNotCallSuggester")
 public record TimerDefinition(Kind kind, Expression expression) {
   /** The BPMN element that holds the expression. */
   public enum Kind {
-    DURATION,
-    DATE,
-    CYCLE
+    DURATION("an ISO 8601 duration such as PT15M"),
+    DATE("an ISO 8601 date and time with an offset, such as 2030-01-31T12:00:00Z"),
+    CYCLE("an ISO 8601 repeating interval such as R3/PT15M, or a cron expression with six fields");
+
+    final String expectedFormat;
+
+    Kind(String expectedFormat) {
+      this.expectedFormat = expectedFormat;
+    }
   }
 
   /** Evaluates the timer when its element is activated at {@code nowMillis}. */
   public TimerSchedule evaluate(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    throw new EvaluationException("not implemented yet");
+    TimerSchedule schedule =
+        TimerSchedule.tryParse(kind, expression.evaluateString(lookup, nowMillis).strip());
+    if (schedule == null) {
+      throw expression.createFailure("must be " + kind.expectedFormat);
+    }
+    return schedule;
   }
 }

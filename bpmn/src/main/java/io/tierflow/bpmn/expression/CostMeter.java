@@ -1,0 +1,123 @@
+package io.tierflow.bpmn.expression;
+
+import io.tierflow.bpmn.json.JsonDocuments;
+import java.math.BigDecimal;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.camunda.feel.syntaxtree.Val;
+import org.camunda.feel.syntaxtree.ValContext;
+import org.camunda.feel.syntaxtree.ValList;
+import org.camunda.feel.syntaxtree.ValNumber;
+import org.camunda.feel.syntaxtree.ValString;
+import org.jspecify.annotations.Nullable;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * The cost budget of one evaluation. It counts operations, not time, so a result does not depend on
+ * the machine. One unit is one list item or {@link #CHARACTERS_PER_UNIT} characters visited.
+ */
+final class CostMeter {
+  static final long BUDGET = 1_000_000;
+  static final int STEP_COST = 10;
+  static final int CHARACTERS_PER_UNIT = 8;
+
+  /** The exponent range of IEEE 754 decimal128, on which FEEL numbers are based. */
+  static final int MAX_SCALE = 6_176;
+
+  private static final long MAX_VALUE_SIZE = 600_000;
+
+  /** Leaves one level for the document that holds the value. */
+  private static final int MAX_VALUE_DEPTH = JsonDocuments.MAX_NESTING_DEPTH - 1;
+
+  private record Extent(long size, int depth) {}
+
+  /** Containers share items, so an unmemoised traversal could take exponential time. */
+  private final IdentityHashMap<Val, Extent> containerExtents = new IdentityHashMap<>();
+
+  private long remaining = BUDGET;
+  private @Nullable LimitExceededException failure;
+
+  void charge(long cost) {
+    remaining -= Math.min(cost, BUDGET + 1);
+    require(remaining >= 0, "its cost exceeds the limit of " + BUDGET + " units");
+  }
+
+  /**
+   * Aborts unless {@code condition} holds. Repeats an earlier abort, which {@code sort()} catches.
+   */
+  void require(boolean condition, String problem) {
+    if (!condition && failure == null) {
+      failure = new LimitExceededException(problem);
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Checks a value against the limits and returns the cost of traversing it. */
+  long measureSize(Val value) {
+    return measureExtent(value, 0).size();
+  }
+
+  static boolean isInRange(BigDecimal number) {
+    return Math.abs((long) number.scale()) <= MAX_SCALE && number.precision() <= MAX_SCALE;
+  }
+
+  private Extent measureExtent(Val value, int level) {
+    Extent extent =
+        switch (value) {
+          case ValString string -> new Extent(measureText(string.value().length()), 0);
+          case ValNumber number -> {
+            BigDecimal decimal = number.value().bigDecimal();
+            require(
+                isInRange(decimal), "a number has an exponent or a precision above " + MAX_SCALE);
+            yield new Extent(measureText(decimal.precision()), 0);
+          }
+          case ValList _, ValContext _ -> measureContainer(value, level);
+          default -> new Extent(1, 0);
+        };
+    require(
+        extent.size() <= MAX_VALUE_SIZE,
+        "a value exceeds the size limit of " + MAX_VALUE_SIZE + " units");
+    checkDepth(extent.depth());
+    return extent;
+  }
+
+  private Extent measureContainer(Val container, int level) {
+    Extent known = containerExtents.get(container);
+    if (known != null) {
+      return known;
+    }
+    checkDepth(level);
+    long size = 1;
+    Iterable<Val> children;
+    if (container instanceof ValContext context) {
+      Map<String, Val> entries = FeelJson.getEntries(context);
+      for (String key : entries.keySet()) {
+        size += measureText(key.length());
+      }
+      children = entries.values();
+    } else {
+      children = CollectionConverters.asJava(((ValList) container).itemsAsSeq());
+    }
+    int depth = 1;
+    for (Val child : children) {
+      charge(1);
+      Extent extent = measureExtent(child, level + 1);
+      size += extent.size();
+      depth = Math.max(depth, extent.depth() + 1);
+    }
+    Extent extent = new Extent(size, depth);
+    containerExtents.put(container, extent);
+    return extent;
+  }
+
+  private void checkDepth(int depth) {
+    require(
+        depth <= MAX_VALUE_DEPTH, "a value is nested deeper than " + MAX_VALUE_DEPTH + " levels");
+  }
+
+  private static long measureText(int length) {
+    return 1L + length / CHARACTERS_PER_UNIT;
+  }
+}

@@ -1,0 +1,100 @@
+package io.tierflow.bpmn.expression;
+
+import io.tierflow.bpmn.json.JsonVariable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.camunda.feel.api.EvaluationFailureType;
+import org.camunda.feel.context.VariableProvider;
+import org.camunda.feel.impl.interpreter.EvalContext;
+import org.camunda.feel.impl.interpreter.EvaluationFailureCollector;
+import org.camunda.feel.syntaxtree.Val;
+import org.camunda.feel.syntaxtree.ValError;
+import org.camunda.feel.syntaxtree.ValFatalError;
+import org.jspecify.annotations.Nullable;
+import scala.collection.immutable.VectorMap;
+import scala.collection.immutable.VectorMap$;
+
+/** One evaluation by feel-engine's interpreter. */
+final class FeelEvaluation extends EvaluationFailureCollector {
+  private static final int MAX_WARNING_LENGTH = 200;
+
+  private final CostMeter meter = new CostMeter();
+  private @Nullable String firstWarning;
+  private @Nullable String failedAssertion;
+
+  /**
+   * The outcome of an evaluation.
+   *
+   * @param json the result, or null if the evaluation failed
+   * @param problem why it failed, or else the first problem that FEEL turned into a null value
+   */
+  record Outcome(byte @Nullable [] json, @Nullable String problem) {}
+
+  private FeelEvaluation() {}
+
+  static Outcome evaluate(FeelSyntax syntax, VariableLookup lookup, long nowMillis) {
+    // All lookups come first: an exception from the lookup must not pass through feel-engine.
+    List<JsonVariable> variables = new ArrayList<>();
+    for (String name : syntax.variableNames()) {
+      byte[] value = lookup.getVariable(name);
+      if (value != null) {
+        variables.add(new JsonVariable(name, value));
+      }
+    }
+    try {
+      return new FeelEvaluation().interpret(syntax, variables, lookup, nowMillis);
+    } catch (LimitExceededException e) {
+      return new Outcome(null, e.getMessage());
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      // Built-in functions throw on some arguments, and java.util.regex recurses per repetition.
+      return new Outcome(null, "an operation failed with " + e.getClass().getSimpleName());
+    }
+  }
+
+  private Outcome interpret(
+      FeelSyntax syntax, List<JsonVariable> variables, VariableLookup lookup, long nowMillis)
+      throws IOException {
+    FeelJson converter = new FeelJson();
+    VectorMap<String, Object> values = VectorMap$.MODULE$.empty();
+    for (JsonVariable variable : variables) {
+      meter.charge(variable.value().length / CostMeter.CHARACTERS_PER_UNIT);
+      values = values.updated(variable.name(), converter.readValue(variable.value()));
+    }
+    EvalContext context =
+        new EvalContext(
+            FeelJson.VALUE_MAPPER,
+            new VariableProvider.StaticVariableProvider(values),
+            new FeelFunctions(meter, lookup, nowMillis),
+            this);
+    Val result = new MeteredInterpreter(meter).eval(syntax.root(), context);
+    if (failedAssertion != null) {
+      return new Outcome(null, "assertion failed: " + failedAssertion);
+    }
+    if (result instanceof ValFatalError fatal) {
+      return new Outcome(null, fatal.error());
+    }
+    return new Outcome(
+        result instanceof ValError ? null : converter.writeValue(result), firstWarning);
+  }
+
+  /** Keeps only messages that quote no variable values, because incidents are displayed. */
+  @Override
+  public void addFailure(EvaluationFailureType type, String message) {
+    meter.charge(CostMeter.STEP_COST + message.length() / CostMeter.CHARACTERS_PER_UNIT);
+    String shortMessage = Expression.abbreviate(message, MAX_WARNING_LENGTH);
+    if (type instanceof EvaluationFailureType.ASSERT_FAILURE$ && failedAssertion == null) {
+      failedAssertion = shortMessage;
+    }
+    if (firstWarning == null) {
+      firstWarning =
+          switch (type) {
+            case EvaluationFailureType.NO_VARIABLE_FOUND$ _,
+                EvaluationFailureType.NO_FUNCTION_FOUND$ _,
+                EvaluationFailureType.NO_CONTEXT_ENTRY_FOUND$ _ ->
+                shortMessage;
+            default -> type.toString();
+          };
+    }
+  }
+}

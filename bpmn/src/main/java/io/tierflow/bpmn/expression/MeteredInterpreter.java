@@ -1,0 +1,116 @@
+package io.tierflow.bpmn.expression;
+
+import org.camunda.feel.impl.interpreter.EvalContext;
+import org.camunda.feel.impl.interpreter.FeelInterpreter;
+import org.camunda.feel.syntaxtree.Addition;
+import org.camunda.feel.syntaxtree.Comparison;
+import org.camunda.feel.syntaxtree.ConstNumber;
+import org.camunda.feel.syntaxtree.EveryItem;
+import org.camunda.feel.syntaxtree.Exp;
+import org.camunda.feel.syntaxtree.Filter;
+import org.camunda.feel.syntaxtree.For;
+import org.camunda.feel.syntaxtree.FunctionInvocation;
+import org.camunda.feel.syntaxtree.In;
+import org.camunda.feel.syntaxtree.IterationContext;
+import org.camunda.feel.syntaxtree.QualifiedFunctionInvocation;
+import org.camunda.feel.syntaxtree.SomeItem;
+import org.camunda.feel.syntaxtree.UnaryTestExpression;
+import org.camunda.feel.syntaxtree.Val;
+import org.camunda.feel.syntaxtree.ValList;
+import org.camunda.feel.syntaxtree.ValNumber;
+import org.jspecify.annotations.Nullable;
+import scala.Tuple2;
+
+/** feel-engine's interpreter, which calls {@link #eval} for every node, under a cost budget. */
+final class MeteredInterpreter extends FeelInterpreter {
+  /** Reached well before a 1 MiB stack overflows, which would depend on the JIT compiler. */
+  private static final int MAX_STACK_WEIGHT = 256;
+
+  /** Calls and loops use several times the stack of an operator. */
+  private static final int HEAVY_STACK_WEIGHT = 4;
+
+  private final CostMeter meter;
+  private int stackWeight;
+  private @Nullable Exp parent;
+
+  /** The product of the sizes of the lists that {@link #parent} iterates over, so far. */
+  private long combinationCount;
+
+  MeteredInterpreter(CostMeter meter) {
+    super(FeelJson.VALUE_MAPPER);
+    this.meter = meter;
+  }
+
+  @Override
+  public Val eval(Exp expression, EvalContext context) {
+    meter.charge(CostMeter.STEP_COST);
+    int weight = getStackWeight(expression);
+    meter.require(stackWeight + weight <= MAX_STACK_WEIGHT, "its recursion or nesting is too deep");
+    Exp savedParent = parent;
+    long savedCombinationCount = combinationCount;
+    parent = expression;
+    combinationCount = 1;
+    stackWeight += weight;
+    Val result;
+    try {
+      result =
+          expression instanceof IterationContext range
+              ? evaluateRange(range, context)
+              : super.eval(expression, context);
+    } finally {
+      stackWeight -= weight;
+      parent = savedParent;
+      combinationCount = savedCombinationCount;
+    }
+    chargeOperand(expression, result);
+    return result;
+  }
+
+  private static int getStackWeight(Exp expression) {
+    return switch (expression) {
+      case FunctionInvocation _,
+          QualifiedFunctionInvocation _,
+          For _,
+          SomeItem _,
+          EveryItem _,
+          Filter _ ->
+          HEAVY_STACK_WEIGHT;
+      default -> 1;
+    };
+  }
+
+  /** feel-engine builds the whole list of a range, so its length is charged first. */
+  private Val evaluateRange(IterationContext range, EvalContext context) {
+    if (eval(range.start(), context) instanceof ValNumber start
+        && eval(range.end(), context) instanceof ValNumber end) {
+      double length = Math.abs(end.value().$minus(start.value()).doubleValue());
+      meter.charge((long) (length * CostMeter.STEP_COST));
+      return super.eval(
+          new IterationContext(new ConstNumber(start.value()), new ConstNumber(end.value())),
+          context);
+    }
+    return super.eval(range, context);
+  }
+
+  /** Charges the work that {@link #parent} is about to do with the value of one operand. */
+  private void chargeOperand(Exp operand, Val value) {
+    long size = meter.measureSize(value);
+    switch (parent) {
+      case Comparison _, Addition _, In _, UnaryTestExpression _ -> meter.charge(size);
+      case For loop -> chargeIteration(loop.iterators(), operand, value);
+      case SomeItem loop -> chargeIteration(loop.iterators(), operand, value);
+      case EveryItem loop -> chargeIteration(loop.iterators(), operand, value);
+      case null, default -> {}
+    }
+  }
+
+  /** feel-engine builds the Cartesian product of all iterated lists before the first iteration. */
+  @SuppressWarnings("ReferenceEquality") // The loop body may equal an iterated expression.
+  private void chargeIteration(
+      scala.collection.immutable.List<Tuple2<String, Exp>> iterators, Exp operand, Val value) {
+    if (value instanceof ValList list && iterators.exists(iterator -> iterator._2() == operand)) {
+      combinationCount *= list.itemsAsSeq().size();
+      meter.charge(combinationCount * CostMeter.STEP_COST);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.tierflow.bpmn.model;
+
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.VariableMappings;
+import io.tierflow.bpmn.xml.ModelException;
+import io.tierflow.bpmn.xml.XmlElement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the elements of one process in index order. Internal: use {@code BpmnCompiler}. */
+public final class ProcessCompiler {
+  private static final String MAIN_CORRELATION_KEY_PROPERTY = "tierflow:mainCorrelationKey";
+
+  /** The children of a process or sub-process that tokens never reach. */
+  private static final Set<String> NON_FLOW_CHILDREN =
+      Set.of(
+          "association",
+          "auditing",
+          "categoryValueRef",
+          "correlationSubscription",
+          "dataInputAssociation",
+          "dataObject",
+          "dataObjectReference",
+          "dataOutputAssociation",
+          "dataStoreReference",
+          "documentation",
+          "extensionElements",
+          "group",
+          "humanPerformer",
+          "incoming",
+          "ioBinding",
+          "ioSpecification",
+          "laneSet",
+          "monitoring",
+          "multiInstanceLoopCharacteristics",
+          "outgoing",
+          "performer",
+          "potentialOwner",
+          "property",
+          "resourceRole",
+          "supportedInterfaceRef",
+          "supports",
+          "textAnnotation");
+
+  private final ExpressionCompiler expressions = new ExpressionCompiler();
+  private final ActivityCompiler activities = new ActivityCompiler(expressions);
+  private final EventCompiler events = new EventCompiler(expressions, activities);
+  private final List<BpmnElement> elements = new ArrayList<>();
+  private final Map<String, BpmnElement> elementsById = new HashMap<>();
+
+  private ProcessCompiler() {}
+
+  /** Compiles a {@code process} element that has passed the design-time validation. */
+  public static ExecutableProcess compileProcess(XmlElement xml) throws ModelException {
+    return new ProcessCompiler().createProcess(xml);
+  }
+
+  private ExecutableProcess createProcess(XmlElement xml) throws ModelException {
+    SupportedFeatures.checkElement(xml);
+    ExecutableProcess process = addElement(new ExecutableProcess(createHeader(xml, null)));
+    compileChildren(process, xml);
+    process.mainCorrelationKey = events.getFirstCorrelationKey();
+    for (XmlElement property : xml.getExtensionItems("properties")) {
+      if (property.getAttribute("name").equals(MAIN_CORRELATION_KEY_PROPERTY)) {
+        process.mainCorrelationKey =
+            expressions.compileFeel(
+                xml, MAIN_CORRELATION_KEY_PROPERTY, property.getAttribute("value"));
+      }
+    }
+    process.elements = List.copyOf(elements);
+    process.elementsById = Map.copyOf(elementsById);
+    process.referencedVariableNames = expressions.getVariableNames();
+    return process;
+  }
+
+  private void compileChildren(FlowContainer container, XmlElement xml) throws ModelException {
+    ScopeLinker linker = new ScopeLinker(container);
+    for (XmlElement child : xml.getChildren()) {
+      if (!NON_FLOW_CHILDREN.contains(child.getType())) {
+        linker.addChild(child, compileChild(child, container));
+      }
+    }
+    linker.linkChildren();
+  }
+
+  private BpmnElement compileChild(XmlElement xml, FlowContainer container) throws ModelException {
+    if (xml.getType().equals("sequenceFlow")) {
+      return addElement(new SequenceFlow(createHeader(xml, container), compileCondition(xml)));
+    }
+    XmlElement loop = xml.findChild("multiInstanceLoopCharacteristics");
+    if (loop == null) {
+      return compileNode(xml, container);
+    }
+    if (xml.getBoolean("triggeredByEvent", false)) {
+      throw xml.createProblem("a multi-instance event sub-process is not supported");
+    }
+    ElementHeader header =
+        new ElementHeader(
+            elements.size(),
+            xml.getId(),
+            xml.getAttribute("name"),
+            "multiInstanceBody",
+            container,
+            VariableMappings.NONE,
+            VariableMappings.NONE);
+    MultiInstanceBody body =
+        addElement(new MultiInstanceBody(header, activities.compileLoop(loop)));
+    body.innerActivity = (Activity) compileNode(xml, body);
+    return body;
+  }
+
+  private FlowNode compileNode(XmlElement xml, FlowNode flowScope) throws ModelException {
+    SupportedFeatures.checkElement(xml);
+    FlowNode node = addElement(createNode(createHeader(xml, flowScope), xml));
+    if (node instanceof FlowContainer container) {
+      compileChildren(container, xml);
+    }
+    return node;
+  }
+
+  private FlowNode createNode(ElementHeader header, XmlElement xml) throws ModelException {
+    return switch (xml.getType()) {
+      case "startEvent" -> events.compileStartEvent(header, xml);
+      case "intermediateCatchEvent" -> events.compileIntermediateCatchEvent(header, xml);
+      case "boundaryEvent" -> events.compileBoundaryEvent(header, xml);
+      case "intermediateThrowEvent" -> events.compileIntermediateThrowEvent(header, xml);
+      case "endEvent" -> events.compileEndEvent(header, xml);
+      case "exclusiveGateway" -> new ExclusiveGateway(header);
+      case "inclusiveGateway" -> new InclusiveGateway(header);
+      case "parallelGateway" -> new ParallelGateway(header);
+      case "eventBasedGateway" -> new EventBasedGateway(header);
+      case "serviceTask", "sendTask", "scriptTask", "businessRuleTask" ->
+          activities.compileAutomatedTask(header, xml);
+      case "receiveTask" -> new ReceiveTask(header, events.compileSubscription(xml));
+      case "userTask" -> activities.compileUserTask(header, xml);
+      case "task", "manualTask" -> new PassThroughTask(header);
+      case "callActivity" -> activities.compileCallActivity(header, xml);
+      case "subProcess" ->
+          xml.getBoolean("triggeredByEvent", false)
+              ? new EventSubProcess(header)
+              : new SubProcess(header);
+      default -> throw xml.createProblem("this element type is not supported");
+    };
+  }
+
+  /** BPMN ignores the condition of a default flow. */
+  private @Nullable Expression compileCondition(XmlElement flow) throws ModelException {
+    XmlElement condition = flow.findChild("conditionExpression");
+    if (condition == null
+        || flow.getReference("sourceRef").getAttribute("default").equals(flow.getId())) {
+      return null;
+    }
+    return expressions.compileFeel(flow, "the condition", condition.getText());
+  }
+
+  private ElementHeader createHeader(XmlElement xml, @Nullable FlowNode flowScope)
+      throws ModelException {
+    return new ElementHeader(
+        elements.size(),
+        xml.getId(),
+        xml.getAttribute("name"),
+        xml.getType(),
+        flowScope,
+        expressions.compileMappings(xml, "input"),
+        expressions.compileMappings(xml, "output"));
+  }
+
+  private <T extends BpmnElement> T addElement(T element) {
+    elements.add(element);
+    elementsById.putIfAbsent(element.getId(), element);
+    return element;
+  }
+}

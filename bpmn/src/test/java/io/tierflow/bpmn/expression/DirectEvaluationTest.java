@@ -1,0 +1,169 @@
+package io.tierflow.bpmn.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonVariable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares direct evaluation with feel-engine on seeded random expressions and variables. */
+class DirectEvaluationTest {
+  private static final List<String> NAMES = List.of("a", "b", "c", "d");
+  private static final List<String> LITERALS =
+      List.of(
+          "0",
+          "1",
+          "2",
+          "31",
+          "1000000007",
+          "9223372036854775807",
+          "3037000500",
+          "2.0",
+          "true",
+          "false",
+          "null",
+          "\"x\"",
+          "\"\"",
+          "\"é\"",
+          "\"a\\\"b\"");
+  private static final List<String> VALUES =
+      List.of(
+          "0",
+          "-0",
+          "1",
+          "-1",
+          "2",
+          "-7",
+          "31",
+          "999999999999999999",
+          "-9223372036854775808",
+          "9223372036854775807",
+          "1.0",
+          "2.5",
+          "1e1",
+          "true",
+          "false",
+          "null",
+          "\"x\"",
+          "\"\\u0078\"",
+          "\"é\"",
+          "\"\"",
+          "\"1\"",
+          "\"a\\\"b\"",
+          "[]",
+          "[{\"p\":1}]",
+          "{}",
+          "{\"p\":2,\"q\":{\"p\":true}}",
+          "{\"p\":1,\"p\":\"x\"}",
+          "{\"p\": null}");
+  private static final List<String> FORMS =
+      List.of(
+          "(# + #)",
+          "(# - #)",
+          "(# * #)",
+          "(-(#))",
+          "modulo(#, #)",
+          "(# = #)",
+          "(# != #)",
+          "(# < #)",
+          "(# <= #)",
+          "(# > #)",
+          "(# >= #)",
+          "(# and #)",
+          "(# or #)",
+          "not(#)",
+          "is defined(#)",
+          "(if # then # else #)",
+          "(#).p",
+          "((#) between # and #)");
+
+  @Test
+  void agreesWithFeelEngine() throws Exception {
+    Random random = new Random(20_300_131);
+    int comparedCount = 0;
+    for (int expressionIndex = 0; expressionIndex < 4_000; expressionIndex++) {
+      String source = generateExpression(random, 1 + expressionIndex % 3);
+      FeelSyntax syntax = FeelSyntax.parse(source);
+      DirectNode node = DirectCompiler.compile(syntax);
+      assertThat(node).as(source).isNotNull();
+      for (int trial = 0; trial < 25; trial++) {
+        List<JsonVariable> variables = generateVariables(random);
+        byte[] actual = node.evaluateJson(VariableLookup.of(variables));
+        if (actual != null) {
+          byte[] expected = FeelEvaluation.evaluate(syntax, VariableLookup.of(variables), 0).json();
+          assertThat(normalizeJson(actual))
+              .as(() -> source + " with " + new String(JsonDocuments.joinObject(variables), UTF_8))
+              .isEqualTo(normalizeJson(expected));
+          comparedCount++;
+        }
+      }
+    }
+    System.out.println("Compared " + comparedCount + " results");
+    assertThat(comparedCount).isGreaterThan(30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shipmentId",
+        "count + 1",
+        "modulo(checksum * 31 + count, 1000000007)",
+        "kind = \"NOTIFY\"",
+        "count < checksum",
+        "a and count >= 1",
+        "\"job-\" + kind"
+      })
+  void evaluatesCommonExpressionsWithoutFeelEngine(String source) throws Exception {
+    byte[] variables =
+        "{\"shipmentId\":\"s-1\",\"count\":3,\"checksum\":999999999,\"kind\":\"SCAN\",\"a\":true}"
+            .getBytes(UTF_8);
+
+    assertThat(
+            DirectCompiler.compile(FeelSyntax.parse(source))
+                .evaluateJson(VariableLookup.of(JsonDocuments.splitObject(variables))))
+        .isNotNull();
+  }
+
+  /** Removes the differences in escapes and whitespace that only direct evaluation preserves. */
+  private static String normalizeJson(byte[] json) throws IOException {
+    FeelJson converter = new FeelJson();
+    return json == null
+        ? "failure"
+        : new String(converter.writeValue(converter.readValue(json)), UTF_8);
+  }
+
+  private static String generateExpression(Random random, int depth) {
+    if (depth == 0) {
+      return switch (random.nextInt(6)) {
+        case 0, 1 -> pickItem(random, LITERALS);
+        case 2 -> pickItem(random, NAMES) + pickItem(random, List.of(".p", ".q.p"));
+        default -> pickItem(random, NAMES);
+      };
+    }
+    return Pattern.compile("#")
+        .matcher(pickItem(random, FORMS))
+        .replaceAll(
+            _ -> Matcher.quoteReplacement(generateExpression(random, random.nextInt(depth))));
+  }
+
+  /** Favours the integers at the start of {@link #VALUES}, and leaves some variables undefined. */
+  private static List<JsonVariable> generateVariables(Random random) {
+    List<String> values = random.nextBoolean() ? VALUES.subList(0, 8) : VALUES;
+    return NAMES.stream()
+        .filter(_ -> random.nextInt(10) > 0)
+        .map(name -> new JsonVariable(name, pickItem(random, values).getBytes(UTF_8)))
+        .toList();
+  }
+
+  private static String pickItem(Random random, List<String> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+}

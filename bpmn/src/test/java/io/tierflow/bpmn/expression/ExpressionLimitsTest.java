@@ -1,0 +1,91 @@
+package io.tierflow.bpmn.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Without its limit, each of these inputs would run for hours or exhaust the heap or the stack. */
+class ExpressionLimitsTest {
+  private static final String LONG_TEXT =
+      "string join(for i in 1..5000 return \"aaaaaaaaaaaaaaaaaaaa\")";
+
+  static Stream<Arguments> createExpensiveExpressions() {
+    return Stream.of(
+        Arguments.of("for i in 1..1000000000 return i", "cost"),
+        Arguments.of("for i in 10 ** 30..1 return i", "cost"),
+        Arguments.of("for a in 1..1000, b in 1..1000, c in 1..1000 return 1", "cost"),
+        Arguments.of(
+            "some a in 1..1000 satisfies every b in 1..1000 satisfies some c in 1..1000 satisfies false",
+            "cost"),
+        Arguments.of(
+            "sort([1, 2], function(a, b) count(for i in 1..1000000000 return i) > 0)", "cost"),
+        Arguments.of("sort([#, #], #)".replace("#", "function(a, b) sort([a, b], a)"), "recursion"),
+        Arguments.of(
+            "for i in 1..60 return if i = 1 then \"aaaaaaaa\" else partial[-1] + partial[-1]",
+            "limit"),
+        Arguments.of("for i in 1..60 return [partial, partial]", "size limit"),
+        Arguments.of("for i in 1..1000 return [partial[-1]]", "nested deeper"),
+        Arguments.of("10 ** 999999999", "exponent"),
+        Arguments.of("decimal(1, 999999999)", "scale"),
+        Arguments.of("floor(number(\"1e999999999\"))", "exponent"),
+        Arguments.of("number(" + LONG_TEXT + ")", "number()"),
+        Arguments.of("duplicate values(for i in 1..10000 return i)", "cost"),
+        Arguments.of("string join(for i in 1..10000 return \"a\", " + LONG_TEXT + ")", "cost"),
+        Arguments.of("replace(" + LONG_TEXT + ", \"a\", " + LONG_TEXT + ")", "cost"),
+        Arguments.of("matches(\"" + "a".repeat(60) + "\", \"(.*a){20}b\")", "cost"));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("createExpensiveExpressions")
+  void failsAnExpensiveEvaluation(String source, String expectedMessage) throws Exception {
+    Expression expression = Expression.parse("=" + source);
+
+    assertThatThrownBy(() -> expression.evaluate(VariableLookup.EMPTY, 0))
+        .isInstanceOf(EvaluationException.class)
+        .extracting(failure -> failure.getMessage().replaceFirst(".*' failed: ", ""))
+        .asString()
+        .contains(expectedMessage);
+  }
+
+  static Stream<Arguments> createRefusedExpressions() {
+    return Stream.of(
+        Arguments.of("\"" + "a".repeat(70_000) + "\"", "the limit is 65536"),
+        Arguments.of("(".repeat(5_000) + "1" + ")".repeat(5_000), "nested too deeply"),
+        Arguments.of("1" + "+1".repeat(5_000), "nested too deeply"),
+        Arguments.of("a" + "[1].b".repeat(12_000), "nested too deeply"),
+        Arguments.of("(".repeat(30), "malformed"),
+        Arguments.of("(".repeat(20) + "a" + " between 1 and 2)".repeat(20), "operations"),
+        Arguments.of(
+            "function(a) external {java: {class: \"java.lang.Math\", method signature: \"abs(double)\"}}",
+            "Java"));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("createRefusedExpressions")
+  void refusesAnExpressionAtParsing(String source, String expectedMessage) {
+    assertThatThrownBy(() -> Expression.parse("=" + source))
+        .isInstanceOf(InvalidExpressionException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void acceptsLargeOrdinaryExpressions() throws Exception {
+    for (String source :
+        List.of(
+            "if false then 0 else ".repeat(150) + "1",
+            "{a: [".repeat(12) + "1" + "]}".repeat(12),
+            "[" + "{a: 1, b: string(2)}, ".repeat(2_000) + "1]",
+            "flatten([".repeat(5) + "1" + "])".repeat(5))) {
+      assertThat(Expression.parse("=" + source).evaluate(VariableLookup.EMPTY, 0))
+          .asString(UTF_8)
+          .contains("1");
+    }
+  }
+}
