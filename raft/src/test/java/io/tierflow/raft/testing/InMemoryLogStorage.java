@@ -1,0 +1,271 @@
+package io.tierflow.raft.testing;
+
+import io.tierflow.protocol.schema.HardState;
+import io.tierflow.protocol.schema.LogEntry;
+import io.tierflow.raft.GroupLog;
+import io.tierflow.raft.LogStorage;
+import io.tierflow.runtime.BlockingExecutor;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log in memory that loses unsynced operations in a crash. It outlives its process: call {@link
+ * #attach} for each new one, and {@link #crash} when that process ends.
+ */
+public final class InMemoryLogStorage implements LogStorage {
+  private final long diskId;
+  private final SplittableRandom random;
+  private final TreeMap<Integer, GroupState> durableGroups = new TreeMap<>();
+  private final List<MemorySession> sessions = new ArrayList<>();
+  private Executor disk = Runnable::run;
+  private int retainedEntryCount = Integer.MAX_VALUE;
+
+  public InMemoryLogStorage(long diskId, SplittableRandom random) {
+    this.diskId = diskId;
+    this.random = random;
+  }
+
+  /** Runs syncs and reads on an executor of {@code process}, so they share its disk faults. */
+  public void attach(SimulatedProcess process) {
+    disk = process.createSerialExecutor();
+  }
+
+  /** A log with more entries requests a flush, and deletes all entries that are flushed. */
+  public void setRetainedEntryCount(int retainedEntryCount) {
+    this.retainedEntryCount = retainedEntryCount;
+  }
+
+  /** Each session keeps a random prefix of its unsynced operations: most often none. */
+  public void crash() {
+    for (MemorySession session : sessions) {
+      session.persistOperations(
+          random.nextBoolean() ? 0 : random.nextInt(session.unsyncedOperations.size() + 1));
+    }
+    sessions.clear();
+  }
+
+  /** Returns a backup of the durable state, with the same disk id. */
+  public InMemoryLogStorage createCopy() {
+    InMemoryLogStorage copy = new InMemoryLogStorage(diskId, random);
+    copy.retainedEntryCount = retainedEntryCount;
+    durableGroups.forEach((groupId, state) -> copy.durableGroups.put(groupId, state.createCopy()));
+    return copy;
+  }
+
+  public List<LogEntry> getDurableEntries(int groupId) {
+    return List.copyOf(getDurableState(groupId).entries);
+  }
+
+  /**
+   * Damages the durable state: the group keeps its log and identity, but loses its term and vote.
+   */
+  public void eraseTerm(int groupId) {
+    GroupState state = getDurableState(groupId);
+    state.hardState = state.hardState.toBuilder().clearTerm().clearVote().build();
+  }
+
+  private GroupState getDurableState(int groupId) {
+    return durableGroups.computeIfAbsent(groupId, _ -> new GroupState());
+  }
+
+  @Override
+  public long getDiskId() {
+    return diskId;
+  }
+
+  @Override
+  public List<Integer> getRecoveredGroupIds() {
+    return durableGroups.keySet().stream()
+        .filter(groupId -> getDurableState(groupId).hardState != null)
+        .toList();
+  }
+
+  @Override
+  public Session openSession(EventLoop loop) {
+    sessions.add(new MemorySession(loop));
+    return sessions.getLast();
+  }
+
+  private static final class GroupState {
+    private final List<LogEntry> entries = new ArrayList<>();
+    private @Nullable HardState hardState;
+    private long baseIndex;
+    private long baseTerm;
+
+    GroupState createCopy() {
+      GroupState copy = new GroupState();
+      copy.reset(baseIndex, baseTerm);
+      copy.entries.addAll(entries);
+      copy.hardState = hardState;
+      return copy;
+    }
+
+    long getTerm(long index) {
+      return index == baseIndex ? baseTerm : entries.get((int) (index - baseIndex - 1)).getTerm();
+    }
+
+    void append(LogEntry entry) {
+      entries.subList((int) (entry.getIndex() - baseIndex - 1), entries.size()).clear();
+      entries.add(entry);
+    }
+
+    void reset(long index, long term) {
+      entries.clear();
+      baseIndex = index;
+      baseTerm = term;
+    }
+
+    void compact(long index) {
+      baseTerm = getTerm(index);
+      entries.subList(0, (int) (index - baseIndex)).clear();
+      baseIndex = index;
+    }
+  }
+
+  private final class MemorySession implements Session {
+    private final EventLoop loop;
+    private final Map<Integer, MemoryLog> logs = new TreeMap<>();
+    private final Deque<Runnable> unsyncedOperations = new ArrayDeque<>();
+    private long syncedOperationCount;
+
+    MemorySession(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public GroupLog openLog(int groupId, Runnable flushRequest) {
+      MemoryLog previous = logs.get(groupId);
+      MemoryLog log =
+          new MemoryLog(
+              this,
+              groupId,
+              previous == null ? getDurableState(groupId).createCopy() : previous.state,
+              flushRequest);
+      logs.put(groupId, log);
+      return log;
+    }
+
+    @Override
+    public void sync(Runnable onDurable) {
+      long operationCount = syncedOperationCount + unsyncedOperations.size();
+      new BlockingExecutor(disk, loop)
+          .run(
+              () -> persistOperations(operationCount - syncedOperationCount),
+              () -> {
+                logs.values().forEach(MemoryLog::compactIfLarge);
+                onDurable.run();
+              });
+    }
+
+    void persistOperations(long count) {
+      for (long i = 0; i < count; i++) {
+        unsyncedOperations.removeFirst().run();
+        syncedOperationCount++;
+      }
+    }
+  }
+
+  private final class MemoryLog implements GroupLog {
+    private final MemorySession session;
+    private final int groupId;
+    private final GroupState state;
+    private final Runnable flushRequest;
+    private long flushedIndex;
+
+    MemoryLog(MemorySession session, int groupId, GroupState state, Runnable flushRequest) {
+      this.session = session;
+      this.groupId = groupId;
+      this.state = state;
+      this.flushRequest = flushRequest;
+    }
+
+    private void execute(Consumer<GroupState> operation) {
+      operation.accept(state);
+      session.unsyncedOperations.add(() -> operation.accept(getDurableState(groupId)));
+    }
+
+    void compactIfLarge() {
+      long index = flushedIndex;
+      if (state.entries.size() > retainedEntryCount && index > state.baseIndex) {
+        execute(target -> target.compact(index));
+      } else if (state.entries.size() > retainedEntryCount) {
+        flushRequest.run();
+      }
+    }
+
+    @Override
+    public @Nullable HardState getHardState() {
+      return state.hardState;
+    }
+
+    @Override
+    public long getBaseIndex() {
+      return state.baseIndex;
+    }
+
+    @Override
+    public long getLastIndex() {
+      return state.baseIndex + state.entries.size();
+    }
+
+    @Override
+    public long getTerm(long index) {
+      return state.getTerm(index);
+    }
+
+    @Override
+    public List<LogEntry> getConfigurationEntries() {
+      return state.entries.stream().filter(LogEntry::hasConfiguration).toList();
+    }
+
+    @Override
+    public void saveHardState(HardState hardState) {
+      execute(target -> target.hardState = hardState);
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+      execute(target -> target.append(entry));
+    }
+
+    @Override
+    public void reset(long baseIndex, long baseTerm) {
+      flushedIndex = 0;
+      execute(target -> target.reset(baseIndex, baseTerm));
+    }
+
+    @Override
+    public void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+      List<LogEntry> entries = new ArrayList<>();
+      long byteCount = 0;
+      for (long index = fromIndex;
+          index > state.baseIndex && index <= getLastIndex() && byteCount < maxBytes;
+          index++) {
+        entries.add(state.entries.get((int) (index - state.baseIndex - 1)));
+        byteCount += entries.getLast().getSerializedSize();
+      }
+      new BlockingExecutor(disk, session.loop).submit(() -> entries, callback);
+    }
+
+    @Override
+    public void setFlushedIndex(long index) {
+      flushedIndex = index;
+    }
+
+    @Override
+    public void delete() {
+      reset(0, 0);
+      execute(target -> target.hardState = null);
+    }
+  }
+}
