@@ -73,10 +73,9 @@ public record Bench(
   }
 
   private Measurement measureStep(LoadRun run, double scale) throws InterruptedException {
-    run.setScale(scale);
-    run.holdLoad("scale " + scale + ", warm-up", warmUp);
+    run.warmUp(scale, warmUp);
     OpenWindow window = new OpenWindow(run, scale, serverCpuClock);
-    run.holdLoad("scale " + scale + ", measuring", duration);
+    run.holdLoad("measuring", duration);
     return window.closeWindow();
   }
 }

@@ -56,7 +56,7 @@ public final class LoadOptions {
       names = "--warm-up",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "Load before the measurement. Default: 20s.")
+      description = "Load before the measurement, rising in the first half. Default: 20s.")
   Duration warmUp = Duration.ofSeconds(20);
 
   @Option(

@@ -26,8 +26,7 @@ public record ChaosRunner(ClusterUnderTest cluster, LoadSettings load, ChaosSett
         settings.faultCount() == 0 ? scenario.getDefaultFaultCount(status) : settings.faultCount();
     try (LoadRun run = new LoadRun(load, progress)) {
       run.prepareCluster();
-      run.setScale(load.scale());
-      run.holdLoad("warm-up", settings.warmUp());
+      run.warmUp(load.scale(), settings.warmUp());
       // A restarted node takes its CPU time with it.
       OpenWindow window =
           new OpenWindow(

@@ -34,6 +34,7 @@ import java.util.function.ToLongFunction;
 public final class LoadRun implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final long POLL_INTERVAL_MS = 50;
+  private static final int RAMP_STEP_COUNT = 20;
   private static final long PROGRESS_INTERVAL_NANOS = 5 * Timeline.SECOND_NANOS;
 
   private final LoadSettings settings;
@@ -115,6 +116,19 @@ public final class LoadRun implements AutoCloseable {
   /** Sets the offered load; 0 pauses it. */
   public void setScale(double scale) {
     runOnLanes(lane -> lane.setScale(scale));
+  }
+
+  /**
+   * Raises the load to {@code scale} in the first half of {@code duration}, then holds it. Code
+   * that is not compiled yet would build a queue at full load that outlasts the warm-up.
+   */
+  public void warmUp(double scale, Duration duration) throws InterruptedException {
+    progress.accept("raising the load to scale " + scale);
+    for (int step = 1; step <= RAMP_STEP_COUNT; step++) {
+      setScale(scale * step / RAMP_STEP_COUNT);
+      Thread.sleep(duration.dividedBy(2L * RAMP_STEP_COUNT));
+    }
+    holdLoad("warm-up", duration.dividedBy(2));
   }
 
   /** Keeps the current load for {@code duration} and shows progress. A violation ends it early. */

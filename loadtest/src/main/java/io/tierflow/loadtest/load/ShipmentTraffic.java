@@ -16,7 +16,9 @@ import java.util.ArrayDeque;
  * population does not drift.
  */
 final class ShipmentTraffic {
-  static final int MAX_IN_FLIGHT = 50_000;
+  /** About one second of a lane's load. A call in flight holds several kilobytes of heap. */
+  static final int MAX_IN_FLIGHT = 16_384;
+
   private static final int MAX_BACKLOG = 250_000;
   private static final int MAX_SENDS_PER_TICK = 500;
   private static final int MAX_OPEN_JOBS_WHILE_CLOSING = 10_000;

@@ -1,0 +1,67 @@
+# The load generator and its checker
+
+## Problem
+
+Every claim about correctness and speed rests on one tool. It has to stay open-loop at 100,000
+messages/s, keep the order per key, hold 200 million shipments, and give no false finding while
+gateways die. Figures below were measured against an in-memory stub on a shared 32-core AMD EPYC guest,
+one run each, unless marked as calculated.
+
+## State per shipment
+
+| Option | Cost | Result |
+| --- | --- | --- |
+| Record the history, check offline | About 100 bytes per message (calculated) | Unbounded; rejected. |
+| Accumulate counts and checksums per shipment | 14 bytes in the checker alone (calculated) | Kept only for the 1,000 depots. |
+| Derive each message from (seed, shipment, position), and replay at the invoice | 4 bytes in the checker, 5 in the generator | Chosen. |
+
+The first idea gave the `shipmentId` and `customsReference` streams independent positions. With a large
+population, both streams of one shipment would then almost never close during a run, and the invoice rate
+would be near zero. One position per shipment, from which the stream follows, fixes that. For the same reason the
+initial stages must include "customs closed, last message outstanding".
+
+Creations follow message arrivals at a fixed ratio. As independent Poisson processes, they would move the
+stock of outstanding messages by about 24,000 in five minutes, against a stock of 65,000 in `simple` (calculated).
+
+## Latency that the workload itself would add
+
+With `notify-customer` inside the message loop, a message waits for the previous job's service time. At one
+message per shipment and second that affects 2.3% of messages (calculated), so no cluster could meet a p99 of
+50 ms. The job is therefore forked. Likewise, a new shipment gets one message before its subscription
+opens, which triggers no job, and no other until its customs check is completed.
+
+The hottest depot gets about 270 messages/s, more than one call at a time can carry. Depot messages overlap,
+and their checksum is a plain sum.
+
+## Unknown outcomes
+
+gRPC reports a broken connection and a gateway's refusal with the same code, UNAVAILABLE. Only the second
+means "not applied". They differ in the trailers: a gateway's rejection is a trailers-only response and carries a content type.
+
+An idempotency key on only the retry of a completion is unsound, since the first attempt stored no result
+under it. Completions carry none, and NOT_FOUND after an unknown outcome counts as applied; the receipt sum in the invoice
+confirms it. Job failures carry a key from the first attempt, because a repeated failure could end the next
+worker's lease and look like an early lease.
+
+Leases are compared by their deadlines, not by arrival times. That needs no client clock and tolerates a
+paused gateway that delivers an old lease late. A completed job is forgotten at once if no lease can have
+expired yet, which is nearly always; otherwise it is kept for ten minutes.
+
+## Throughput
+
+Each event loop owns a share of the instances, its own connections and its own checker, so nothing is locked.
+
+The first measurement collapsed: started cold at scale 1 with a limit of 50,000 calls in flight per thread, it
+had 124,000 calls in flight after 5 s, and never recovered (18,000 messages/s, p50 30 s, no violation). Two things were
+wrong. The stub had one lock and was the bottleneck: reached in steps, scale 1 still had a p99 of 593 ms while the generator's lag
+stayed at 1.2 ms. And with 110,000 calls in flight the generator held about 1 GB and paused 60 to 95 ms per collection. The limit is now 16,384 per thread, and
+the warm-up ramps. Their separate effects were not measured. With a striped stub, 7 threads on 8 cores and 4,000 workers:
+
+| Offered messages/s | Achieved | Creations/s | Jobs/s | Lag p99, ms | Generator CPU per message, us |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 | 30,044 | 463 | 4,399 | 1.2 | 99 |
+| 60,000 | 60,074 | 927 | 8,734 | 2.4 | 67 |
+| 105,000 | 105,109 | 1,623 | 15,396 | 11.3 | 52 |
+
+The profile is flat and mostly gRPC and Netty; over a quarter of the CPU time is in the kernel. The lag at the highest rate
+matches G1's young pauses of 12 to 21 ms.
