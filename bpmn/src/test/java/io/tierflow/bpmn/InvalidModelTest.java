@@ -137,6 +137,15 @@ class InvalidModelTest {
   }
 
   @Test
+  void refusesTooManyMessages() {
+    String xml =
+        Models.createDocument(START).replace("</process>", "</process>" + "<message/>".repeat(255));
+
+    assertThatThrownBy(() -> compileBytes(xml.getBytes(UTF_8)))
+        .hasMessageContaining("257 messages; the limit is 256");
+  }
+
+  @Test
   void refusesExternalEntities(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("entity.txt"), "entity-content");
     String xml =

@@ -167,6 +167,7 @@ public final class JsonDocuments {
       throw new InvalidJsonException(
           "The variables have " + document.length + " bytes; the limit is " + MAX_DOCUMENT_BYTES);
     }
+    checkEncoding(document);
     try (JsonParser parser = createParser(document)) {
       JsonToken first = parser.nextToken();
       if (first == JsonToken.START_OBJECT) {
@@ -179,6 +180,17 @@ public final class JsonDocuments {
       }
     } catch (IOException e) {
       throw describeFailure(e);
+    }
+  }
+
+  /** Jackson accepts overlong sequences, and checks the strings that it skips only loosely. */
+  private static void checkEncoding(byte[] document) throws InvalidJsonException {
+    int combinedBits = 0;
+    for (byte unit : document) {
+      combinedBits |= unit;
+    }
+    if (combinedBits < 0 && !Arrays.equals(new String(document, UTF_8).getBytes(UTF_8), document)) {
+      throw new InvalidJsonException("The variables are not valid UTF-8");
     }
   }
 

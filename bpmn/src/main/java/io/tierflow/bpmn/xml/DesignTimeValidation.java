@@ -17,9 +17,17 @@ import org.camunda.bpm.model.xml.validation.ValidationResultType;
 public final class DesignTimeValidation {
   private static final int MAX_REPORTED_PROBLEMS = 10;
 
+  /** The validators traverse the whole document several times for each message. */
+  private static final int MAX_MESSAGE_COUNT = 256;
+
   private DesignTimeValidation() {}
 
   public static void validateDefinitions(XmlElement definitions) throws ModelException {
+    int messageCount = definitions.getAllInDocument("message").size();
+    if (messageCount > MAX_MESSAGE_COUNT) {
+      throw new ModelException(
+          "it defines " + messageCount + " messages; the limit is " + MAX_MESSAGE_COUNT);
+    }
     ValidationVisitor visitor = new ValidationVisitor(ZeebeDesignTimeValidators.VALIDATORS);
     BpmnModelInstanceImpl model =
         new BpmnModelInstanceImpl(

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,15 @@ class JsonDocumentsTest {
         .hasMessageNotContaining("secret");
     assertThatThrownBy(() -> JsonDocuments.validateObject(document.getBytes(UTF_8)))
         .isInstanceOf(InvalidJsonException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c080", "eda080", "e282", "ff"})
+  void refusesInvalidUtf8(String hex) {
+    byte[] string = HexFormat.of().parseHex("22" + hex + "22");
+    byte[] document = JsonDocuments.joinObject(List.of(new JsonVariable("a", string)));
+
+    assertThatThrownBy(() -> JsonDocuments.validateObject(document)).hasMessageContaining("UTF-8");
   }
 
   @Test

@@ -1,0 +1,68 @@
+# FEEL evaluation
+
+All figures were measured on a shared AMD EPYC virtual machine with Temurin 25, unless marked otherwise.
+
+## Problem
+
+A tracking message evaluates about five small expressions, and the whole message has a budget of 100 us. An
+earlier measurement put feel-engine's public API at about 3 us and 5 KB per evaluation. Expressions also run on
+a partition's event loop, so none may run for long, and the simulator needs repeatable results.
+
+## Speed
+
+| Option | Outcome |
+| --- | --- |
+| feel-engine's public API | About 3 us (the earlier figure, not repeated here). It validates the tree and merges contexts on every call. |
+| Own parser and interpreter | Not built. It would have to match every built-in function and parser quirk. |
+| feel-engine's interpreter, called directly | 0.6 to 3.7 us, including JSON conversion and cost metering. Kept as the general path. |
+| feel-engine's parser, with direct evaluation of a subset | 16 to 101 ns for scalars. Kept as the first attempt. |
+
+`EvaluationBenchmark`, three alternating rounds, CPU time, 1,024 different variable sets:
+
+| Expression | Direct, ns | Bytes | Interpreter, ns | Bytes |
+| --- | --- | --- | --- | --- |
+| `shipmentId` | 16-17 | 0 | 620-672 | 2,280 |
+| `count + 1` | 45-46 | 48 | 704-825 | 2,578 |
+| `modulo(checksum * 31 + value, 1000000007)` | 97-101 | 62 | 2,128-3,727 | 5,754 |
+| `kind = "NOTIFY"` | 39-40 | 0 | 650-748 | 2,336 |
+| `count < total` | 47-50 | 0 | 882-1,038 | 3,401 |
+| `a and b` | 27-36 | 0 | 669-1,304 | 3,351 |
+| `order.id` | 177-293 | 664 | 999-1,650 | 3,520 |
+
+The first six rows together fall from at least 5.7 us and 20 KB to under 0.3 us and 110 bytes. Every expression
+in the benchmark's three models compiles to direct nodes.
+
+A direct node either returns what feel-engine would return or gives up, and then the interpreter evaluates the
+whole expression. So the subset needs no semantics for decimals, lists or errors. `DirectEvaluationTest` compares
+36,736 results of random expressions. It failed for each of three planted defects: `%` for `floorMod`, a
+multiplication that wraps, and comparing escaped strings by their bytes.
+
+## Bounding the cost
+
+A timeout would make results depend on load. Instead, a subclass of the interpreter charges each node, and a
+wrapper charges each built-in function before it runs. Counting nodes was not enough:
+
+- Ranges and Cartesian products are built in full before the first iteration, so they are charged first.
+- `for i in 1..60 return [partial, partial]` builds a value of exponential size in linear time, because lists
+  share items. Sizes are measured with a memo by identity.
+- `decimal(1, 999999999)`, `duplicate values`, `string join` and `replace` do far more work than their arguments' size.
+- A regular expression is first run on an input that charges per character read. Backtracking that reads nothing
+  escapes this; a linear-time engine would close the gap but lacks lookarounds and backreferences.
+- The parser backtracks exponentially on unclosed brackets. Its parsing library can count rule calls, but only
+  through a private method of feel-engine, which is called by a method handle.
+
+Wrong guesses:
+
+- The first budget was 4,000,000 units, so that `for i in 1..100000` would fit. The most expensive warm evaluation then
+  took 520 ms, as long as the target for a whole failover. With 1,000,000 units, the worst of ten trial expressions
+  takes 114 ms warm and 297 ms cold.
+- A depth of 256 nodes seemed safe for a 1 MiB stack. Recursion through `sort` overflowed it first, and `sort`
+  catches `Throwable`, so the result was `null` on a small stack and an error on a large one. Calls and loops now
+  count four times, and an exceeded limit stays exceeded.
+
+## Other findings
+
+- feel-engine's list of referenced variables omits `a` in `{a: a}`. Since variables are fetched before evaluation,
+  using it would have given `null`. The tree is scanned for all references instead.
+- `uuid()` cannot be derived from the time alone without giving two instances the same value. It takes its
+  bits from the caller.
