@@ -158,6 +158,6 @@ final class ActivePartition {
     outgoingMoves.forEach(move -> builder.addMoves(handoffSource.createReport(move)));
     incomingMoves.forEach(move -> builder.addMoves(handoffTarget.createReport(move)));
     GroupReport report = builder.build();
-    state.runAfterCommit(() -> state.environment.observer.onReport(report));
+    state.runAfterCommit(() -> state.environment.reportSink.reportGroup(report));
   }
 }

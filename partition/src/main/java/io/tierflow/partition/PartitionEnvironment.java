@@ -14,6 +14,7 @@ import java.util.function.Function;
 final class PartitionEnvironment {
   final LoopContext context;
   final PartitionSettings settings;
+  final ReportSink reportSink;
   final PartitionObserver observer;
   final Function<EngineHost, Engine> engineFactory;
   final RoutingTable routingTable = new RoutingTable();
@@ -28,11 +29,13 @@ final class PartitionEnvironment {
   PartitionEnvironment(
       LoopContext context,
       PartitionSettings settings,
+      ReportSink reportSink,
       PartitionObserver observer,
       Function<EngineHost, Engine> engineFactory,
       Runnable proposeBatches) {
     this.context = context;
     this.settings = settings;
+    this.reportSink = reportSink;
     this.observer = observer;
     this.engineFactory = engineFactory;
     this.recordLoader = new RecordLoader(context);

@@ -39,10 +39,12 @@ public final class PartitionHost {
   public PartitionHost(
       LoopContext context,
       PartitionSettings settings,
+      ReportSink reportSink,
       PartitionObserver observer,
       Function<EngineHost, Engine> engineFactory) {
     environment =
-        new PartitionEnvironment(context, settings, observer, engineFactory, this::proposeBatches);
+        new PartitionEnvironment(
+            context, settings, reportSink, observer, engineFactory, this::proposeBatches);
   }
 
   public void start() {
@@ -175,6 +177,7 @@ public final class PartitionHost {
     public void onLeadershipEnded(int partitionId, long term) {
       startingLeaders.remove(partitionId);
       activePartitions.remove(partitionId);
+      environment.reportSink.withdrawReport(partitionId);
       lastEndedTermByPartition.put(partitionId, term);
     }
   }

@@ -1,6 +1,5 @@
 package io.tierflow.partition;
 
-import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.SlotRange;
 
 /**
@@ -18,7 +17,4 @@ public interface PartitionObserver {
 
   /** The release has committed. */
   default void onSlotsReleased(int partitionId, SlotRange slots, long epoch) {}
-
-  /** The report describes committed state, and is meant for the control tier. */
-  default void onReport(GroupReport report) {}
 }

@@ -1,0 +1,66 @@
+package io.tierflow.partition;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.Engine;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.Transaction;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotRange;
+
+/**
+ * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
+ * The name "read" only reads, "throw" throws after its write, and a message id is one further read.
+ */
+record CounterEngine(EngineHost host) implements Engine {
+  @Override
+  public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
+    PublishMessage message = request.getPublishMessage();
+    ByteString prefix = StorageKeys.getPrefix(transaction.getSlot());
+    ByteString key = prefix.concat(message.getCorrelationKeyBytes());
+    ByteString stored = transaction.get(key);
+    if (!message.getMessageId().isEmpty()) {
+      transaction.get(prefix.concat(message.getMessageIdBytes()));
+    }
+    long count = stored == null ? 0 : Long.parseLong(stored.toStringUtf8());
+    if (!message.getName().equals("read")) {
+      transaction.put(key, ByteString.copyFromUtf8(Long.toString(++count)));
+    }
+    if (message.getName().equals("throw")) {
+      throw new IllegalStateException("planted failure");
+    }
+    Response response = Response.newBuilder().setCallId(request.getCallId()).setKey(count).build();
+    transaction.afterSuccess(() -> host.sendResponse(gateway, response));
+  }
+
+  @Override
+  public void executeSlotCommand(ByteString payload, Transaction transaction) {}
+
+  @Override
+  public void installDeployment(Deployment deployment, Transaction transaction) {}
+
+  @Override
+  public void updateJobDemand(GatewayId gateway, JobDemand demand) {}
+
+  @Override
+  public void onSlotsAcquired(SlotRange slots) {}
+
+  @Override
+  public void onSlotsReleased(SlotRange slots) {}
+
+  @Override
+  public void onTick() {}
+
+  @Override
+  public void onRoutingChanged() {}
+
+  @Override
+  public long getPurgeBoundMillis() {
+    return host.getTimeMillis();
+  }
+}

@@ -1,0 +1,120 @@
+package io.tierflow.partition;
+
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.LeaderSession;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** A leader session whose entries commit after 1 ms and apply after 10 ms, unless it is held. */
+final class FakeSession implements LeaderSession {
+  final SimulatedKeyValueStore store;
+  private final int groupId;
+  private final long term;
+  private final EventLoop loop;
+  private final ArrayDeque<Runnable> uncommittedSteps = new ArrayDeque<>();
+  private final ArrayDeque<MutationBatch> unappliedBatches = new ArrayDeque<>();
+  private Listener listener;
+  private long lastIndex;
+  private long commitIndex;
+  private long appliedIndex;
+  private boolean held;
+  private boolean ended;
+
+  FakeSession(int groupId, long term, SimulatedKeyValueStore store, EventLoop loop) {
+    this.groupId = groupId;
+    this.term = term;
+    this.store = store;
+    this.loop = loop;
+  }
+
+  void start(PartitionHost host) {
+    listener = host.onSessionStarted(this);
+  }
+
+  void setHeld(boolean held) {
+    this.held = held;
+    loop.execute(this::commitSteps);
+  }
+
+  /** Keeps the committed entries and drops the others. */
+  void end() {
+    ended = true;
+    store.write(List.copyOf(unappliedBatches));
+    listener.onSessionEnded("test");
+  }
+
+  @Override
+  public int getGroupId() {
+    return groupId;
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public KeyValueStore getStore() {
+    return store;
+  }
+
+  @Override
+  public boolean isAcceptingProposals() {
+    return !ended;
+  }
+
+  @Override
+  public long propose(MutationBatch batch) {
+    confirmLeadership(() -> {
+      commitIndex++;
+      unappliedBatches.add(batch);
+      loop.schedule(10_000_000, this::applyBatch);
+    });
+    return ++lastIndex;
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    uncommittedSteps.add(callback);
+    loop.schedule(1_000_000, this::commitSteps);
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public Assignment getCommittedAssignment() {
+    return Assignment.getDefaultInstance();
+  }
+
+  @Override
+  public OptionalLong getAgreedWallClockMillis() {
+    return OptionalLong.of(loop.getWallClockMillis());
+  }
+
+  private void commitSteps() {
+    for (int count = uncommittedSteps.size(); count > 0 && !held && !ended; count--) {
+      uncommittedSteps.removeFirst().run();
+    }
+  }
+
+  private void applyBatch() {
+    if (!ended) {
+      store.write(List.of(unappliedBatches.removeFirst()));
+      appliedIndex++;
+      listener.onProgress();
+    }
+  }
+}
