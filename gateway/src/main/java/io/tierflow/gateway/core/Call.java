@@ -1,0 +1,112 @@
+package io.tierflow.gateway.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.function.Consumer;
+import io.tierflow.protocol.schema.Request;
+/** One client call across its attempts. */
+final class Call {
+  /** A call id is {@code number << ATTEMPT_BITS | attempt}, so an answer names its attempt. */
+  private static final int ATTEMPT_BITS = 20;
+
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(2);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Grows in submission order, from 1. */
+  final long number;
+
+  final int sizeBytes;
+  final long submittedNanos;
+  final long deadlineNanos;
+  final Consumer<CallResult> callback;
+  PartitionChannel channel;
+  boolean isInFlight;
+  long sentNanos;
+  long notBeforeNanos;
+  int timeoutCount;
+
+  /** Reported if the deadline passes and no attempt went unanswered. */
+  Outcome refusalOutcome = Outcome.UNAVAILABLE;
+
+  private final Request.Builder request;
+  private long attempt;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+
+  /** The first attempt that went unanswered, or 0. Every later attempt has is_retry set. */
+  private long firstAbandonedAttempt;
+
+  Call(
+      long number,
+      Request.Builder request,
+      int sizeBytes,
+      long submittedNanos,
+      long deadlineNanos,
+      Consumer<CallResult> callback,
+      PartitionChannel channel) {
+    this.number = number;
+    this.request = request;
+    this.sizeBytes = sizeBytes;
+    this.submittedNanos = submittedNanos;
+    this.deadlineNanos = deadlineNanos;
+    this.callback = callback;
+    this.channel = channel;
+  }
+
+  static long getNumber(long callId) {
+    return callId >>> ATTEMPT_BITS;
+  }
+
+  int getSlot() {
+    return request.getSlot();
+  }
+
+  /** Returns whether the answer comes only when an instance ends, however late that is. */
+  boolean isResultWait() {
+    return request.hasAwaitResult();
+  }
+
+  boolean hasAttempts() {
+    return attempt > 0;
+  }
+
+  Request startAttempt(long partitionTimeMillis) {
+    attempt = isResultWait() ? 1 : attempt + 1;
+    if (firstAbandonedAttempt == 0) {
+      // No earlier attempt can have left a record, so the issue time may still change.
+      request.setIssuedAtMillis(partitionTimeMillis);
+    } else {
+      request.setIsRetry(request.hasRequestId());
+    }
+    return request.setCallId(getLatestCallId()).build();
+  }
+
+  /** Records that the attempt in flight will not be waited for, although it may still execute. */
+  void abandonAttempt() {
+    if (firstAbandonedAttempt == 0) {
+      firstAbandonedAttempt = attempt;
+    }
+  }
+
+  /** Returns whether an attempt that was given up may have changed state. */
+  boolean mayBeApplied() {
+    return firstAbandonedAttempt != 0 && request.hasRequestId();
+  }
+
+  long getLatestCallId() {
+    return number << ATTEMPT_BITS | attempt;
+  }
+
+  /**
+   * Returns whether no other attempt can succeed after this rejection. Only the rejection of a retry
+   * is recorded, so that of the first abandoned attempt does not bind the attempts sent after it.
+   */
+  boolean isFinalRejection(long callId) {
+    return callId == getLatestCallId()
+        || !request.hasRequestId()
+        || callId > (number << ATTEMPT_BITS | firstAbandonedAttempt);
+  }
+
+  void delayNextAttempt(long nowNanos) {
+    notBeforeNanos = nowNanos + backoffNanos;
+    backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+  }
+}

@@ -1,0 +1,55 @@
+package io.tierflow.gateway.core;
+
+import java.util.ArrayList;
+import io.tierflow.runtime.BatchTrigger;
+import io.tierflow.runtime.EventLoop;
+import java.util.List;
+import io.tierflow.runtime.LoopContext;
+/** What the parts of one gateway core share. Confined to its loop. */
+final class CoreContext {
+  final LoopContext node;
+  final GatewaySettings settings;
+  final long incarnation;
+  long submittedCallCount;
+  long refusedCallCount;
+  long resentCallCount;
+  long unknownOutcomeCount;
+  long deliveredJobCount;
+  long returnedJobCount;
+
+  private final BatchTrigger flushTrigger;
+  private List<Runnable> callbacks = new ArrayList<>();
+
+  CoreContext(LoopContext node, GatewaySettings settings, Runnable flush) {
+    this.node = node;
+    this.settings = settings;
+    incarnation = node.random().nextLong() | 1;
+    flushTrigger = new BatchTrigger(node.loop(), settings.batchIntervalNanos(), flush);
+  }
+
+  long getNanos() {
+    return node.loop().getMonotonicNanos();
+  }
+
+  EventLoop.Timer schedule(long delayNanos, Runnable task) {
+    return node.loop().schedule(delayNanos, task);
+  }
+
+  void requestFlush() {
+    flushTrigger.requestRun();
+  }
+
+  /** Runs {@code callback} in a later task, so that it may call the core again. Keeps the order. */
+  void deferCallback(Runnable callback) {
+    if (callbacks.isEmpty()) {
+      node.loop().execute(this::runCallbacks);
+    }
+    callbacks.add(callback);
+  }
+
+  private void runCallbacks() {
+    List<Runnable> due = callbacks;
+    callbacks = new ArrayList<>();
+    due.forEach(Runnable::run);
+  }
+}

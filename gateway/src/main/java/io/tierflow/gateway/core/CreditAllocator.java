@@ -1,0 +1,59 @@
+package io.tierflow.gateway.core;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+/**
+ * Splits a subscription's free capacity among the serving partitions. Credit is moved without
+ * waiting for its revocation to be confirmed, so a dead partition keeps none from the others. A job
+ * that is leased in excess is returned.
+ */
+final class CreditAllocator {
+  /** Keeps the shares constant while a large capacity fluctuates, which saves updates. */
+  private static final int MAX_PARTITION_CREDIT = 256;
+
+  /** Indivisible credit stays where it is, and otherwise goes to the least recently served. */
+  private static final Comparator<JobSession.Credit> REMAINDER_ORDER =
+      Comparator.comparing((JobSession.Credit credit) -> credit.getUnusedCount() <= 0)
+          .thenComparingLong(credit -> credit.lastLeaseNanos);
+
+  private CreditAllocator() {}
+
+  /**
+   * Updates {@code credits}. Returns whether standing credit exceeds {@code capacity}, which happens
+   * only if {@code mayKeepExcess}.
+   */
+  static boolean allocateCredit(
+      List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {
+    List<JobSession.Credit> backlogged = new ArrayList<>();
+    List<JobSession.Credit> standing = new ArrayList<>();
+    credits.forEach(credit -> (credit.hasBacklog ? backlogged : standing).add(credit));
+    if (backlogged.isEmpty()) {
+      return splitCapacity(standing, capacity, mayKeepExcess);
+    }
+    long standingCapacity = capacity / 2 / credits.size() * standing.size();
+    splitCapacity(standing, standingCapacity, false);
+    splitCapacity(backlogged, capacity - standingCapacity, false);
+    return false;
+  }
+
+  private static boolean splitCapacity(
+      List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {
+    if (capacity < (long) MAX_PARTITION_CREDIT * credits.size()) {
+      credits.sort(REMAINDER_ORDER);
+    }
+    boolean hasExcess = false;
+    for (int index = 0; index < credits.size(); index++) {
+      JobSession.Credit credit = credits.get(index);
+      long share = capacity / credits.size() + (index < capacity % credits.size() ? 1 : 0);
+      long target = Math.min(share, MAX_PARTITION_CREDIT);
+      long unused = Math.max(0, credit.getUnusedCount());
+      if (unused > target && mayKeepExcess) {
+        hasExcess = true;
+      } else if (unused > target || (unused < target && unused <= target / 2)) {
+        credit.setUnusedCount(target);
+      }
+    }
+    return hasExcess;
+  }
+}

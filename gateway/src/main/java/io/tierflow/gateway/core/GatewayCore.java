@@ -1,0 +1,215 @@
+package io.tierflow.gateway.core;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import io.tierflow.protocol.schema.AwaitResult;
+import java.util.function.Consumer;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.LeasedJob;
+import java.util.List;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.protocol.schema.Metadata;
+import org.jspecify.annotations.Nullable;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ResponseBatch;
+/**
+ * The gateway without its servers: a deterministic state machine, confined to the loop of its
+ * context. Callbacks run on that loop in a later task, and may call the core again.
+ */
+public final class GatewayCore {
+  /** The longest poll, and the longest wait for an instance's result. */
+  public static final long MAX_WAIT_MILLIS = 24 * 3_600_000L;
+
+  private final CoreContext context;
+  private final RequestRouter router;
+  private final JobBroker jobs;
+  private volatile Metadata metadata = Metadata.getDefaultInstance();
+
+  public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
+    context = new CoreContext(loopContext, settings, this::flush);
+    router = new RequestRouter(context, this::handleLinkChange);
+    jobs = new JobBroker(context, router);
+  }
+
+  public void onMetadata(Metadata newMetadata) {
+    if (newMetadata.getIndex() >= metadata.getIndex()) {
+      metadata = newMetadata;
+      router.mergeMetadata(newMetadata);
+    }
+  }
+
+  public void onResponses(int fromNodeId, ResponseBatch batch) {
+    if (batch.getGatewayIncarnation() == context.incarnation) {
+      router.handleResponses(fromNodeId, batch);
+      jobs.handleEvents(batch);
+    }
+  }
+
+  public void onLeaderHint(LeaderHint hint) {
+    router.mergeLeaderHint(hint);
+  }
+
+  public void onConnectionReset(int nodeId) {
+    router.handleConnectionReset(nodeId);
+  }
+
+  /**
+   * Sends a command to the partition that owns its slot, and retries it until {@code timeoutMillis}
+   * or {@link Limits#MAX_RETRY_MILLIS} has passed.
+   *
+   * @param request has a slot and a command (see {@link Requests} and {@link InstancePlacement}), and
+   *     a request id only if {@link IdempotencyKeys} set it
+   */
+  public void submit(
+      Request request,
+      long timeoutMillis,
+      @Nullable String idempotencyKey,
+      Consumer<CallResult> callback) {
+    Request keyed = IdempotencyKeys.applyKey(request, idempotencyKey);
+    router.submitCall(keyed, timeoutMillis, jobs.trackJobEnd(keyed, callback));
+  }
+
+  /** Submits a creation, and answers when the instance has ended or the timeout has expired. */
+  public void createWithResult(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+    long deadlineMillis = getMonotonicMillis() + Math.min(timeoutMillis, MAX_WAIT_MILLIS);
+    Request.Builder creation = request.toBuilder();
+    creation.getCreateInstanceBuilder().setStoreResult(true);
+    router.submitCall(
+        creation.build(),
+        timeoutMillis,
+        result -> {
+          if (result.isOk() && !result.response().getInstance().getCompleted()) {
+            awaitResult(result.response().getInstance().getInstanceKey(), deadlineMillis, callback);
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private void awaitResult(long instanceKey, long deadlineMillis, Consumer<CallResult> callback) {
+    AwaitResult.Builder wait =
+        AwaitResult.newBuilder()
+            .setInstanceKey(instanceKey)
+            .setTimeoutMillis(2 * router.getMaxResendMillis());
+    router.startCall(
+        Requests.addressToSlot(Request.newBuilder().setAwaitResult(wait)),
+        deadlineMillis - getMonotonicMillis(),
+        result -> {
+          // The instance exists, so the call must not look safe to retry.
+          boolean isUnanswered =
+              result.outcome() == Outcome.UNAVAILABLE || result.outcome() == Outcome.OVERLOADED;
+          callback.accept(
+              isUnanswered
+                  ? CallResult.createFailure(
+                      Outcome.RESULT_TIMEOUT,
+                      "Process instance " + instanceKey + " was created, but has not ended in time")
+                  : result);
+        });
+  }
+
+  /**
+   * Runs a list_incidents or list_user_tasks request across partitions, until its limit or the last
+   * slot is reached. The result's page has {@code next_key} if more records may follow.
+   */
+  public void listRecords(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+    continueListing(request, Page.newBuilder(), getMonotonicMillis() + timeoutMillis, callback);
+  }
+
+  private void continueListing(
+      Request request, Page.Builder page, long deadlineMillis, Consumer<CallResult> callback) {
+    router.submitCall(
+        Requests.addressToSlot(request.toBuilder()),
+        deadlineMillis - getMonotonicMillis(),
+        result -> {
+          if (!result.isOk()) {
+            callback.accept(result);
+            return;
+          }
+          Page part = result.response().getPage();
+          page.clearNextKey().mergeFrom(part);
+          Request.Builder next = request.toBuilder();
+          ListRecords.Builder list =
+              next.hasListIncidents()
+                  ? next.getListIncidentsBuilder()
+                  : next.getListUserTasksBuilder();
+          list.setStartKey(part.getNextKey())
+              .setLimit(list.getLimit() - part.getIncidentsCount() - part.getUserTasksCount());
+          if (part.hasNextKey() && list.getLimit() > 0) {
+            continueListing(next.build(), page, deadlineMillis, callback);
+          } else {
+            callback.accept(new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
+          }
+        });
+  }
+
+  /** Opens a stream that survives leader changes. Returns null if there are too many workers. */
+  public @Nullable JobHandle openJobStream(JobSelection selection, JobReceiver receiver) {
+    return jobs.openStream(selection, receiver);
+  }
+
+  /**
+   * Opens a poll for up to {@code maxJobs} jobs, at least 1. A negative {@code timeoutMillis} asks
+   * only for jobs that exist already. Returns null if there are too many workers.
+   */
+  public @Nullable JobHandle pollJobs(
+      JobSelection selection, int maxJobs, long timeoutMillis, JobReceiver receiver) {
+    return jobs.openPoll(selection, maxJobs, Math.min(timeoutMillis, MAX_WAIT_MILLIS), receiver);
+  }
+
+  /** Gives back jobs that a receiver got and that certainly did not reach its client. */
+  public void returnJobs(List<LeasedJob> undeliveredJobs) {
+    jobs.returnJobs(undeliveredJobs);
+  }
+
+  /** Answers all polls, closes all streams and withdraws all demand. Calls are still served. */
+  public void stopJobDelivery() {
+    jobs.shutDown();
+  }
+
+  /** Returns whether no call is pending, and no serving partition may still push a job. */
+  public boolean isIdle() {
+    return router.getCallCount() == 0 && !jobs.hasUnsettledSession();
+  }
+
+  /** Returns the newest metadata. Thread-safe. */
+  public Metadata getMetadata() {
+    return metadata;
+  }
+
+  /** Thread-safe. */
+  public GatewaySettings getSettings() {
+    return context.settings;
+  }
+
+  /** Returns the newest known leader, which may be newer than the metadata's record. */
+  public @Nullable LeaderHint getLeader(int partitionId) {
+    return router.getLeader(partitionId);
+  }
+
+  public GatewayStats getStats() {
+    return new GatewayStats(
+        router.getCallCount(),
+        jobs.getWorkerCount(),
+        context.submittedCallCount,
+        context.refusedCallCount,
+        context.resentCallCount,
+        context.unknownOutcomeCount,
+        context.deliveredJobCount,
+        context.returnedJobCount);
+  }
+
+  private long getMonotonicMillis() {
+    return NANOSECONDS.toMillis(context.getNanos());
+  }
+
+  private void handleLinkChange(PartitionChannel channel) {
+    jobs.handleLinkChange(channel);
+  }
+
+  private void flush() {
+    jobs.prepareDemands();
+    router.flush();
+  }
+}

@@ -1,0 +1,28 @@
+package io.tierflow.gateway.core;
+
+/**
+ * The tunable limits of a gateway.
+ *
+ * @param batchIntervalNanos the least time between two request batches to one partition
+ * @param resendTimeoutMillis how long a first attempt stays unanswered before it is repeated
+ * @param maxPendingCalls the most calls that are held or in flight
+ * @param maxPendingBytes the total size of those calls
+ * @param targetLatencyMillis the latency at which a persistently overloaded partition is kept
+ * @param maxJobsPerStream the most unfinished jobs that one stream holds
+ * @param maxWorkers the most open job streams and polls
+ * @param maxRememberedLeases the most delivered leases, and returned leases, that are remembered
+ */
+public record GatewaySettings(
+    long batchIntervalNanos,
+    long resendTimeoutMillis,
+    int maxPendingCalls,
+    long maxPendingBytes,
+    long targetLatencyMillis,
+    int maxJobsPerStream,
+    int maxWorkers,
+    int maxRememberedLeases) {
+
+  public static GatewaySettings createDefault() {
+    return new GatewaySettings(1_000_000, 1_000, 80_000, 128 << 20, 100, 64, 50_000, 200_000);
+  }
+}

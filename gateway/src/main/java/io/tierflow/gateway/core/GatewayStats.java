@@ -1,0 +1,12 @@
+package io.tierflow.gateway.core;
+
+/** Current sizes, and totals since the gateway started. */
+public record GatewayStats(
+    int pendingCallCount,
+    int workerCount,
+    long submittedCallCount,
+    long refusedCallCount,
+    long resentCallCount,
+    long unknownOutcomeCount,
+    long deliveredJobCount,
+    long returnedJobCount) {}

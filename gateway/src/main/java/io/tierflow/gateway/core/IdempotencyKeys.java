@@ -1,0 +1,45 @@
+package io.tierflow.gateway.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.ByteBuffer;
+import com.google.common.hash.Hashing;
+import org.jspecify.annotations.Nullable;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestId;
+/** Derives request ids from clients' idempotency keys. Thread-safe. */
+public final class IdempotencyKeys {
+  private IdempotencyKeys() {}
+
+  /**
+   * Returns the request with the id of {@code key}, or unchanged if {@code key} is null. The id also
+   * covers the command's type and target, so one key never makes unrelated commands share a result.
+   * The hash is part of the disk format.
+   */
+  public static Request applyKey(Request request, @Nullable String key) {
+    if (key == null) {
+      return request;
+    }
+    String scopedKey =
+        request.getCommandCase().getNumber() + ":" + key.length() + ":" + key + getTarget(request);
+    ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashString(scopedKey, UTF_8).asBytes());
+    RequestId.Builder id =
+        RequestId.newBuilder().setHigh(hash.getLong()).setLow(hash.getLong()).setClientSupplied(true);
+    return request.toBuilder().setRequestId(id).build();
+  }
+
+  private static String getTarget(Request request) {
+    return switch (request.getCommandCase()) {
+      case PUBLISH_MESSAGE -> {
+        PublishMessage message = request.getPublishMessage();
+        yield message.getName().length() + ":" + message.getName() + message.getCorrelationKey();
+      }
+      case CREATE_INSTANCE ->
+          request.getCreateInstance().getDefinitionKey()
+              + ":"
+              + request.getCreateInstance().getProcessId();
+      case BROADCAST_SIGNAL -> request.getBroadcastSignal().getName();
+      default -> Long.toString(Requests.getTargetKey(request));
+    };
+  }
+}

@@ -1,0 +1,159 @@
+package io.tierflow.gateway.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.Collection;
+import java.util.HashMap;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.JobEvent;
+import java.util.Map;
+/** The gateway's job registration with one partition's leader. */
+final class JobSession {
+  /** The engine drops demand after 3 seconds, and expects a refresh every second. */
+  private static final long REFRESH_NANOS = MILLISECONDS.toNanos(800);
+
+  private static final long REGISTRATION_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** The credit of one subscription at this partition, within the current registration. */
+  static final class Credit {
+    final JobSession session;
+    long issueLimit;
+    long receivedCount;
+    boolean hasBacklog;
+
+    /** Orders partitions by their last lease, so that scarce credit goes to each in turn. */
+    long lastLeaseNanos;
+
+    Credit(JobSession session) {
+      this.session = session;
+    }
+
+    /** Negative if leases that were under way overtook a revocation. */
+    long getUnusedCount() {
+      return issueLimit - receivedCount;
+    }
+
+    void setUnusedCount(long count) {
+      issueLimit = receivedCount + count;
+      // A leader with a backlog must answer promptly, or its credit moves to another.
+      session.requestUpdate(hasBacklog && count > 0);
+    }
+  }
+
+  final PartitionChannel channel;
+
+  /** The newest demand that the engine has confirmed. */
+  long syncedSequence;
+
+  private final Map<Long, Credit> creditBySubscriptionId = new HashMap<>();
+  private long registration;
+  private long term;
+  private long eventSequence;
+  private long sentNanos;
+  private long syncedNanos;
+  private boolean needsRegistration = true;
+  private boolean needsUpdate;
+  private boolean needsSync;
+
+  /** The last demand that had subscriptions. Until a later one is confirmed, a push may be lost. */
+  private long lastActiveSequence;
+
+  JobSession(PartitionChannel channel) {
+    this.channel = channel;
+  }
+
+  boolean isServing() {
+    return channel.link.isServing() && !channel.link.isRetired();
+  }
+
+  /** Returns whether the partition may have leased a job whose push has not arrived. */
+  boolean isUnsettled() {
+    return lastActiveSequence != 0
+        && syncedSequence <= lastActiveSequence
+        && !channel.link.isRetired();
+  }
+
+  Credit getCredit(long subscriptionId) {
+    return creditBySubscriptionId.computeIfAbsent(subscriptionId, id -> new Credit(this));
+  }
+
+  void removeCredit(long subscriptionId) {
+    creditBySubscriptionId.remove(subscriptionId);
+    requestUpdate(true);
+  }
+
+  void requestUpdate(boolean withSync) {
+    needsUpdate = true;
+    needsSync |= withSync;
+  }
+
+  /** Returns whether an update is due, and requests the periodic refresh. */
+  boolean checkRefresh(long nowNanos) {
+    if (nowNanos - sentNanos >= REFRESH_NANOS || needsRegistration) {
+      requestUpdate(true);
+    }
+    return needsUpdate;
+  }
+
+  /** Starts a registration if the current one is of another term, has a gap or may have expired. */
+  boolean renewRegistration(long nowNanos) {
+    if (!needsRegistration
+        && term == channel.link.getTerm()
+        && nowNanos - syncedNanos < REGISTRATION_TIMEOUT_NANOS) {
+      return false;
+    }
+    needsRegistration = false;
+    registration++;
+    term = channel.link.getTerm();
+    eventSequence = 0;
+    syncedSequence = 0;
+    syncedNanos = nowNanos;
+    creditBySubscriptionId.clear();
+    requestUpdate(true);
+    return true;
+  }
+
+  /** Passes the demand to the channel if an update was requested. */
+  void sendDemand(Collection<Subscription> subscriptions, long sequence, long nowNanos) {
+    if (!needsUpdate) {
+      return;
+    }
+    JobDemand.Builder demand =
+        JobDemand.newBuilder()
+            .setRegistration(registration)
+            .setTerm(term)
+            .setSequence(sequence)
+            .setRequestSync(needsSync);
+    for (Subscription subscription : subscriptions) {
+      demand.addSubscriptions(subscription.describe(getCredit(subscription.id).issueLimit));
+      lastActiveSequence = sequence;
+    }
+    channel.setDemand(demand.build());
+    if (needsSync) {
+      sentNanos = nowNanos;
+    }
+    needsUpdate = false;
+    needsSync = false;
+  }
+
+  /** Returns whether {@code event} is the next one. A gap makes the session register again. */
+  boolean acceptEvent(JobEvent event, long nowNanos) {
+    if (event.getRegistration() != registration || event.getSequence() <= eventSequence) {
+      return false;
+    }
+    if (event.getSequence() > eventSequence + 1) {
+      needsRegistration = true;
+      return false;
+    }
+    eventSequence++;
+    if (event.hasSynced()) {
+      syncedSequence = Math.max(syncedSequence, event.getSynced());
+      syncedNanos = nowNanos;
+    }
+    return true;
+  }
+
+  boolean needsRegistration() {
+    return needsRegistration;
+  }
+}

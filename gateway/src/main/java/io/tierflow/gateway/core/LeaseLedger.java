@@ -1,0 +1,150 @@
+package io.tierflow.gateway.core;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import io.tierflow.protocol.schema.Lease;
+import io.tierflow.protocol.Limits;
+import java.util.Map;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.ReturnJob;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/**
+ * Settles each lease once: a lease that may have reached a worker is never returned, and one that was
+ * returned is never delivered. Memory is bounded by forgetting the earliest deadlines; a lease at or
+ * below a forgotten deadline is left to expire.
+ */
+final class LeaseLedger {
+  /** A lease that the gateway has received or returned. */
+  static final class Entry {
+    final long deadlineMillis;
+    final long jobKey;
+    final long leaseId;
+
+    /** The stream whose capacity the job occupies. */
+    @Nullable StreamWorker stream;
+
+    boolean isReturnInFlight;
+
+    Entry(Lease lease) {
+      deadlineMillis = lease.getDeadlineMillis();
+      jobKey = lease.getJobKey();
+      leaseId = lease.getLeaseId();
+    }
+  }
+
+  private static final Comparator<Entry> DEADLINE_ORDER =
+      Comparator.comparingLong((Entry entry) -> entry.deadlineMillis)
+          .thenComparingLong(entry -> entry.jobKey)
+          .thenComparingLong(entry -> entry.leaseId);
+
+  private final CoreContext context;
+  private final RequestRouter router;
+
+  /** Leases that are held for a worker, or were delivered and are not known to have ended. */
+  private final NavigableSet<Entry> received = new TreeSet<>(DEADLINE_ORDER);
+
+  private final Map<Long, Entry> receivedByJobKey = new HashMap<>();
+  private final TreeMap<Entry, Entry> returned = new TreeMap<>(DEADLINE_ORDER);
+
+  /** The highest deadline of a forgotten received lease. Offers up to it are ignored. */
+  private long receivedWatermarkMillis;
+
+  /** The highest deadline of a forgotten returned lease. Pushes up to it are ignored. */
+  private long returnedWatermarkMillis;
+
+  LeaseLedger(CoreContext context, RequestRouter router) {
+    this.context = context;
+    this.router = router;
+  }
+
+  boolean isEmpty() {
+    return received.isEmpty() && returned.isEmpty();
+  }
+
+  /** Records a pushed lease. Returns null if it must not be delivered. */
+  @Nullable Entry receiveLease(Lease lease) {
+    Entry entry = new Entry(lease);
+    if (entry.deadlineMillis <= returnedWatermarkMillis
+        || returned.containsKey(entry)
+        || !received.add(entry)) {
+      return null;
+    }
+    Entry previous = receivedByJobKey.put(entry.jobKey, entry);
+    if (previous != null) {
+      // It stays in `received`: after a slot move, pushes of two leases can arrive in either order.
+      releaseStream(previous);
+    }
+    if (received.size() > context.settings.maxRememberedLeases()) {
+      forgetEarliestDelivery();
+    }
+    return entry;
+  }
+
+  /** Returns an offered lease, unless its push arrived or may have arrived. */
+  void settleOffer(Lease lease) {
+    if (lease.getDeadlineMillis() > receivedWatermarkMillis && !received.contains(new Entry(lease))) {
+      returnLease(lease);
+    }
+  }
+
+  /** Returns a lease that certainly was not delivered, and never will be. */
+  void returnLease(Lease lease) {
+    Entry entry = new Entry(lease);
+    Entry stored = received.ceiling(entry);
+    if (stored != null && DEADLINE_ORDER.compare(stored, entry) == 0) {
+      forgetDelivery(stored);
+    }
+    if (returned.size() < context.settings.maxRememberedLeases()) {
+      returned.putIfAbsent(entry, entry);
+    }
+    Entry returnedEntry = returned.get(entry);
+    if (returnedEntry != null && !returnedEntry.isReturnInFlight) {
+      returnedEntry.isReturnInFlight = true;
+      context.returnedJobCount++;
+      ReturnJob.Builder command =
+          ReturnJob.newBuilder().setJobKey(entry.jobKey).setLeaseId(entry.leaseId);
+      router.startCall(
+          Requests.addressToSlot(Request.newBuilder().setReturnJob(command)),
+          Limits.MAX_RETRY_MILLIS,
+          result -> returnedEntry.isReturnInFlight = false);
+    }
+  }
+
+  @Nullable Entry findLatestLease(long jobKey) {
+    return receivedByJobKey.get(jobKey);
+  }
+
+  /** Forgets a lease that has ended. If a late offer names it, its return has no effect. */
+  void forgetDelivery(Entry entry) {
+    received.remove(entry);
+    receivedByJobKey.remove(entry.jobKey, entry);
+    releaseStream(entry);
+  }
+
+  void forgetExpiredLeases(long partitionTimeMillis) {
+    while (!received.isEmpty() && received.getFirst().deadlineMillis <= partitionTimeMillis) {
+      forgetEarliestDelivery();
+    }
+    while (!returned.isEmpty() && returned.firstKey().deadlineMillis <= partitionTimeMillis) {
+      returnedWatermarkMillis =
+          Math.max(returnedWatermarkMillis, returned.pollFirstEntry().getKey().deadlineMillis);
+    }
+  }
+
+  private void forgetEarliestDelivery() {
+    Entry earliest = received.getFirst();
+    receivedWatermarkMillis = Math.max(receivedWatermarkMillis, earliest.deadlineMillis);
+    forgetDelivery(earliest);
+  }
+
+  /** Frees the capacity that the job occupies in a stream. */
+  static void releaseStream(Entry entry) {
+    if (entry.stream != null) {
+      entry.stream.releaseLease(entry);
+      entry.stream = null;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.tierflow.gateway.core;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Iterator;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.Limits;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.tierflow.protocol.schema.RequestBatch;
+import java.util.Set;
+import java.util.TreeSet;
+/** The calls of one partition, queued or in flight, and their batching. */
+final class PartitionChannel {
+  /** The window paces the backlog of a failover, so that it does not overflow the new leader. */
+  private static final int MAX_WINDOW_CALLS = 4096;
+
+  private static final int MIN_WINDOW_CALLS = 64;
+  private static final long WINDOW_BYTES = 8 << 20;
+
+  final int partitionId;
+  final LeaderLink link;
+  final PartitionClock clock = new PartitionClock();
+  final AdaptiveLimit adaptiveLimit;
+
+  /** Queued and in-flight calls, without result waits. */
+  final CallBudget pending = new CallBudget();
+
+  /** Whether job demand is registered here, so that a lost leader must be looked for. */
+  boolean hasJobSession;
+
+  private final CoreContext context;
+  private final Alarm backoffAlarm;
+  private final NavigableSet<Call> queued =
+      new TreeSet<>(Comparator.comparingLong((Call call) -> call.number));
+  private final Set<Call> inFlight = new LinkedHashSet<>();
+
+  /** In-flight calls, without result waits. */
+  private final CallBudget window = new CallBudget();
+
+  private int windowCalls = MAX_WINDOW_CALLS;
+  private @Nullable JobDemand demand;
+
+  PartitionChannel(CoreContext context, int partitionId) {
+    this.context = context;
+    this.partitionId = partitionId;
+    link = new LeaderLink(context, partitionId, this::hasWork);
+    adaptiveLimit = new AdaptiveLimit(context.settings.targetLatencyMillis());
+    backoffAlarm = new Alarm(context, context::requestFlush);
+  }
+
+  private boolean hasWork() {
+    return hasJobSession || !queued.isEmpty() || !inFlight.isEmpty();
+  }
+
+  void addCall(Call call) {
+    call.channel = this;
+    call.notBeforeNanos = 0;
+    if (!call.isResultWait()) {
+      pending.addCall(call);
+    }
+    queued.add(call);
+    context.requestFlush();
+  }
+
+  void removeCall(Call call) {
+    if (call.isInFlight) {
+      endAttempt(call);
+    } else {
+      queued.remove(call);
+    }
+    if (!call.isResultWait()) {
+      pending.removeCall(call);
+    }
+  }
+
+  /** Queues an in-flight call again, at its position in submission order. */
+  void requeueCall(Call call) {
+    endAttempt(call);
+    queued.add(call);
+    context.requestFlush();
+  }
+
+  /** Gives up the attempts in flight that match, and queues their calls again. */
+  void abandonAttempts(Predicate<Call> filter) {
+    for (Call call : inFlight.stream().filter(filter).toList()) {
+      call.abandonAttempt();
+      requeueCall(call);
+    }
+  }
+
+  private void endAttempt(Call call) {
+    call.isInFlight = false;
+    inFlight.remove(call);
+    if (!call.isResultWait()) {
+      window.removeCall(call);
+    }
+  }
+
+  /** Called after the answers of one batch, of which {@code isOverloaded} if any said so. */
+  void adjustWindow(int answerCount, boolean isOverloaded) {
+    windowCalls =
+        Math.clamp(
+            isOverloaded ? windowCalls / 2 : windowCalls + answerCount,
+            MIN_WINDOW_CALLS,
+            MAX_WINDOW_CALLS);
+    if (window.callCount > 0 && link.isServing()) {
+      link.expectAnswer();
+    }
+    if (!queued.isEmpty()) {
+      context.requestFlush();
+    }
+  }
+
+  /** The demand leaves with the next flush. */
+  void setDemand(JobDemand newDemand) {
+    demand = newDemand;
+  }
+
+  /** Sends what is due, and stamps first attempts with {@code partitionTimeMillis}. */
+  void flush(long nowNanos, long partitionTimeMillis) {
+    if (!link.isServing()) {
+      link.probeReplicas();
+      return;
+    }
+    if (queued.isEmpty() && demand == null) {
+      return;
+    }
+    RequestBatch.Builder batch = link.createBatch();
+    if (demand != null) {
+      batch.setJobDemand(demand);
+      if (demand.getRequestSync()) {
+        link.expectAnswer();
+      }
+      demand = null;
+    }
+    long batchBytes = 0;
+    for (Call call : takeDueCalls(nowNanos)) {
+      if (batchBytes > Limits.BATCH_BYTES) {
+        link.sendToLeader(batch);
+        batch = link.createBatch();
+        batchBytes = 0;
+      }
+      batch.addRequests(call.startAttempt(partitionTimeMillis));
+      batchBytes += call.sizeBytes;
+    }
+    if (batch.getRequestsCount() > 0 || batch.hasJobDemand()) {
+      link.sendToLeader(batch);
+    }
+  }
+
+  /** Moves calls into flight. A call in backoff holds back the later calls of its slot. */
+  private List<Call> takeDueCalls(long nowNanos) {
+    List<Call> due = new ArrayList<>();
+    BitSet delayedSlots = new BitSet(0);
+    Iterator<Call> calls = queued.iterator();
+    while (calls.hasNext() && window.callCount < windowCalls && window.sizeBytes < WINDOW_BYTES) {
+      Call call = calls.next();
+      if (call.notBeforeNanos > nowNanos) {
+        delayedSlots.set(call.getSlot());
+        backoffAlarm.runWithin(call.notBeforeNanos - nowNanos);
+      } else if (!delayedSlots.get(call.getSlot()) && call.deadlineNanos > nowNanos) {
+        calls.remove();
+        call.isInFlight = true;
+        call.sentNanos = nowNanos;
+        inFlight.add(call);
+        if (!call.isResultWait()) {
+          window.addCall(call);
+          link.expectAnswer();
+          context.resentCallCount += call.hasAttempts() ? 1 : 0;
+        }
+        due.add(call);
+      }
+    }
+    return due;
+  }
+}

@@ -1,0 +1,375 @@
+package io.tierflow.gateway.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.function.Consumer;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.Limits;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.tierflow.protocol.schema.Metadata;
+import org.jspecify.annotations.Nullable;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestId;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.protocol.RoutingTable;
+import java.util.TreeMap;
+/** Sends each call to the leader of its slot's partition until it is answered or times out. */
+final class RequestRouter {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  private static final int MAX_RESEND_DOUBLINGS = 2;
+
+  // Messages of outcomes that are safe to retry avoid the word "partition", which makes the Node.js
+  // SDK give up.
+  private static final CallResult OVERLOADED =
+      CallResult.createFailure(
+          Outcome.OVERLOADED, "The cluster is overloaded. The request was not applied; retry later");
+  private static final CallResult DISK_FULL =
+      CallResult.createFailure(
+          Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");
+  private static final CallResult UNAVAILABLE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE, "No leader answered before the timeout. The request was not applied");
+  private static final CallResult UNKNOWN =
+      CallResult.createFailure(
+          Outcome.UNKNOWN,
+          "The outcome is unknown: the partition did not confirm the request in time, and may have"
+              + " applied it. A retry is safe only if both calls have the same idempotency-key");
+
+  private final CoreContext context;
+  private final Consumer<PartitionChannel> linkListener;
+  private final RoutingTable routingTable = new RoutingTable();
+  private final Map<Integer, PartitionChannel> channels = new TreeMap<>();
+
+  /** By call number, in submission order. */
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+
+  private final CallBudget pending = new CallBudget();
+  private final Alarm tickAlarm;
+
+  /** The clock of the partition that answered last, for partitions that have not answered yet. */
+  private PartitionClock latestClock = new PartitionClock();
+
+  private long lastCallNumber;
+
+  /** {@code linkListener} learns of each channel that is new, or whose link may have changed. */
+  RequestRouter(CoreContext context, Consumer<PartitionChannel> linkListener) {
+    this.context = context;
+    this.linkListener = linkListener;
+    tickAlarm = new Alarm(context, this::checkTimeouts);
+  }
+
+  int getCallCount() {
+    return calls.size();
+  }
+
+  @Nullable LeaderHint getLeader(int partitionId) {
+    return routingTable.getLeader(partitionId);
+  }
+
+  /** Starts a client's call, or refuses it for overload. */
+  void submitCall(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+    context.submittedCallCount++;
+    PartitionChannel channel = getChannelOfSlot(request.getSlot());
+    Priority priority = Priority.getPriority(request);
+    boolean addsResultWait = request.getCreateInstance().getStoreResult();
+    if (pending.hasRoomFor(channel.pending, priority, context.settings)
+        && channel.adaptiveLimit.admitCall(channel.pending.callCount, priority)
+        && !(addsResultWait && calls.size() >= context.settings.maxPendingCalls() / 2)) {
+      startCall(request, timeoutMillis, callback);
+    } else {
+      context.refusedCallCount++;
+      context.deferCallback(() -> callback.accept(OVERLOADED));
+    }
+  }
+
+  /** Starts a call that is exempt from overload control. The caller bounds their number. */
+  void startCall(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+    long number = ++lastCallNumber;
+    Request.Builder builder = request.toBuilder();
+    if (!request.hasRequestId() && !isIdempotent(request)) {
+      builder.setRequestId(RequestId.newBuilder().setHigh(context.incarnation).setLow(number));
+    }
+    long retryMillis =
+        request.hasAwaitResult() ? timeoutMillis : Math.min(timeoutMillis, Limits.MAX_RETRY_MILLIS);
+    long nowNanos = context.getNanos();
+    long deadlineNanos = nowNanos + MILLISECONDS.toNanos(retryMillis);
+    PartitionChannel channel = getChannelOfSlot(request.getSlot());
+    Call call =
+        new Call(
+            number, builder, request.getSerializedSize(), nowNanos, deadlineNanos, callback, channel);
+    calls.put(number, call);
+    if (!call.isResultWait()) {
+      pending.addCall(call);
+    }
+    channel.addCall(call);
+    tickAlarm.runWithin(TICK_NANOS);
+  }
+
+  private static boolean isIdempotent(Request request) {
+    return switch (request.getCommandCase()) {
+      case AWAIT_RESULT, RETURN_JOB, GET_INSTANCE, FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS ->
+          true;
+      case UPDATE_JOB ->
+          !request.getUpdateJob().hasRetries() && !request.getUpdateJob().hasTimeoutMillis();
+      default -> false;
+    };
+  }
+
+  /** Returns the longest time between two attempts of a call that gets no answer. */
+  long getMaxResendMillis() {
+    return context.settings.resendTimeoutMillis() << MAX_RESEND_DOUBLINGS;
+  }
+
+  void flush() {
+    long nowNanos = context.getNanos();
+    long fallbackMillis =
+        latestClock.hasSample()
+            ? latestClock.getMillis(nowNanos)
+            : context.node.loop().getWallClockMillis();
+    for (PartitionChannel channel : channels.values()) {
+      channel.flush(
+          nowNanos, channel.clock.hasSample() ? channel.clock.getMillis(nowNanos) : fallbackMillis);
+      if (channel.link.isAwaitingAnswer()) {
+        tickAlarm.runWithin(TICK_NANOS);
+      }
+    }
+  }
+
+  void mergeMetadata(Metadata metadata) {
+    boolean hasChanged = routingTable.mergeMetadata(metadata);
+    for (Group group : metadata.getGroupsList()) {
+      if (group.getGroupId() != RoutingTable.UNKNOWN_PARTITION) {
+        PartitionChannel channel = getChannel(group.getGroupId());
+        boolean wasRetired = channel.link.isRetired();
+        channel.link.setGroup(group);
+        if (!adoptLeader(channel) && wasRetired != group.getRetired()) {
+          linkListener.accept(channel);
+        }
+      }
+    }
+    if (hasChanged) {
+      rerouteCalls();
+    }
+  }
+
+  void mergeLeaderHint(LeaderHint hint) {
+    if (hint.getGroupId() == RoutingTable.UNKNOWN_PARTITION || hint.getTerm() == 0) {
+      return;
+    }
+    routingTable.mergeLeader(hint);
+    PartitionChannel channel = getChannel(hint.getGroupId());
+    if (!adoptLeader(channel) && hint.getTerm() == channel.link.getTerm()) {
+      // A follower can name a leader before that leader's engine runs and announces itself.
+      resumeLink(channel);
+    }
+  }
+
+  void handleConnectionReset(int nodeId) {
+    for (PartitionChannel channel : channels.values()) {
+      if (channel.link.isLeader(nodeId)) {
+        channel.abandonAttempts(call -> true);
+        suspendLink(channel);
+      }
+    }
+  }
+
+  void handleResponses(int fromNodeId, ResponseBatch batch) {
+    PartitionChannel channel = getChannel(batch.getPartitionId());
+    long nowNanos = context.getNanos();
+    if (batch.getPartitionTimeMillis() != 0) {
+      channel.clock.addSample(batch.getPartitionTimeMillis(), nowNanos);
+      latestClock = channel.clock;
+    }
+    boolean isEngineAnswer = batch.getPartitionTimeMillis() != 0 || batch.getResponsesCount() > 0;
+    boolean isStaleProbeAnswer = false;
+    boolean isOverloaded = false;
+    boolean hasSlotMoved = false;
+    // Refusals come before the hint: an attempt that was refused must not count as abandoned.
+    for (Response response : batch.getResponsesList()) {
+      if (response.getStatus() == Response.Status.NOT_LEADER) {
+        isEngineAnswer = false;
+        isStaleProbeAnswer = response.getCallId() == LeaderLink.PROBE_CALL_ID;
+      }
+      isOverloaded |= response.getStatus() == Response.Status.OVERLOADED;
+      if (response.getSlotOwner().getPartitionId() != RoutingTable.UNKNOWN_PARTITION) {
+        hasSlotMoved |= routingTable.mergeSlotOwner(response.getSlotOwner());
+      }
+      Call call = calls.get(Call.getNumber(response.getCallId()));
+      if (call != null) {
+        handleResponse(call, response, nowNanos);
+      }
+    }
+    routingTable.mergeLeader(batch.getLeader());
+    if (!adoptLeader(channel) && channel.link.isLeader(fromNodeId)) {
+      if (isEngineAnswer) {
+        resumeLink(channel);
+      } else if (!isStaleProbeAnswer) {
+        suspendLink(channel);
+      }
+    }
+    channel.adjustWindow(batch.getResponsesCount(), isOverloaded);
+    if (hasSlotMoved) {
+      rerouteCalls();
+    }
+  }
+
+  private void handleResponse(Call call, Response response, long nowNanos) {
+    Outcome outcome = getFinalOutcome(response.getStatus());
+    if (outcome == null) {
+      if (call.isInFlight && response.getCallId() == call.getLatestCallId()) {
+        handleRefusal(call, response.getStatus(), nowNanos);
+      }
+    } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {
+      PartitionChannel channel = call.channel;
+      if (!call.isResultWait()) {
+        channel.adaptiveLimit.recordAnswer(
+            nowNanos - call.submittedNanos, channel.pending.callCount, nowNanos);
+      }
+      finishCall(call, new CallResult(outcome, response));
+    }
+  }
+
+  /** Returns null for a refusal. */
+  private static @Nullable Outcome getFinalOutcome(Response.Status status) {
+    return switch (status) {
+      case OK -> Outcome.OK;
+      case INVALID_ARGUMENT -> Outcome.INVALID_ARGUMENT;
+      case NOT_FOUND -> Outcome.NOT_FOUND;
+      case ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;
+      case FAILED_PRECONDITION -> Outcome.FAILED_PRECONDITION;
+      case INTERNAL, UNRECOGNIZED -> Outcome.INTERNAL;
+      default -> null;
+    };
+  }
+
+  private void handleRefusal(Call call, Response.Status status, long nowNanos) {
+    if (status == Response.Status.DISK_FULL && !call.mayBeApplied()) {
+      context.refusedCallCount++;
+      finishCall(call, DISK_FULL);
+    } else if (status == Response.Status.REQUEST_EXPIRED && call.mayBeApplied()) {
+      finishCall(call, UNKNOWN);
+    } else {
+      call.refusalOutcome =
+          status == Response.Status.OVERLOADED ? Outcome.OVERLOADED : Outcome.UNAVAILABLE;
+      // After NOT_LEADER the link is suspended or has a new leader, which paces the next attempt.
+      if (status != Response.Status.NOT_LEADER) {
+        call.delayNextAttempt(nowNanos);
+      }
+      call.channel.requeueCall(call);
+    }
+  }
+
+  private void finishCall(Call call, CallResult result) {
+    calls.remove(call.number);
+    call.channel.removeCall(call);
+    if (!call.isResultWait()) {
+      pending.removeCall(call);
+    }
+    context.unknownOutcomeCount += result.outcome() == Outcome.UNKNOWN ? 1 : 0;
+    context.deferCallback(() -> call.callback.accept(result));
+  }
+
+  /** Returns whether the routing table has a newer leader than the channel had. */
+  private boolean adoptLeader(PartitionChannel channel) {
+    LeaderHint leader = routingTable.getLeader(channel.partitionId);
+    if (leader == null || leader.getTerm() <= channel.link.getTerm()) {
+      return false;
+    }
+    channel.abandonAttempts(call -> true);
+    channel.link.setLeader(leader);
+    channel.adaptiveLimit.resetForNewLeader(context.getNanos());
+    notifyLinkChange(channel);
+    return true;
+  }
+
+  private void resumeLink(PartitionChannel channel) {
+    boolean wasServing = channel.link.isServing();
+    channel.link.resume();
+    if (!wasServing) {
+      notifyLinkChange(channel);
+    }
+  }
+
+  private void suspendLink(PartitionChannel channel) {
+    if (channel.link.isServing()) {
+      channel.link.suspend();
+      notifyLinkChange(channel);
+    }
+  }
+
+  private void notifyLinkChange(PartitionChannel channel) {
+    linkListener.accept(channel);
+    context.requestFlush();
+  }
+
+  private void rerouteCalls() {
+    for (Call call : calls.values()) {
+      if (routingTable.getPartitionId(call.getSlot()) != call.channel.partitionId) {
+        if (call.isInFlight) {
+          call.abandonAttempt();
+        }
+        call.channel.removeCall(call);
+        getChannelOfSlot(call.getSlot()).addCall(call);
+      }
+    }
+  }
+
+  private void checkTimeouts() {
+    long nowNanos = context.getNanos();
+    long resendNanos = MILLISECONDS.toNanos(context.settings.resendTimeoutMillis());
+    for (Call call : List.copyOf(calls.values())) {
+      if (nowNanos >= call.deadlineNanos) {
+        expireCall(call);
+      } else if (call.isInFlight
+          && nowNanos - call.sentNanos
+              >= resendNanos << Math.min(call.timeoutCount, MAX_RESEND_DOUBLINGS)) {
+        call.timeoutCount++;
+        call.abandonAttempt();
+        call.channel.requeueCall(call);
+      }
+    }
+    boolean isAwaitingAnswer = false;
+    for (PartitionChannel channel : channels.values()) {
+      if (channel.link.isSilent()) {
+        // Once per call, so that a slow command is not repeated at the rate of the silence timeout.
+        channel.abandonAttempts(call -> call.timeoutCount++ == 0);
+        suspendLink(channel);
+      }
+      isAwaitingAnswer |= channel.link.isAwaitingAnswer();
+    }
+    if (isAwaitingAnswer || !calls.isEmpty()) {
+      tickAlarm.runWithin(TICK_NANOS);
+    }
+  }
+
+  private void expireCall(Call call) {
+    if (call.isInFlight) {
+      call.abandonAttempt();
+    }
+    if (call.mayBeApplied()) {
+      finishCall(call, UNKNOWN);
+    } else {
+      finishCall(call, call.refusalOutcome == Outcome.OVERLOADED ? OVERLOADED : UNAVAILABLE);
+    }
+  }
+
+  /** The channel of UNKNOWN_PARTITION never has a leader. It holds calls until metadata arrives. */
+  private PartitionChannel getChannelOfSlot(int slot) {
+    return getChannel(routingTable.getPartitionId(slot));
+  }
+
+  private PartitionChannel getChannel(int partitionId) {
+    PartitionChannel channel = channels.get(partitionId);
+    if (channel == null) {
+      channel = new PartitionChannel(context, partitionId);
+      channels.put(partitionId, channel);
+      if (partitionId != RoutingTable.UNKNOWN_PARTITION) {
+        linkListener.accept(channel);
+      }
+    }
+    return channel;
+  }
+}

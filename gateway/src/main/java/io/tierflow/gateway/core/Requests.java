@@ -1,0 +1,45 @@
+package io.tierflow.gateway.core;
+
+import io.tierflow.protocol.schema.RequestOrBuilder;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.Slots;
+/** Addresses commands to slots. Thread-safe. */
+public final class Requests {
+  private Requests() {}
+
+  /** Sets the slot that the command belongs to. {@link InstancePlacement} addresses creations. */
+  public static Request addressToSlot(Request.Builder request) {
+    int slot =
+        switch (request.getCommandCase()) {
+          case PUBLISH_MESSAGE ->
+              Slots.getSlotOfCorrelationKey(request.getPublishMessage().getCorrelationKey());
+          case FIND_INSTANCES ->
+              Slots.getSlotOfCorrelationKey(request.getFindInstances().getCorrelationKey());
+          case BROADCAST_SIGNAL ->
+              Slots.getSlotOfCorrelationKey(request.getBroadcastSignal().getName());
+          default -> Keys.getSlot(getTargetKey(request));
+        };
+    return request.setSlot(slot).build();
+  }
+
+  static long getTargetKey(RequestOrBuilder request) {
+    return switch (request.getCommandCase()) {
+      case COMPLETE_JOB -> request.getCompleteJob().getJobKey();
+      case FAIL_JOB -> request.getFailJob().getJobKey();
+      case THROW_ERROR -> request.getThrowError().getJobKey();
+      case UPDATE_JOB -> request.getUpdateJob().getJobKey();
+      case RETURN_JOB -> request.getReturnJob().getJobKey();
+      case AWAIT_RESULT -> request.getAwaitResult().getInstanceKey();
+      case CANCEL_INSTANCE -> request.getCancelInstance().getInstanceKey();
+      case GET_INSTANCE -> request.getGetInstance().getInstanceKey();
+      case SET_VARIABLES -> request.getSetVariables().getElementInstanceKey();
+      case RESOLVE_INCIDENT -> request.getResolveIncident().getIncidentKey();
+      case COMPLETE_USER_TASK -> request.getCompleteUserTask().getUserTaskKey();
+      case LIST_INCIDENTS -> request.getListIncidents().getStartKey();
+      case LIST_USER_TASKS -> request.getListUserTasks().getStartKey();
+      default ->
+          throw new IllegalArgumentException(request.getCommandCase() + " has no target key");
+    };
+  }
+}
