@@ -2,9 +2,11 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
- * Limits one partition's pending calls to its measured throughput times the target latency, but only
- * while it has a standing queue. The backlog of a failover shrinks by itself and sets no limit.
+ * Limits one partition's pending calls to its measured throughput times the target latency, but
+ * only while it has a standing queue. The backlog of a failover shrinks by itself and sets no
+ * limit.
  */
 final class AdaptiveLimit {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);

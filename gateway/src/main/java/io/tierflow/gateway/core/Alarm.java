@@ -2,6 +2,7 @@ package io.tierflow.gateway.core;
 
 import io.tierflow.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
+
 /** A timer that keeps the earliest of the requested times. Confined to its loop. */
 final class Alarm {
   private final CoreContext context;

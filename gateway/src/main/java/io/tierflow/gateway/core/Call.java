@@ -1,8 +1,10 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.function.Consumer;
+
 import io.tierflow.protocol.schema.Request;
+import java.util.function.Consumer;
+
 /** One client call across its attempts. */
 final class Call {
   /** A call id is {@code number << ATTEMPT_BITS | attempt}, so an answer names its attempt. */
@@ -96,8 +98,9 @@ final class Call {
   }
 
   /**
-   * Returns whether no other attempt can succeed after this rejection. Only the rejection of a retry
-   * is recorded, so that of the first abandoned attempt does not bind the attempts sent after it.
+   * Returns whether no other attempt can succeed after this rejection. Only the rejection of a
+   * retry is recorded, so that of the first abandoned attempt does not bind the attempts sent after
+   * it.
    */
   boolean isFinalRejection(long callId) {
     return callId == getLatestCallId()

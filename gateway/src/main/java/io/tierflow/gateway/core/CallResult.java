@@ -1,6 +1,7 @@
 package io.tierflow.gateway.core;
 
 import io.tierflow.protocol.schema.Response;
+
 /**
  * The end of a call.
  *

@@ -1,10 +1,11 @@
 package io.tierflow.gateway.core;
 
-import java.util.ArrayList;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.EventLoop;
-import java.util.List;
 import io.tierflow.runtime.LoopContext;
+import java.util.ArrayList;
+import java.util.List;
+
 /** What the parts of one gateway core share. Confined to its loop. */
 final class CoreContext {
   final LoopContext node;

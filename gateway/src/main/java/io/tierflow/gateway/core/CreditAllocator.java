@@ -3,6 +3,7 @@ package io.tierflow.gateway.core;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+
 /**
  * Splits a subscription's free capacity among the serving partitions. Credit is moved without
  * waiting for its revocation to be confirmed, so a dead partition keeps none from the others. A job
@@ -20,8 +21,8 @@ final class CreditAllocator {
   private CreditAllocator() {}
 
   /**
-   * Updates {@code credits}. Returns whether standing credit exceeds {@code capacity}, which happens
-   * only if {@code mayKeepExcess}.
+   * Updates {@code credits}. Returns whether standing credit exceeds {@code capacity}, which
+   * happens only if {@code mayKeepExcess}.
    */
   static boolean allocateCredit(
       List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {

@@ -1,19 +1,21 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tierflow.protocol.schema.AwaitResult;
-import java.util.function.Consumer;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.LeasedJob;
-import java.util.List;
 import io.tierflow.protocol.schema.ListRecords;
-import io.tierflow.runtime.LoopContext;
 import io.tierflow.protocol.schema.Metadata;
-import org.jspecify.annotations.Nullable;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.runtime.LoopContext;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The gateway without its servers: a deterministic state machine, confined to the loop of its
  * context. Callbacks run on that loop in a later task, and may call the core again.
@@ -59,8 +61,8 @@ public final class GatewayCore {
    * Sends a command to the partition that owns its slot, and retries it until {@code timeoutMillis}
    * or {@link Limits#MAX_RETRY_MILLIS} has passed.
    *
-   * @param request has a slot and a command (see {@link Requests} and {@link InstancePlacement}), and
-   *     a request id only if {@link IdempotencyKeys} set it
+   * @param request has a slot and a command (see {@link Requests} and {@link InstancePlacement}),
+   *     and a request id only if {@link IdempotencyKeys} set it
    */
   public void submit(
       Request request,
@@ -139,7 +141,8 @@ public final class GatewayCore {
           if (part.hasNextKey() && list.getLimit() > 0) {
             continueListing(next.build(), page, deadlineMillis, callback);
           } else {
-            callback.accept(new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
+            callback.accept(
+                new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
           }
         });
   }
@@ -168,7 +171,10 @@ public final class GatewayCore {
     jobs.shutDown();
   }
 
-  /** Returns whether no call is pending, and no serving partition may still push a job. */
+  /** Ends every pending call as if its timeout had expired. */
+public void expirePendingCalls() { router.expireCalls(); }
+
+/** Returns whether no call is pending, and no serving partition may still push a job. */
   public boolean isIdle() {
     return router.getCallCount() == 0 && !jobs.hasUnsettledSession();
   }

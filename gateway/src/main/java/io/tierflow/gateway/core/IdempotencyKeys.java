@@ -1,20 +1,22 @@
 package io.tierflow.gateway.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.ByteBuffer;
+
 import com.google.common.hash.Hashing;
-import org.jspecify.annotations.Nullable;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
 /** Derives request ids from clients' idempotency keys. Thread-safe. */
 public final class IdempotencyKeys {
   private IdempotencyKeys() {}
 
   /**
-   * Returns the request with the id of {@code key}, or unchanged if {@code key} is null. The id also
-   * covers the command's type and target, so one key never makes unrelated commands share a result.
-   * The hash is part of the disk format.
+   * Returns the request with the id of {@code key}, or unchanged if {@code key} is null. The id
+   * also covers the command's type and target, so one key never makes unrelated commands share a
+   * result. The hash is part of the disk format.
    */
   public static Request applyKey(Request request, @Nullable String key) {
     if (key == null) {
@@ -24,7 +26,10 @@ public final class IdempotencyKeys {
         request.getCommandCase().getNumber() + ":" + key.length() + ":" + key + getTarget(request);
     ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashString(scopedKey, UTF_8).asBytes());
     RequestId.Builder id =
-        RequestId.newBuilder().setHigh(hash.getLong()).setLow(hash.getLong()).setClientSupplied(true);
+        RequestId.newBuilder()
+            .setHigh(hash.getLong())
+            .setLow(hash.getLong())
+            .setClientSupplied(true);
     return request.toBuilder().setRequestId(id).build();
   }
 

@@ -1,28 +1,29 @@
 package io.tierflow.gateway.core;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.tierflow.protocol.schema.CreateInstance;
-import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.bpmn.expression.EvaluationException;
-import io.tierflow.bpmn.model.ExecutableProcess;
-import io.tierflow.bpmn.expression.Expression;
-import java.util.HashMap;
-import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
-import java.util.List;
-import java.util.Map;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tierflow.protocol.schema.ProcessDefinition;
-import java.util.random.RandomGenerator;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Resource;
-import io.tierflow.protocol.Slots;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import io.tierflow.bpmn.expression.VariableLookup;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the slot of a new instance: that of its main correlation key, so that its messages need
  * one commit. Thread-safe.
@@ -48,8 +49,8 @@ public final class InstancePlacement {
    * Returns the request with its slot and, given {@code idempotencyKey}, its request id.
    *
    * <p>All attempts with one idempotency key must reach one slot, through any gateway and at any
-   * time. They are therefore placed by version 1 of the process, and the result is null while {@code
-   * metadata} lacks the process.
+   * time. They are therefore placed by version 1 of the process, and the result is null while
+   * {@code metadata} lacks the process.
    */
   public @Nullable Request createRequest(
       CreateInstance creation,
@@ -111,7 +112,8 @@ public final class InstancePlacement {
       return null;
     }
     try {
-      List<JsonVariable> variables = JsonDocuments.splitObject(creation.getVariables().toByteArray());
+      List<JsonVariable> variables =
+          JsonDocuments.splitObject(creation.getVariables().toByteArray());
       // A fixed time keeps the result the same for all attempts.
       return expression.get().evaluateCorrelationKey(VariableLookup.of(variables), 0);
     } catch (InvalidJsonException | EvaluationException e) {

@@ -2,22 +2,24 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.FailJob;
-import java.util.HashMap;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeasedJob;
-import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.ResponseBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.ResponseBatch;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Registers the workers' demand with every leader, and passes the leased jobs to subscriptions. */
 final class JobBroker {
   /** Every demand lists all subscriptions, so their number bounds its size. */
@@ -63,7 +65,8 @@ final class JobBroker {
   }
 
   boolean hasUnsettledSession() {
-    return sessions.values().stream().anyMatch(session -> session.isServing() && session.isUnsettled());
+    return sessions.values().stream()
+        .anyMatch(session -> session.isServing() && session.isUnsettled());
   }
 
   @Nullable JobHandle openStream(JobSelection selection, JobReceiver receiver) {
@@ -145,7 +148,8 @@ final class JobBroker {
   }
 
   void handleLinkChange(PartitionChannel channel) {
-    JobSession session = sessions.computeIfAbsent(channel.partitionId, id -> new JobSession(channel));
+    JobSession session =
+        sessions.computeIfAbsent(channel.partitionId, id -> new JobSession(channel));
     // The confirmation reveals any event that was lost while the link was suspended.
     session.requestUpdate(true);
     changed.addAll(subscriptions.values());
@@ -292,7 +296,8 @@ final class JobBroker {
         requestUpdate();
       }
       if (session.channel.clock.hasSample()) {
-        earliestTimeMillis = Math.min(earliestTimeMillis, session.channel.clock.getMillis(nowNanos));
+        earliestTimeMillis =
+            Math.min(earliestTimeMillis, session.channel.clock.getMillis(nowNanos));
       }
     }
     if (earliestTimeMillis != Long.MAX_VALUE) {

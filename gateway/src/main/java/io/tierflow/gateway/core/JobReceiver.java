@@ -2,12 +2,13 @@ package io.tierflow.gateway.core;
 
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
+
 /** Receives the jobs of one poll or stream, on the core's loop. */
 @FunctionalInterface
 public interface JobReceiver {
   /**
-   * The jobs count as delivered unless they are passed to {@link GatewayCore#returnJobs}. A poll gets
-   * one call, possibly with no jobs, or none if it was closed first.
+   * The jobs count as delivered unless they are passed to {@link GatewayCore#returnJobs}. A poll
+   * gets one call, possibly with no jobs, or none if it was closed first.
    */
   void onJobs(List<LeasedJob> jobs);
 

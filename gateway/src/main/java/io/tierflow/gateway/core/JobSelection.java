@@ -1,6 +1,7 @@
 package io.tierflow.gateway.core;
 
 import java.util.List;
+
 /**
  * What a worker asks for. Workers with equal selections share a subscription.
  *

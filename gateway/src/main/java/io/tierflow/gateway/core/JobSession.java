@@ -2,11 +2,13 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.Collection;
-import java.util.HashMap;
+
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
+
 /** The gateway's job registration with one partition's leader. */
 final class JobSession {
   /** The engine drops demand after 3 seconds, and expects a refresh every second. */

@@ -1,7 +1,7 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.function.BooleanSupplier;
+
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.Group;
@@ -10,6 +10,8 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestBatch;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+
 /**
  * Whether one partition's leader is believed to serve. While the link is suspended, calls are held,
  * which keeps them certainly not applied, and all replicas are probed for news.
@@ -111,7 +113,10 @@ final class LeaderLink {
   }
 
   void sendToLeader(RequestBatch.Builder batch) {
-    context.node.network().send(leader.getNodeId(), Envelope.newBuilder().setRequests(batch).build());
+    context
+        .node
+        .network()
+        .send(leader.getNodeId(), Envelope.newBuilder().setRequests(batch).build());
   }
 
   /** Probes now if a probe is due, and keeps probing while the link is suspended and needed. */

@@ -1,20 +1,21 @@
 package io.tierflow.gateway.core;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.Limits;
-import java.util.Map;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ReturnJob;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Settles each lease once: a lease that may have reached a worker is never returned, and one that was
- * returned is never delivered. Memory is bounded by forgetting the earliest deadlines; a lease at or
- * below a forgotten deadline is left to expire.
+ * Settles each lease once: a lease that may have reached a worker is never returned, and one that
+ * was returned is never delivered. Memory is bounded by forgetting the earliest deadlines; a lease
+ * at or below a forgotten deadline is left to expire.
  */
 final class LeaseLedger {
   /** A lease that the gateway has received or returned. */
@@ -85,7 +86,8 @@ final class LeaseLedger {
 
   /** Returns an offered lease, unless its push arrived or may have arrived. */
   void settleOffer(Lease lease) {
-    if (lease.getDeadlineMillis() > receivedWatermarkMillis && !received.contains(new Entry(lease))) {
+    if (lease.getDeadlineMillis() > receivedWatermarkMillis
+        && !received.contains(new Entry(lease))) {
       returnLease(lease);
     }
   }

@@ -1,19 +1,20 @@
 package io.tierflow.gateway.core;
 
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.RequestBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
-import io.tierflow.protocol.schema.JobDemand;
-import io.tierflow.protocol.Limits;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.tierflow.protocol.schema.RequestBatch;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** The calls of one partition, queued or in flight, and their batching. */
 final class PartitionChannel {
   /** The window paces the backlog of a failover, so that it does not overflow the new leader. */

@@ -2,9 +2,11 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
- * Estimates partition time from the samples in responses and the monotonic clock. A delayed response
- * understates the time, so the estimate uses the largest offset of the last two sample windows.
+ * Estimates partition time from the samples in responses and the monotonic clock. A delayed
+ * response understates the time, so the estimate uses the largest offset of the last two sample
+ * windows.
  */
 final class PartitionClock {
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);

@@ -1,9 +1,11 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import io.tierflow.runtime.EventLoop;
+
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.runtime.EventLoop;
 import java.util.List;
+
 /** A poll, which ends with its first delivery or at its timeout. */
 final class PollWorker extends Worker {
   /** Bounds a poll that returns immediately if a leader is slow to confirm its backlog. */

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.core;
 
 import io.tierflow.protocol.schema.Request;
+
 /** The order in which calls are refused under overload. */
 enum Priority {
   CREATION(0.7),

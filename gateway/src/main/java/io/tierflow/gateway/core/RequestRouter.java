@@ -1,21 +1,23 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.function.Consumer;
+
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeaderHint;
-import io.tierflow.protocol.Limits;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import io.tierflow.protocol.schema.Metadata;
-import org.jspecify.annotations.Nullable;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
-import io.tierflow.protocol.RoutingTable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Sends each call to the leader of its slot's partition until it is answered or times out. */
 final class RequestRouter {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
@@ -25,13 +27,15 @@ final class RequestRouter {
   // SDK give up.
   private static final CallResult OVERLOADED =
       CallResult.createFailure(
-          Outcome.OVERLOADED, "The cluster is overloaded. The request was not applied; retry later");
+          Outcome.OVERLOADED,
+          "The cluster is overloaded. The request was not applied; retry later");
   private static final CallResult DISK_FULL =
       CallResult.createFailure(
           Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");
   private static final CallResult UNAVAILABLE =
       CallResult.createFailure(
-          Outcome.UNAVAILABLE, "No leader answered before the timeout. The request was not applied");
+          Outcome.UNAVAILABLE,
+          "No leader answered before the timeout. The request was not applied");
   private static final CallResult UNKNOWN =
       CallResult.createFailure(
           Outcome.UNKNOWN,
@@ -99,7 +103,13 @@ final class RequestRouter {
     PartitionChannel channel = getChannelOfSlot(request.getSlot());
     Call call =
         new Call(
-            number, builder, request.getSerializedSize(), nowNanos, deadlineNanos, callback, channel);
+            number,
+            builder,
+            request.getSerializedSize(),
+            nowNanos,
+            deadlineNanos,
+            callback,
+            channel);
     calls.put(number, call);
     if (!call.isResultWait()) {
       pending.addCall(call);
@@ -110,7 +120,12 @@ final class RequestRouter {
 
   private static boolean isIdempotent(Request request) {
     return switch (request.getCommandCase()) {
-      case AWAIT_RESULT, RETURN_JOB, GET_INSTANCE, FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS ->
+      case AWAIT_RESULT,
+          RETURN_JOB,
+          GET_INSTANCE,
+          FIND_INSTANCES,
+          LIST_INCIDENTS,
+          LIST_USER_TASKS ->
           true;
       case UPDATE_JOB ->
           !request.getUpdateJob().hasRetries() && !request.getUpdateJob().hasTimeoutMillis();
@@ -345,7 +360,9 @@ final class RequestRouter {
     }
   }
 
-  private void expireCall(Call call) {
+  void expireCalls() { List.copyOf(calls.values()).forEach(this::expireCall); }
+
+private void expireCall(Call call) {
     if (call.isInFlight) {
       call.abandonAttempt();
     }

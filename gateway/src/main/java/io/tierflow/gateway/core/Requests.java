@@ -1,9 +1,10 @@
 package io.tierflow.gateway.core;
 
-import io.tierflow.protocol.schema.RequestOrBuilder;
 import io.tierflow.protocol.Keys;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestOrBuilder;
+
 /** Addresses commands to slots. Thread-safe. */
 public final class Requests {
   private Requests() {}

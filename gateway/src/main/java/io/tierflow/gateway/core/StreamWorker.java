@@ -2,12 +2,14 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UpdateJob;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.tierflow.protocol.schema.Request;
 import java.util.SequencedSet;
-import io.tierflow.protocol.schema.UpdateJob;
+
 /**
  * A job stream with a cap on its unfinished jobs.
  *

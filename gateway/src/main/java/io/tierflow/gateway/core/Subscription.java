@@ -1,16 +1,18 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tierflow.protocol.schema.JobSubscription;
+import io.tierflow.protocol.schema.LeasedJob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import io.tierflow.protocol.schema.JobSubscription;
-import io.tierflow.protocol.schema.LeasedJob;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The workers that have one selection, and the jobs that are briefly held for them. */
 final class Subscription {
   /** A job without a worker waits this long for a poller's next call, and is then returned. */

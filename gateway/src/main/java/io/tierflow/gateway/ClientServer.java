@@ -1,0 +1,164 @@
+package io.tierflow.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.netty.channel.ChannelOption;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.api.CoreBridge;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tierflow.gateway.api.Deployer;
+import java.time.Duration;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.EventLoopGroup;
+import io.tierflow.gateway.grpc.FeedService;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.grpc.GatewayService;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.http.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import io.tierflow.protocol.Limits;
+import java.util.List;
+import io.tierflow.runtime.LoopContext;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.NettyServerBuilder;
+import io.tierflow.gateway.rest.RestApi;
+import com.google.common.base.Throwables;
+import io.grpc.Server;
+import com.google.common.util.concurrent.Uninterruptibles;
+
+/** The gRPC and HTTP listeners of a gateway. */
+public final class ClientServer {
+  /** Above the payload limit, so that an oversized payload gets a status that clients don't retry. */
+  private static final int MAX_GRPC_MESSAGE_BYTES = 4 * Limits.MAX_PAYLOAD_BYTES;
+
+  /** Zeebe clients ping every 45 seconds by default, and some are configured to ping more often. */
+  private static final long MIN_CLIENT_PING_SECONDS = 5;
+
+  /** A vanished worker's stream is closed after this much silence, plus the ping's timeout. */
+  private static final long SERVER_PING_SECONDS = 30;
+
+  private static final int MAX_CALLS_PER_CONNECTION = 65_536;
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final long SHUTDOWN_POLL_MILLIS = 5;
+  private static final long LAST_ANSWERS_MILLIS = 200;
+
+  private final EventLoopGroup ioThreads;
+  private final CoreBridge bridge;
+  private final FeedService feed;
+  private final Server grpcServer;
+  private final HttpServer httpServer;
+
+  private ClientServer(
+      ClientServerSettings settings,
+      GatewayCore core,
+      LoopContext context,
+      ControlClient control,
+      ProcessCache processCache) {
+    ioThreads =
+        new MultiThreadIoEventLoopGroup(
+            settings.threadCount(),
+            new DefaultThreadFactory("gateway-io", true),
+            EpollIoHandler.newFactory());
+    bridge = new CoreBridge(core, context.loop(), ioThreads);
+    ClientApi api = new ClientApi(bridge, processCache, context.backgroundPool());
+    Deployer deployer = new Deployer(processCache, context.backgroundPool(), control::submit);
+    feed = new FeedService(bridge);
+    NettyServerBuilder builder =
+        NettyServerBuilder.forAddress(new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
+            .channelType(EpollServerSocketChannel.class)
+            .bossEventLoopGroup(ioThreads)
+            .workerEventLoopGroup(ioThreads)
+            .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .directExecutor()
+            .sslContext(settings.grpcSslContext())
+            .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
+            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .permitKeepAliveTime(MIN_CLIENT_PING_SECONDS, SECONDS)
+            .permitKeepAliveWithoutCalls(true)
+            .keepAliveTime(SERVER_PING_SECONDS, SECONDS)
+            .addService(new GatewayService(api, deployer).createDefinition())
+            .addService(feed.createDefinition())
+            .addServices(settings.grpcServices());
+    settings.grpcInterceptors().forEach(builder::intercept);
+    grpcServer = builder.build();
+    List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, deployer));
+    routes.addAll(settings.httpRoutes());
+    httpServer = new HttpServer(ioThreads, settings.httpSslContext(), routes, settings.httpFilter());
+  }
+
+  /**
+   * Binds both ports.
+   *
+   * @param context the context of {@code core}
+   * @throws IOException with a message for the operator, if a port cannot be bound
+   */
+  public static ClientServer start(
+      ClientServerSettings settings,
+      GatewayCore core,
+      LoopContext context,
+      ControlClient control,
+      ProcessCache processCache)
+      throws IOException {
+    ClientServer server = new ClientServer(settings, core, context, control, processCache);
+    String listener = "gRPC on " + settings.bindHost() + ":" + settings.grpcPort();
+    try {
+      server.grpcServer.start();
+      listener = "HTTP on " + settings.bindHost() + ":" + settings.httpPort();
+      server.httpServer.bind(new InetSocketAddress(settings.bindHost(), settings.httpPort()));
+      return server;
+    } catch (IOException e) {
+      server.closeNow();
+      throw new IOException(
+          "Cannot listen for %s: %s. Stop the process that uses the port, or set another address"
+              .formatted(listener, Throwables.getRootCause(e).getMessage()),
+          e);
+    }
+  }
+
+  public int getGrpcPort() {
+    return grpcServer.getPort();
+  }
+
+  public int getHttpPort() {
+    return httpServer.getPort();
+  }
+
+  /**
+   * Stops accepting calls, answers polls, closes streams with UNAVAILABLE, and waits up to {@code
+   * timeoutMillis} for the calls in flight. Blocks; the core's loop must still be running.
+   */
+  public void shutdown(long timeoutMillis) {
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    grpcServer.shutdown();
+    httpServer.stopAccepting();
+    feed.stopStreams();
+    bridge.runOnCore(GatewayCore::stopJobDelivery);
+    if (!waitUntilDrained(deadlineNanos)) {
+      // Closing the connections instead would make every call look safe to retry.
+      bridge.runOnCore(GatewayCore::expirePendingCalls);
+      waitUntilDrained(System.nanoTime() + MILLISECONDS.toNanos(LAST_ANSWERS_MILLIS));
+    }
+    closeNow();
+  }
+
+  private boolean waitUntilDrained(long deadlineNanos) {
+    AtomicBoolean isCoreIdle = new AtomicBoolean();
+    while (!isCoreIdle.get() && System.nanoTime() - deadlineNanos < 0) {
+      if (grpcServer.isTerminated() && httpServer.isIdle()) {
+        bridge.runOnCore(core -> isCoreIdle.set(core.isIdle()));
+      }
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
+    }
+    return isCoreIdle.get();
+  }
+
+  private void closeNow() {
+    grpcServer.shutdownNow();
+    ioThreads.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+}

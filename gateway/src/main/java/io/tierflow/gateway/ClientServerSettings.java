@@ -1,0 +1,39 @@
+package io.tierflow.gateway;
+
+import io.tierflow.gateway.http.HttpFilter;
+import io.tierflow.gateway.http.HttpRoute;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerServiceDefinition;
+import io.netty.handler.ssl.SslContext;
+/**
+ * The listeners of a {@link ClientServer}, and what the node adds to them.
+ *
+ * @param grpcPort 0 for any free port
+ * @param httpPort 0 for any free port
+ * @param threadCount the I/O threads that both listeners share
+ * @param grpcSslContext must offer h2 by ALPN; null for plaintext
+ * @param httpSslContext must not offer h2; null for plaintext
+ * @param grpcServices run on the I/O threads, so they must not block
+ * @param grpcInterceptors apply to all services
+ * @param httpRoutes are matched in order, after the routes of REST v2
+ */
+public record ClientServerSettings(
+    String bindHost,
+    int grpcPort,
+    int httpPort,
+    int threadCount,
+    @Nullable SslContext grpcSslContext,
+    @Nullable SslContext httpSslContext,
+    List<ServerServiceDefinition> grpcServices,
+    List<ServerInterceptor> grpcInterceptors,
+    List<HttpRoute> httpRoutes,
+    HttpFilter httpFilter) {
+
+  /** Returns settings with one I/O thread, no TLS and no additions. */
+  public static ClientServerSettings createPlaintext(String bindHost, int grpcPort, int httpPort) {
+    return new ClientServerSettings(
+        bindHost, grpcPort, httpPort, 1, null, null, List.of(), List.of(), List.of(), call -> null);
+  }
+}

@@ -1,0 +1,18 @@
+package io.tierflow.gateway.api;
+
+import org.jspecify.annotations.Nullable;
+/**
+ * What a call carries besides its request.
+ *
+ * @param timeoutMillis how long the gateway may hold and retry the call
+ */
+public record CallOptions(long timeoutMillis, @Nullable String idempotencyKey) {
+  /** The name of the gRPC metadata entry and the HTTP header. */
+  public static final String IDEMPOTENCY_KEY = "idempotency-key";
+
+  public CallOptions {
+    if (idempotencyKey != null) {
+      Checks.requireName(IDEMPOTENCY_KEY, idempotencyKey);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.tierflow.gateway.api;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import io.tierflow.gateway.core.CallResult;
+import java.util.function.Consumer;
+import io.tierflow.protocol.schema.CreateInstance;
+import java.util.concurrent.Executor;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.IdempotencyKeys;
+import io.tierflow.gateway.core.InstancePlacement;
+import io.tierflow.gateway.core.JobSelection;
+import io.tierflow.protocol.schema.Metadata;
+import org.jspecify.annotations.Nullable;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.Request;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
+import java.util.concurrent.ThreadLocalRandom;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+/** The operations of the client APIs. Call on an I/O thread; callbacks run on the same thread. */
+public final class ClientApi {
+  static final CallResult QUEUE_FULL =
+      CallResult.createFailure(
+          Outcome.OVERLOADED, "The gateway is overloaded. The request was not applied; retry later");
+
+  private static final CallResult UNKNOWN_DEFINITION =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This node does not know the process, so it cannot place a creation that has an"
+              + " idempotency-key. Check that the process is deployed");
+
+  private static final CallResult NOT_JOINED = CallResult.createFailure(Outcome.UNAVAILABLE, "The node has not joined its cluster yet");
+
+private static final long DEFAULT_POLL_MILLIS = 10_000;
+  private static final long DEFAULT_RESULT_MILLIS = 15_000;
+  private static final long DEFINITION_WAIT_MILLIS = 2_000;
+  private static final long DEFINITION_POLL_MILLIS = 10;
+  private static final long MAX_WAITING_CREATION_BYTES = 32 << 20;
+  private static final int CREATION_OVERHEAD_BYTES = 1024;
+
+  private final CoreBridge bridge;
+  private final InstancePlacement placement;
+  private final Executor backgroundPool;
+
+  /** Creations that wait for their model to arrive or to be compiled. */
+  private final AtomicLong waitingCreationBytes = new AtomicLong();
+
+  /** The compilation in progress. There is one at a time, however many creations need it. */
+  private final AtomicBoolean isCompiling = new AtomicBoolean();
+
+  public ClientApi(CoreBridge bridge, ProcessCache processCache, Executor backgroundPool) {
+    this.bridge = bridge;
+    this.backgroundPool = backgroundPool;
+    placement = new InstancePlacement(processCache);
+  }
+
+  public ReplyQueue getReplyQueue() {
+    return bridge.getReplyQueue();
+  }
+
+  public void submitCommand(Request request, CallOptions options, Consumer<CallResult> callback) {
+    Request keyed = IdempotencyKeys.applyKey(request, options.idempotencyKey());
+    callCore(keyed, callback, (core, reply) -> core.submit(keyed, options.timeoutMillis(), null, reply));
+  }
+
+  public void listRecords(Request request, CallOptions options, Consumer<CallResult> callback) {
+    callCore(request, callback, (core, reply) -> core.listRecords(request, options.timeoutMillis(), reply));
+  }
+
+  /** Returns how long a creation with result waits, given the request's field. */
+  public static long getResultTimeoutMillis(long requestTimeoutMillis) {
+    return requestTimeoutMillis > 0 ? requestTimeoutMillis : DEFAULT_RESULT_MILLIS;
+  }
+
+  /** Answers when the instance has ended if {@code withResult}, otherwise when it was created. */
+  public void createInstance(
+      CreateInstance creation,
+      boolean withResult,
+      CallOptions options,
+      Consumer<CallResult> callback) {
+    new Creation(creation, withResult, options, callback).placeAndSubmit(0);
+  }
+
+  /** Fails until the gateway has the metadata that it needs for routing. */
+  public void getTopology(Consumer<TopologyResponse> callback, Consumer<CallResult> onFailure) {
+    ReplyQueue replies = bridge.getReplyQueue();
+    Consumer<GatewayCore> work =
+        core -> {
+          TopologyResponse topology = Topologies.describeCluster(core);
+          replies.addReply(topology == null ? () -> onFailure.accept(NOT_JOINED) : () -> callback.accept(topology));
+        };
+    if (!bridge.offerCall(0, work)) {
+      onFailure.accept(QUEUE_FULL);
+    }
+  }
+
+  /** The poll ends after its request's timeout, or after {@code maxWaitMillis} if that is less. */
+  public WorkerCall pollJobs(ActivateJobsRequest request, long maxWaitMillis, JobListener listener) {
+    JobSelection selection = Commands.selectJobs(request);
+    long waitMillis =
+        Math.min(
+            request.getRequestTimeout() == 0 ? DEFAULT_POLL_MILLIS : request.getRequestTimeout(),
+            maxWaitMillis);
+    return new WorkerCall(bridge, listener)
+        .open(
+            (core, receiver) ->
+                core.pollJobs(selection, request.getMaxJobsToActivate(), waitMillis, receiver));
+  }
+
+  public WorkerCall streamJobs(StreamActivatedJobsRequest request, JobListener listener) {
+    JobSelection selection = Commands.selectJobs(request);
+    return new WorkerCall(bridge, listener)
+        .open((core, receiver) -> core.openJobStream(selection, receiver));
+  }
+
+  private void callCore(
+      Request request,
+      Consumer<CallResult> callback,
+      BiConsumer<GatewayCore, Consumer<CallResult>> operation) {
+    Consumer<CallResult> reply = bridge.getReplyQueue().wrapCallback(callback);
+    if (!bridge.offerCall(request.getSerializedSize(), core -> operation.accept(core, reply))) {
+      callback.accept(QUEUE_FULL);
+    }
+  }
+
+  /** A creation until it has a slot. */
+  private final class Creation {
+    private final CreateInstance creation;
+    private final boolean withResult;
+    private final CallOptions options;
+    private final Consumer<CallResult> callback;
+
+    Creation(
+        CreateInstance creation,
+        boolean withResult,
+        CallOptions options,
+        Consumer<CallResult> callback) {
+      this.creation = creation;
+      this.withResult = withResult;
+      this.options = options;
+      this.callback = callback;
+    }
+
+    void placeAndSubmit(long waitedMillis) {
+      Metadata metadata = bridge.getMetadata();
+      String key = options.idempotencyKey();
+      long timeoutMillis = options.timeoutMillis() - waitedMillis;
+      if (placement.needsCompilation(creation, key, metadata)) {
+        startCompilation(metadata);
+        retryLater(waitedMillis, timeoutMillis > 0, QUEUE_FULL);
+        return;
+      }
+      Request request = placement.createRequest(creation, key, metadata, ThreadLocalRandom.current());
+      if (request == null) {
+        retryLater(
+            waitedMillis,
+            timeoutMillis > 0 && waitedMillis < DEFINITION_WAIT_MILLIS,
+            UNKNOWN_DEFINITION);
+      } else if (withResult) {
+        callCore(request, callback, (core, reply) -> core.createWithResult(request, timeoutMillis, reply));
+      } else {
+        callCore(request, callback, (core, reply) -> core.submit(request, timeoutMillis, null, reply));
+      }
+    }
+
+    private void startCompilation(Metadata metadata) {
+      if (isCompiling.compareAndSet(false, true)) {
+        backgroundPool.execute(
+            () -> {
+              // The placement keeps the compiled expression.
+              placement.createRequest(
+                  creation, options.idempotencyKey(), metadata, ThreadLocalRandom.current());
+              isCompiling.set(false);
+            });
+      }
+    }
+
+    private void retryLater(long waitedMillis, boolean hasTime, CallResult failure) {
+      if (!hasTime || waitingCreationBytes.get() > MAX_WAITING_CREATION_BYTES) {
+        callback.accept(hasTime ? QUEUE_FULL : failure);
+        return;
+      }
+      int sizeBytes = creation.getSerializedSize() + CREATION_OVERHEAD_BYTES;
+      waitingCreationBytes.addAndGet(sizeBytes);
+      bridge
+          .getReplyQueue()
+          .scheduleOnIoThread(
+              DEFINITION_POLL_MILLIS,
+              () -> {
+                waitingCreationBytes.addAndGet(-sizeBytes);
+                placeAndSubmit(waitedMillis + DEFINITION_POLL_MILLIS);
+              });
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.tierflow.gateway.api;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import io.netty.util.concurrent.EventExecutor;
+import io.tierflow.runtime.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.protocol.schema.Metadata;
+import java.util.Queue;
+/**
+ * Passes work between the I/O threads and the core's loop, in batches in both directions: a wake-up
+ * costs more CPU than a call does.
+ */
+public final class CoreBridge {
+  /** Bounds what piles up while the core's loop is stalled. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  /** The memory of a queued call besides its payload. */
+  private static final int TASK_OVERHEAD_BYTES = 1024;
+
+  private static final int MAX_TASKS_PER_DRAIN = 4096;
+
+  private record Task(Consumer<GatewayCore> work, int sizeBytes) {}
+
+  private final GatewayCore core;
+  private final EventLoop loop;
+  private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** While set, a drain is scheduled or running, and producers need not wake the loop. */
+  private final AtomicBoolean isDraining = new AtomicBoolean();
+
+  @SuppressWarnings("ThreadLocalUsage") // The threads end with this bridge.
+  private final ThreadLocal<ReplyQueue> replyQueues;
+
+  public CoreBridge(GatewayCore core, EventLoop loop, EventLoopGroup ioThreads) {
+    this.core = core;
+    this.loop = loop;
+    replyQueues = ThreadLocal.withInitial(() -> new ReplyQueue(loop, findCurrentThread(ioThreads)));
+  }
+
+  private static EventExecutor findCurrentThread(EventLoopGroup ioThreads) {
+    for (EventExecutor thread : ioThreads) {
+      if (thread.inEventLoop()) {
+        return thread;
+      }
+    }
+    return ioThreads.next();
+  }
+
+  /** Returns the way back to the calling I/O thread. */
+  public ReplyQueue getReplyQueue() {
+    return replyQueues.get();
+  }
+
+  Metadata getMetadata() {
+    return core.getMetadata();
+  }
+
+  /** Queues a new call's {@code work}. Returns false if the queue is full. Thread-safe. */
+  boolean offerCall(int sizeBytes, Consumer<GatewayCore> work) {
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    addTask(new Task(work, sizeBytes + TASK_OVERHEAD_BYTES));
+    return true;
+  }
+
+  /** Queues {@code work} that belongs to an accepted call, in order with it. Thread-safe. */
+  public void runOnCore(Consumer<GatewayCore> work) {
+    addTask(new Task(work, 0));
+  }
+
+  /** Returns the core's loop. */
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  private void addTask(Task task) {
+    queuedBytes.addAndGet(task.sizeBytes());
+    tasks.add(task);
+    wakeLoop();
+  }
+
+  private void wakeLoop() {
+    if (!isDraining.get() && isDraining.compareAndSet(false, true)) {
+      loop.execute(this::drainTasks);
+    }
+  }
+
+  private void drainTasks() {
+    int taskCount = 0;
+    long sizeBytes = 0;
+    for (Task task; taskCount < MAX_TASKS_PER_DRAIN && (task = tasks.poll()) != null; taskCount++) {
+      sizeBytes += task.sizeBytes();
+      task.work().accept(core);
+    }
+    queuedBytes.addAndGet(-sizeBytes);
+    if (taskCount == MAX_TASKS_PER_DRAIN) {
+      loop.execute(this::drainTasks);
+    } else if (taskCount > 0) {
+      // Scheduled after the flush that these tasks requested, so that the next drain finds the batch
+      // interval over, and a call waits for one interval instead of two.
+      loop.execute(() -> loop.schedule(core.getSettings().batchIntervalNanos(), this::drainTasks));
+    } else {
+      isDraining.set(false);
+      if (!tasks.isEmpty()) {
+        wakeLoop();
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.tierflow.gateway.api;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.netty.util.concurrent.EventExecutor;
+import io.tierflow.runtime.EventLoop;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.RejectedExecutionException;
+
+/** Runs tasks on one I/O thread, which owns the state of its calls. */
+public final class ReplyQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplyQueue.class);
+
+  private final EventLoop coreLoop;
+  private final EventExecutor ioThread;
+  private List<Runnable> replies = new ArrayList<>();
+
+  ReplyQueue(EventLoop coreLoop, EventExecutor ioThread) {
+    this.coreLoop = coreLoop;
+    this.ioThread = ioThread;
+  }
+
+  /** Call on the core's loop. The replies of one of its tasks share a wake-up, and keep order. */
+  public void addReply(Runnable reply) {
+    if (replies.isEmpty()) {
+      coreLoop.execute(this::flushReplies);
+    }
+    replies.add(reply);
+  }
+
+  /** Thread-safe. */
+  public void runOnIoThread(Runnable task) {
+    try {
+      ioThread.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("A reply was dropped because the server has stopped", e);
+    }
+  }
+
+  /** Call on the I/O thread. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels the task.
+  void scheduleOnIoThread(long delayMillis, Runnable task) {
+    ioThread.schedule(task, delayMillis, MILLISECONDS);
+  }
+
+  /** Returns a callback for the core's loop that runs {@code callback} on the I/O thread. */
+  <T> Consumer<T> wrapCallback(Consumer<T> callback) {
+    return value -> addReply(() -> callback.accept(value));
+  }
+
+  private void flushReplies() {
+    List<Runnable> batch = replies;
+    replies = new ArrayList<>();
+    runOnIoThread(() -> batch.forEach(ReplyQueue::runReply));
+  }
+
+  private static void runReply(Runnable reply) {
+    try {
+      reply.run();
+    } catch (RuntimeException e) {
+      LOG.error("A reply could not be written", e);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.tierflow.gateway.api;
+
+import java.util.ArrayList;
+import io.tierflow.protocol.schema.Assignment;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.protocol.schema.Group;
+import java.util.HashMap;
+import com.google.common.net.HostAndPort;
+import io.tierflow.protocol.schema.LeaderHint;
+import java.util.List;
+import java.util.Map;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import org.jspecify.annotations.Nullable;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+/** Describes the cluster in Zeebe's terms. */
+final class Topologies {
+  /** The Zeebe API that the gateway implements. Clients parse it as a semantic version. */
+  private static final String API_VERSION = "8.9.0";
+
+  private Topologies() {}
+
+  /** Call on the core's loop. Returns null before the first slot map. */
+  static @Nullable TopologyResponse describeCluster(GatewayCore core) {
+    Metadata metadata = core.getMetadata();
+    if (metadata.getSlotMapCount() == 0) {
+      return null;
+    }
+    TopologyResponse.Builder topology =
+        TopologyResponse.newBuilder()
+            .setClusterSize(metadata.getMembersCount())
+            .setReplicationFactor(metadata.getReplicationFactor())
+            .setGatewayVersion(API_VERSION)
+            .setClusterId(Long.toHexString(metadata.getClusterId()));
+    Map<Integer, List<Partition>> partitionsByNodeId = new HashMap<>();
+    for (Group group : metadata.getGroupsList()) {
+      if (group.getGroupId() == 0 || group.getRetired()) {
+        continue;
+      }
+      topology.setPartitionsCount(topology.getPartitionsCount() + 1);
+      LeaderHint leader = core.getLeader(group.getGroupId());
+      Assignment assignment =
+          group.getCommitted().getReplicasCount() > 0 ? group.getCommitted() : group.getTarget();
+      for (ReplicaId replica : assignment.getReplicasList()) {
+        boolean isLeader = leader != null && leader.getNodeId() == replica.getNodeId();
+        partitionsByNodeId
+            .computeIfAbsent(replica.getNodeId(), nodeId -> new ArrayList<>())
+            .add(
+                Partition.newBuilder()
+                    .setPartitionId(group.getGroupId())
+                    .setRole(
+                        isLeader
+                            ? Partition.PartitionBrokerRole.LEADER
+                            : Partition.PartitionBrokerRole.FOLLOWER)
+                    .build());
+      }
+    }
+    for (Member member : metadata.getMembersList()) {
+      topology.addBrokers(
+          describeMember(member, partitionsByNodeId.getOrDefault(member.getNodeId(), List.of())));
+    }
+    return topology.build();
+  }
+
+  private static BrokerInfo describeMember(Member member, List<Partition> partitions) {
+    HostAndPort address = HostAndPort.fromString(member.getGrpcAddress());
+    BrokerInfo.Builder broker =
+        BrokerInfo.newBuilder()
+            .setNodeId(member.getNodeId())
+            .setHost(address.getHost())
+            .setPort(address.getPortOrDefault(0))
+            .setVersion(API_VERSION)
+            .addAllPartitions(partitions);
+    if (member.getState() == Member.State.DOWN) {
+      for (Partition.Builder partition : broker.getPartitionsBuilderList()) {
+        partition.setHealth(Partition.PartitionBrokerHealth.DEAD);
+      }
+    }
+    return broker.build();
+  }
+}

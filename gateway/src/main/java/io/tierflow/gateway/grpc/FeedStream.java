@@ -1,0 +1,179 @@
+package io.tierflow.gateway.grpc;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.api.Commands;
+import java.util.function.Consumer;
+import io.tierflow.gateway.api.CoreBridge;
+import java.util.Deque;
+import io.tierflow.gateway.api.InvalidRequestException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.api.ReplyQueue;
+import io.tierflow.protocol.schema.Request;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.grpc.Metadata;
+import io.tierflow.gateway.feed.BatchResult;
+import io.tierflow.gateway.feed.MessageBatch;
+import io.tierflow.gateway.feed.MessageResult;
+
+/** One PublishMessages call. Confined to its I/O thread. */
+final class FeedStream extends ServerCall.Listener<MessageBatch> {
+  private static final int MAX_BATCH_MESSAGES = 10_000;
+
+  /** No further batch is read while this much is unanswered. */
+  private static final long WINDOW_BYTES = 4 << 20;
+
+  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+
+  /** A batch that was read and is not answered yet. */
+  private static final class Batch {
+    final MessageResult[] results;
+    final long sizeBytes;
+
+    /** Counts down on the core's loop, which hands the batch back at 0. */
+    int unansweredCount;
+
+    boolean isComplete;
+
+    Batch(MessageBatch messages) {
+      results = new MessageResult[messages.getMessagesCount()];
+      sizeBytes = messages.getSerializedSize() + (results.length + 1L) * MESSAGE_OVERHEAD_BYTES;
+    }
+  }
+
+  private final CoreBridge bridge;
+  private final ReplyQueue replies;
+  private final ServerCall<MessageBatch, BatchResult> call;
+  private final Consumer<FeedStream> endListener;
+  private final OrderedPublisher publisher;
+  private final Deque<Batch> batches = new ArrayDeque<>();
+  private long pendingBytes;
+  private boolean isReading;
+  private boolean isClosed;
+
+  /** Once set, no batch is accepted, and the call ends with it after the last result. */
+  private @Nullable Status endStatus;
+
+  FeedStream(
+      CoreBridge bridge, ServerCall<MessageBatch, BatchResult> call, Consumer<FeedStream> endListener) {
+    this.bridge = bridge;
+    this.call = call;
+    this.endListener = endListener;
+    replies = bridge.getReplyQueue();
+    Status failure =
+        Status.ABORTED.withDescription("A message was not published; continue in a new stream");
+    publisher = new OrderedPublisher(bridge.getLoop(), () -> replies.addReply(() -> endStream(failure)));
+    call.sendHeaders(new Metadata());
+  }
+
+  /** Thread-safe. */
+  void requestStop() {
+    replies.runOnIoThread(() -> endStream(Status.UNAVAILABLE.withDescription("The gateway is shutting down")));
+  }
+
+  @Override
+  public void onMessage(MessageBatch messages) {
+    isReading = false;
+    if (messages.getMessagesCount() > MAX_BATCH_MESSAGES) {
+      endStream(Status.INVALID_ARGUMENT.withDescription("A batch has at most " + MAX_BATCH_MESSAGES + " messages"));
+    }
+    if (endStatus != null) {
+      return;
+    }
+    Batch batch = new Batch(messages);
+    Map<Integer, Request> requests = new LinkedHashMap<>();
+    for (int index = 0; index < batch.results.length; index++) {
+      try {
+        requests.put(index, Commands.publishMessage(messages.getMessages(index)));
+      } catch (InvalidRequestException e) {
+        batch.results[index] =
+            describeResult(CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      }
+    }
+    batch.unansweredCount = requests.size();
+    batch.isComplete = requests.isEmpty();
+    batches.add(batch);
+    pendingBytes += batch.sizeBytes;
+    bridge.runOnCore(
+        core ->
+            requests.forEach(
+                (index, request) -> publisher.publishMessage(core, request, result -> recordResult(batch, index, result))));
+    advanceStream();
+  }
+
+  /** Runs on the core's loop. */
+  private void recordResult(Batch batch, int index, Optional<CallResult> result) {
+    batch.results[index] =
+        result
+            .map(FeedStream::describeResult)
+            .orElseGet(() -> MessageResult.newBuilder().setCode(Status.Code.ABORTED.value()).build());
+    if (--batch.unansweredCount == 0) {
+      replies.addReply(
+          () -> {
+            batch.isComplete = true;
+            advanceStream();
+          });
+    }
+  }
+
+  private static MessageResult describeResult(CallResult result) {
+    return MessageResult.newBuilder()
+        .setCode(GrpcCalls.getCode(result.outcome()).value())
+        .setErrorMessage(result.response().getErrorMessage())
+        .setMessageKey(result.response().getKey())
+        .build();
+  }
+
+  private void endStream(Status status) {
+    if (endStatus == null) {
+      endStatus = status;
+    }
+    advanceStream();
+  }
+
+  private void advanceStream() {
+    if (isClosed) {
+      return;
+    }
+    while (!batches.isEmpty() && batches.getFirst().isComplete) {
+      Batch batch = batches.remove();
+      pendingBytes -= batch.sizeBytes;
+      call.sendMessage(BatchResult.newBuilder().addAllResults(Arrays.asList(batch.results)).build());
+    }
+    if (endStatus != null && batches.isEmpty()) {
+      isClosed = true;
+      call.close(endStatus, new Metadata());
+    } else if (endStatus == null && !isReading && pendingBytes < WINDOW_BYTES && call.isReady()) {
+      isReading = true;
+      call.request(1);
+    }
+  }
+
+  @Override
+  public void onReady() {
+    advanceStream();
+  }
+
+  @Override
+  public void onHalfClose() {
+    endStream(Status.OK);
+  }
+
+  @Override
+  public void onCancel() {
+    isClosed = true;
+    bridge.runOnCore(core -> publisher.stopPublishing());
+    endListener.accept(this);
+  }
+
+  @Override
+  public void onComplete() {
+    endListener.accept(this);
+  }
+}

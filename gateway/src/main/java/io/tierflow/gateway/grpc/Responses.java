@@ -1,0 +1,123 @@
+package io.tierflow.gateway.grpc;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
+import java.util.ArrayList;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalResponse;
+import io.tierflow.gateway.api.Checks;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceResponse;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultResponse;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceResponse;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.gateway.api.JsonTexts;
+import io.tierflow.protocol.schema.LeasedJob;
+import java.util.List;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ProcessMetadata;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.Response;
+/** Translates the partitions' answers to Zeebe's responses. */
+final class Responses {
+  private Responses() {}
+
+  static ActivatedJob createJobTemplate(String jobType, String workerName) {
+    return ActivatedJob.newBuilder()
+        .setType(jobType)
+        .setWorker(workerName)
+        .setTenantId(Checks.DEFAULT_TENANT)
+        .setListenerEventType(ActivatedJob.ListenerEventType.UNSPECIFIED)
+        .build();
+  }
+
+  static ActivatedJob describeJob(ActivatedJob template, LeasedJob job) {
+    return template.toBuilder()
+        .setKey(job.getLease().getJobKey())
+        .setDeadline(job.getLease().getDeadlineMillis())
+        .setProcessInstanceKey(job.getInstanceKey())
+        .setBpmnProcessId(job.getDefinition().getProcessId())
+        .setProcessDefinitionVersion(job.getDefinition().getVersion())
+        .setProcessDefinitionKey(job.getDefinition().getDefinitionKey())
+        .setElementId(job.getElementId())
+        .setElementInstanceKey(job.getElementInstanceKey())
+        .setCustomHeaders(JsonTexts.decodeObject(job.getCustomHeaders()))
+        .setRetries(job.getRetries())
+        .setVariables(JsonTexts.decodeObject(job.getVariables()))
+        .addAllTags(job.getTagsList())
+        .build();
+  }
+
+  static PublishMessageResponse describePublication(Response response) {
+    return PublishMessageResponse.newBuilder()
+        .setKey(response.getKey())
+        .setTenantId(Checks.DEFAULT_TENANT)
+        .build();
+  }
+
+  static BroadcastSignalResponse describeBroadcast(Response response) {
+    return BroadcastSignalResponse.newBuilder()
+        .setKey(response.getKey())
+        .setTenantId(Checks.DEFAULT_TENANT)
+        .build();
+  }
+
+  static CreateProcessInstanceResponse describeCreation(Response response) {
+    InstanceView instance = response.getInstance();
+    CreateProcessInstanceResponse.Builder creation =
+        CreateProcessInstanceResponse.newBuilder()
+            .setProcessInstanceKey(instance.getInstanceKey())
+            .setProcessDefinitionKey(instance.getDefinition().getDefinitionKey())
+            .setBpmnProcessId(instance.getDefinition().getProcessId())
+            .setVersion(instance.getDefinition().getVersion())
+            .setTenantId(Checks.DEFAULT_TENANT)
+            .addAllTags(instance.getTagsList());
+    if (!instance.getBusinessId().isEmpty()) {
+      creation.setBusinessId(instance.getBusinessId());
+    }
+    return creation.build();
+  }
+
+  static CreateProcessInstanceWithResultResponse describeResult(Response response) {
+    CreateProcessInstanceResponse creation = describeCreation(response);
+    CreateProcessInstanceWithResultResponse.Builder result =
+        CreateProcessInstanceWithResultResponse.newBuilder()
+            .setVariables(JsonTexts.decodeObject(response.getInstance().getVariables()))
+            .setProcessInstanceKey(creation.getProcessInstanceKey())
+            .setProcessDefinitionKey(creation.getProcessDefinitionKey())
+            .setBpmnProcessId(creation.getBpmnProcessId())
+            .setVersion(creation.getVersion())
+            .setTenantId(creation.getTenantId())
+            .addAllTags(creation.getTagsList());
+    if (creation.hasBusinessId()) {
+      result.setBusinessId(creation.getBusinessId());
+    }
+    return result.build();
+  }
+
+  static DeployResourceResponse describeDeployment(Deployment deployment) {
+    DeployResourceResponse.Builder response =
+        DeployResourceResponse.newBuilder()
+            .setKey(deployment.getDeploymentKey())
+            .setTenantId(Checks.DEFAULT_TENANT);
+    describeProcesses(deployment)
+        .forEach(process -> response.addDeploymentsBuilder().setProcess(process));
+    return response.build();
+  }
+
+  static List<ProcessMetadata> describeProcesses(Deployment deployment) {
+    List<ProcessMetadata> processes = new ArrayList<>();
+    for (Resource resource : deployment.getResourcesList()) {
+      for (ProcessDefinition process : resource.getProcessesList()) {
+        processes.add(
+            ProcessMetadata.newBuilder()
+                .setBpmnProcessId(process.getProcessId())
+                .setVersion(process.getVersion())
+                .setProcessDefinitionKey(process.getDefinitionKey())
+                .setResourceName(resource.getName())
+                .setTenantId(Checks.DEFAULT_TENANT)
+                .build());
+      }
+    }
+    return processes;
+  }
+}

@@ -1,0 +1,38 @@
+package io.tierflow.gateway.grpc;
+
+import io.tierflow.gateway.api.InvalidRequestException;
+import org.jspecify.annotations.Nullable;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+/** Listens to a call that has one request, and refuses that request if it is invalid. */
+abstract class SingleRequestListener<Q, R> extends ServerCall.Listener<Q> {
+  final ServerCall<Q, R> call;
+  private @Nullable Q request;
+
+  SingleRequestListener(ServerCall<Q, R> call) {
+    this.call = call;
+    call.request(1);
+  }
+
+  /** May throw InvalidRequestException. */
+  abstract void handleRequest(Q request);
+
+  @Override
+  public final void onMessage(Q message) {
+    request = message;
+  }
+
+  @Override
+  public final void onHalfClose() {
+    Q received = request;
+    request = null;
+    try {
+      if (received == null) {
+        throw new InvalidRequestException("The call has no request");
+      }
+      handleRequest(received);
+    } catch (InvalidRequestException e) {
+      GrpcCalls.sendStatus(call, Status.Code.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+    }
+  }
+}

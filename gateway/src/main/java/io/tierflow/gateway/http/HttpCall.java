@@ -1,0 +1,86 @@
+package io.tierflow.gateway.http;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.netty.handler.codec.http.QueryStringDecoder;
+/** One request and the means to answer it. */
+public final class HttpCall {
+  private final HttpConnection connection;
+  private final String method;
+  private final String path;
+  private final Map<String, List<String>> queryParameters;
+  private final HttpHeaders headers;
+  private final byte[] body;
+  private final AtomicBoolean isAnswered = new AtomicBoolean();
+  final boolean isKeepAlive;
+  List<String> pathParameters = List.of();
+  Runnable disconnectListener = () -> {};
+
+  /** Throws IllegalArgumentException if the URI is malformed. */
+  HttpCall(HttpConnection connection, FullHttpRequest request) {
+    this.connection = connection;
+    QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+    method = request.method().name();
+    path = uri.path();
+    queryParameters = uri.parameters();
+    headers = request.headers();
+    body = ByteBufUtil.getBytes(request.content());
+    isKeepAlive = HttpUtil.isKeepAlive(request);
+  }
+
+  public String getMethod() {
+    return method;
+  }
+
+  /** Returns the decoded path, without the query. */
+  public String getPath() {
+    return path;
+  }
+
+  /** Returns what the route's wildcard number {@code index}, from 0, matched. */
+  public String getPathParameter(int index) {
+    return pathParameters.get(index);
+  }
+
+  public @Nullable String getQueryParameter(String name) {
+    List<String> values = queryParameters.get(name);
+    return values == null ? null : values.getFirst();
+  }
+
+  public @Nullable String getHeader(String name) {
+    return headers.get(name);
+  }
+
+  /** Returns the body, which the caller must not modify. */
+  public byte[] getBody() {
+    return body;
+  }
+
+  /** Returns false once a response can no longer be written. */
+  public boolean isConnected() {
+    return connection.isOpen();
+  }
+
+  /** Call on the I/O thread. The listener runs there if the client leaves before the response. */
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+  }
+
+  /** Thread-safe. Only the first call has an effect. */
+  public void respond(HttpReply reply) {
+    if (isAnswered.compareAndSet(false, true)) {
+      connection.sendReply(reply);
+    }
+  }
+
+  /** Responds with {@link HttpReply#createProblem}. */
+  public void respondWithProblem(int status, String title, String detail) {
+    respond(HttpReply.createProblem(status, title, detail, path));
+  }
+}

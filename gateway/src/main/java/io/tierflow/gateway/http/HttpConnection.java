@@ -1,0 +1,132 @@
+package io.tierflow.gateway.http;
+
+import java.util.ArrayDeque;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import java.util.Deque;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.timeout.IdleStateEvent;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.buffer.Unpooled;
+/** Serves the requests of one connection, one at a time and in order. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+  private final HttpServer server;
+  private final Channel channel;
+
+  /** The first call is being served. More are present only if the client pipelines. */
+  private final Deque<HttpCall> calls = new ArrayDeque<>();
+
+  HttpConnection(HttpServer server, Channel channel) {
+    this.server = server;
+    this.channel = channel;
+  }
+
+  boolean isOpen() {
+    return channel.isActive();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    HttpCall call = parseCall(request);
+    if (call == null) {
+      if (calls.isEmpty()) {
+        channel.writeAndFlush(createResponse(HttpReply.createProblem(400, "INVALID_ARGUMENT", "The HTTP request is malformed", "/")));
+      }
+      channel.close();
+      return;
+    }
+    calls.add(call);
+    server.countCalls(1);
+    if (calls.size() == 1) {
+      server.serveCall(call);
+    } else {
+      // Reading goes on during a lone call, so that a poll learns of its client's disconnection.
+      channel.config().setAutoRead(false);
+    }
+  }
+
+  private @Nullable HttpCall parseCall(FullHttpRequest request) {
+    try {
+      return request.decoderResult().isSuccess() ? new HttpCall(this, request) : null;
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  void sendReply(HttpReply reply) {
+    if (!channel.eventLoop().inEventLoop()) {
+      if (isOpen()) {
+        channel.eventLoop().execute(() -> sendReply(reply));
+      }
+      return;
+    }
+    HttpCall call = calls.peek();
+    if (call == null) {
+      return;
+    }
+    FullHttpResponse response = createResponse(reply);
+    boolean isKeepAlive = call.isKeepAlive && server.isAccepting();
+    HttpUtil.setKeepAlive(response, isKeepAlive);
+    channel.writeAndFlush(response).addListener(write -> finishCall(write.isSuccess() && isKeepAlive));
+  }
+
+  private void finishCall(boolean isKeepAlive) {
+    if (calls.poll() != null) {
+      server.countCalls(-1);
+    }
+    HttpCall next = calls.peek();
+    if (!isKeepAlive) {
+      channel.close();
+    } else if (next == null) {
+      channel.config().setAutoRead(true);
+    } else {
+      channel.eventLoop().execute(() -> server.serveCall(next));
+    }
+  }
+
+  private static FullHttpResponse createResponse(HttpReply reply) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
+    HttpUtil.setContentLength(response, reply.body().length);
+    if (!reply.contentType().isEmpty()) {
+      response.headers().set(HttpHeaderNames.CONTENT_TYPE, reply.contentType());
+      response.headers().set("x-content-type-options", "nosniff");
+    }
+    reply.headers().forEach(response.headers()::set);
+    return response;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    server.countCalls(-calls.size());
+    calls.forEach(call -> call.disconnectListener.run());
+    calls.clear();
+    context.fireChannelInactive();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent && calls.isEmpty()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("An HTTP connection failed", cause);
+    channel.close();
+  }
+}

@@ -1,0 +1,30 @@
+package io.tierflow.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.Map;
+import com.google.common.net.UrlEscapers;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+/** A complete response. */
+public record HttpReply(int status, String contentType, byte[] body, Map<String, String> headers) {
+  public static final HttpReply NO_CONTENT = new HttpReply(204, "", new byte[0], Map.of());
+
+  /** Returns a response with status 200. */
+  public static HttpReply createJson(JsonNode body) {
+    return new HttpReply(200, "application/json", body.toString().getBytes(UTF_8), Map.of());
+  }
+
+  /** Returns an error in the format of RFC 9457, which Zeebe clients parse. */
+  public static HttpReply createProblem(int status, String title, String detail, String path) {
+    ObjectNode problem =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("type", "about:blank")
+            .put("title", title)
+            .put("status", status)
+            .put("detail", detail)
+            .put("instance", UrlEscapers.urlFragmentEscaper().escape(path));
+    return new HttpReply(status, "application/problem+json", problem.toString().getBytes(UTF_8), Map.of());
+  }
+}

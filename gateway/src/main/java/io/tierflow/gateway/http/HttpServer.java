@@ -1,0 +1,172 @@
+package io.tierflow.gateway.http;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetSocketAddress;
+import java.util.stream.IntStream;
+import io.tierflow.protocol.Limits;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.handler.ssl.SslContext;
+/** Accepts HTTP/1.1 connections, guards against web pages of other origins, and routes requests. */
+public final class HttpServer {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+
+  /** Above the payload limit, so that most oversized payloads get an error that names the limit. */
+  private static final int MAX_BODY_BYTES = 2 * Limits.MAX_PAYLOAD_BYTES;
+
+  /** Longer than clients keep a pooled connection, so that they don't write to a closed one. */
+  private static final int IDLE_SECONDS = 600;
+
+  private static final int ACCEPT_BACKLOG = 4096;
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1\\])(:\\d+)?");
+
+  private record CompiledRoute(HttpRoute route, Pattern path) {}
+
+  private final EventLoopGroup ioThreads;
+  private final @Nullable SslContext sslContext;
+  private final List<CompiledRoute> routes;
+  private final HttpFilter filter;
+  private final AtomicInteger openCallCount = new AtomicInteger();
+  private volatile boolean isLoopback;
+  private volatile boolean isAccepting = true;
+  private @Nullable Channel listener;
+  private int port;
+
+  public HttpServer(
+      EventLoopGroup ioThreads, @Nullable SslContext sslContext, List<HttpRoute> routes, HttpFilter filter) {
+    this.ioThreads = ioThreads;
+    this.sslContext = sslContext;
+    this.routes = routes.stream().map(HttpServer::compileRoute).toList();
+    this.filter = filter;
+  }
+
+  private static CompiledRoute compileRoute(HttpRoute route) {
+    String regex = Pattern.quote(route.pathPattern()).replace("{}", "\\E([^/]+)\\Q").replace("*", "\\E(.*)\\Q");
+    return new CompiledRoute(route, Pattern.compile(regex));
+  }
+
+  public void bind(InetSocketAddress address) throws IOException {
+    isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(ioThreads)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    addHandlers(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(binding.cause());
+    }
+    listener = binding.channel();
+    port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  private void addHandlers(Channel channel) {
+    if (sslContext != null) {
+      channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, 0, IDLE_SECONDS),
+            new HttpServerCodec(),
+            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new HttpConnection(this, channel));
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Closes the port and refuses further requests. Calls in progress are still answered. */
+  public void stopAccepting() {
+    isAccepting = false;
+    if (listener != null) {
+      listener.close().awaitUninterruptibly();
+    }
+  }
+
+  public boolean isIdle() {
+    return openCallCount.get() == 0;
+  }
+
+  boolean isAccepting() {
+    return isAccepting;
+  }
+
+  void countCalls(int difference) {
+    openCallCount.addAndGet(difference);
+  }
+
+  void serveCall(HttpCall call) {
+    try {
+      if (isForeignRequest(call)) {
+        call.respondWithProblem(
+            403,
+            "PERMISSION_DENIED",
+            "The Origin header must name this server, and on a loopback listener so must Host");
+        return;
+      }
+      HttpReply refusal = filter.checkRequest(call);
+      if (refusal != null) {
+        call.respond(refusal);
+      } else if (isAccepting) {
+        routeCall(call);
+      } else {
+        call.respondWithProblem(503, "UNAVAILABLE", "The node is shutting down");
+      }
+    } catch (RuntimeException e) {
+      LOG.error("An HTTP handler failed", e);
+      call.respondWithProblem(500, "INTERNAL", "The handler failed; see the node's log");
+    }
+  }
+
+  /** Detects a page of another origin, and one whose host name was rebound to a loopback address. */
+  private boolean isForeignRequest(HttpCall call) {
+    String host = call.getHeader("host");
+    String origin = call.getHeader("origin");
+    if (origin != null && !origin.equalsIgnoreCase("http://" + host) && !origin.equalsIgnoreCase("https://" + host)) {
+      return true;
+    }
+    return isLoopback && host != null && !LOOPBACK_HOST.matcher(host).matches();
+  }
+
+  private void routeCall(HttpCall call) {
+    for (CompiledRoute candidate : routes) {
+      if (!candidate.route().method().equals(call.getMethod())) {
+        continue;
+      }
+      Matcher matcher = candidate.path().matcher(call.getPath());
+      if (matcher.matches()) {
+        call.pathParameters = IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList();
+        candidate.route().handler().handleCall(call);
+        return;
+      }
+    }
+    call.respondWithProblem(404, "NOT_FOUND", "No endpoint has this method and path");
+  }
+}

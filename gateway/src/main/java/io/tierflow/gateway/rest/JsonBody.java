@@ -1,0 +1,137 @@
+package io.tierflow.gateway.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import io.tierflow.gateway.api.Checks;
+import java.io.IOException;
+import io.tierflow.bpmn.json.InvalidJsonException;
+import io.tierflow.gateway.api.InvalidRequestException;
+import io.tierflow.bpmn.json.JsonDocuments;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.bpmn.json.JsonVariable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.Set;
+/**
+ * A JSON object of a request. Variables keep their exact text. A field that is null counts as absent.
+ * The methods throw InvalidRequestException.
+ */
+final class JsonBody {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** Values that clients send for the features that they don't use. */
+  private static final Set<String> EMPTY_VALUES = Set.of("[]", "{}", "false", "\"\"");
+
+  private final String prefix;
+  private final Map<String, byte[]> unreadFields = new LinkedHashMap<>();
+  private final List<JsonBody> children = new ArrayList<>();
+
+  JsonBody(byte[] document) {
+    this("", document);
+  }
+
+  private JsonBody(String prefix, byte[] document) {
+    this.prefix = prefix;
+    try {
+      for (JsonVariable field : JsonDocuments.splitObject(document)) {
+        if (field.value()[0] != 'n') {
+          unreadFields.put(field.name(), field.value());
+        }
+      }
+    } catch (InvalidJsonException e) {
+      throw new InvalidRequestException(
+          (prefix.isEmpty() ? "The body" : prefix.substring(0, prefix.length() - 1))
+              + " is not a valid JSON object: "
+              + e.getMessage());
+    }
+  }
+
+  boolean hasField(String name) {
+    return unreadFields.containsKey(name);
+  }
+
+  /** Returns the field's JSON text, or "" if it is absent. */
+  String takeJson(String name) {
+    byte[] value = unreadFields.remove(name);
+    return value == null ? "" : new String(value, UTF_8);
+  }
+
+  JsonBody takeObject(String name) {
+    JsonBody child = new JsonBody(prefix + name + ".", takeJson(name).getBytes(UTF_8));
+    children.add(child);
+    return child;
+  }
+
+  /** Also accepts a number, as correlation keys and entity keys may be written as one. */
+  String takeString(String name) {
+    JsonNode value = takeNode(name);
+    requireType(name, value.isMissingNode() || value.isTextual() || value.isIntegralNumber(), "a string");
+    return value.asText();
+  }
+
+  /** Returns 0 if the field is absent. */
+  long takeLong(String name) {
+    return hasField(name) ? parseLong(prefix + name, takeString(name, "an integer")) : 0;
+  }
+
+  private String takeString(String name, String expectedType) {
+    JsonNode value = takeNode(name);
+    requireType(name, value.isValueNode(), expectedType);
+    return value.asText();
+  }
+
+  int takeInt(String name) {
+    long value = takeLong(name);
+    requireType(name, value == (int) value, "a 32-bit integer");
+    return (int) value;
+  }
+
+  boolean takeBoolean(String name) {
+    JsonNode value = takeNode(name);
+    requireType(name, value.isMissingNode() || value.isBoolean(), "a boolean");
+    return value.asBoolean();
+  }
+
+  List<String> takeStrings(String name) {
+    JsonNode value = takeNode(name);
+    requireType(
+        name,
+        value.isMissingNode() || (value.isArray() && value.valueStream().allMatch(JsonNode::isTextual)),
+        "an array of strings");
+    return value.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Refuses the request if it sets a field that nothing has read. */
+  void rejectUnreadFields() {
+    unreadFields.forEach(
+        (name, value) ->
+            Checks.require(
+                EMPTY_VALUES.contains(new String(value, UTF_8).replaceAll("\\s", "")),
+                "The field " + prefix + name + " is not supported"));
+    children.forEach(JsonBody::rejectUnreadFields);
+  }
+
+  static long parseLong(String name, String text) {
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new InvalidRequestException(name + " must be a 64-bit integer");
+    }
+  }
+
+  private JsonNode takeNode(String name) {
+    try {
+      return MAPPER.readTree(takeJson(name));
+    } catch (IOException e) {
+      throw new InvalidRequestException(prefix + name + " is not valid JSON");
+    }
+  }
+
+  private void requireType(String name, boolean condition, String expectedType) {
+    if (!condition) {
+      throw new InvalidRequestException(prefix + name + " must be " + expectedType);
+    }
+  }
+}

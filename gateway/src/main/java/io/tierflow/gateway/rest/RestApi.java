@@ -1,0 +1,128 @@
+package io.tierflow.gateway.rest;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import java.util.ArrayList;
+import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.gateway.api.Deployer;
+import java.util.function.Function;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.api.JobListener;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.protocol.schema.LeasedJob;
+import java.util.List;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+/** The commands of REST v2. Each body becomes Zeebe's gRPC request, and takes that one's path. */
+public final class RestApi {
+  /** Reads a command from a body. {@code key} is the key in the path. */
+  private interface CommandParser {
+    Request parseCommand(long key, JsonBody body);
+  }
+
+  private final ClientApi api;
+  private final Deployer deployer;
+
+  private RestApi(ClientApi api, Deployer deployer) {
+    this.api = api;
+    this.deployer = deployer;
+  }
+
+  public static List<HttpRoute> createRoutes(ClientApi api, Deployer deployer) {
+    List<HttpRoute> routes = new ArrayList<>(new RestApi(api, deployer).createCommandRoutes());
+    routes.addAll(new RestQueries(api).createRoutes());
+    return routes;
+  }
+
+  private List<HttpRoute> createCommandRoutes() {
+    return List.of(
+        createRoute("POST", "/messages/publication", RestParsers::parsePublication, response -> RestViews.describeKey("messageKey", response)),
+        createRoute("POST", "/jobs/{}/completion", RestParsers::parseCompletion),
+        RestCalls.createRoute("POST", "/jobs/activation", this::activateJobs),
+        RestCalls.createRoute("POST", "/process-instances", this::createInstance),
+        createRoute("POST", "/messages/correlation", RestParsers::parseCorrelation, RestViews::describeCorrelation),
+        createRoute("POST", "/signals/broadcast", RestParsers::parseSignal, response -> RestViews.describeKey("signalKey", response)),
+        createRoute("POST", "/jobs/{}/failure", RestParsers::parseFailure),
+        createRoute("POST", "/jobs/{}/error", RestParsers::parseError),
+        createRoute("PATCH", "/jobs/{}", RestParsers::parseJobUpdate),
+        createRoute("PUT", "/element-instances/{}/variables", RestParsers::parseVariableUpdate),
+        createRoute("POST", "/process-instances/{}/cancellation", RestParsers::parseCancellation),
+        createRoute("POST", "/incidents/{}/resolution", RestParsers::parseResolution),
+        createRoute("POST", "/user-tasks/{}/completion", RestParsers::parseUserTaskCompletion),
+        RestCalls.createRoute("POST", "/deployments", this::deployResources));
+  }
+
+  /** Returns the route of a command that has a key in its path and no result. */
+  private HttpRoute createRoute(String method, String path, CommandParser parser) {
+    return RestCalls.createRoute(
+        method,
+        path,
+        call ->
+            api.submitCommand(
+                parseBody(call, body -> parser.parseCommand(RestCalls.getPathKey(call), body)),
+                RestCalls.getOptions(call),
+                result -> RestCalls.sendResult(call, result, response -> HttpReply.NO_CONTENT)));
+  }
+
+  private HttpRoute createRoute(
+      String method, String path, Function<JsonBody, Request> parser, Function<Response, JsonNode> view) {
+    return RestCalls.createRoute(
+        method,
+        path,
+        call -> api.submitCommand(parseBody(call, parser), RestCalls.getOptions(call), RestCalls.createResponder(call, view)));
+  }
+
+  private static <T> T parseBody(HttpCall call, Function<JsonBody, T> parser) {
+    JsonBody body = new JsonBody(call.getBody());
+    T parsed = parser.apply(body);
+    body.rejectUnreadFields();
+    return parsed;
+  }
+
+  private void createInstance(HttpCall call) {
+    JsonBody body = new JsonBody(call.getBody());
+    boolean withResult = body.takeBoolean("awaitCompletion");
+    long resultTimeoutMillis = ClientApi.getResultTimeoutMillis(body.takeLong("requestTimeout"));
+    CreateInstance creation = RestParsers.parseCreation(body);
+    body.rejectUnreadFields();
+    CallOptions options = RestCalls.getOptions(call);
+    api.createInstance(
+        creation,
+        withResult,
+        withResult ? new CallOptions(resultTimeoutMillis, options.idempotencyKey()) : options,
+        RestCalls.createResponder(call, RestViews::describeCreation));
+  }
+
+  private void activateJobs(HttpCall call) {
+    ActivateJobsRequest request = parseBody(call, RestParsers::parseActivation);
+    JobListener listener =
+        new JobListener() {
+          @Override
+          public boolean writeJobs(List<LeasedJob> jobs) {
+            boolean isConnected = call.isConnected();
+            call.respond(HttpReply.createJson(RestViews.describeJobs(request, jobs)));
+            return isConnected;
+          }
+
+          @Override
+          public void onFailure(CallResult failure) {
+            RestCalls.sendFailure(call, failure);
+          }
+        };
+    call.setDisconnectListener(api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, listener)::close);
+  }
+
+  private void deployResources(HttpCall call) {
+    deployer.deployResources(
+        DeploymentForms.parseForm(call),
+        RestCalls.getOptions(call).timeoutMillis(),
+        result ->
+            RestCalls.createResponder(call, response -> RestViews.describeDeployment(result.deployment()))
+                .accept(result.call()));
+  }
+}

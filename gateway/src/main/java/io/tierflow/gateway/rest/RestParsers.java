@@ -1,0 +1,143 @@
+package io.tierflow.gateway.rest;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.Commands;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
+import io.tierflow.protocol.schema.Request;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
+/** Reads the bodies of REST commands. The methods throw InvalidRequestException. */
+final class RestParsers {
+  private static final String VARIABLES = "variables";
+  private static final String TENANT_ID = "tenantId";
+
+  private RestParsers() {}
+
+  static Request parsePublication(JsonBody body) {
+    return Commands.publishMessage(
+        parseMessage(body).setTimeToLive(body.takeLong("timeToLive")).setMessageId(body.takeString("messageId")).build());
+  }
+
+  static Request parseCorrelation(JsonBody body) {
+    return Commands.correlateMessage(parseMessage(body).build());
+  }
+
+  private static PublishMessageRequest.Builder parseMessage(JsonBody body) {
+    return PublishMessageRequest.newBuilder()
+        .setName(body.takeString("name"))
+        .setCorrelationKey(body.takeString("correlationKey"))
+        .setVariables(body.takeJson(VARIABLES))
+        .setTenantId(body.takeString(TENANT_ID));
+  }
+
+  static Request parseSignal(JsonBody body) {
+    return Commands.broadcastSignal(
+        BroadcastSignalRequest.newBuilder()
+            .setSignalName(body.takeString("signalName"))
+            .setVariables(body.takeJson(VARIABLES))
+            .setTenantId(body.takeString(TENANT_ID))
+            .build());
+  }
+
+  static CreateInstance parseCreation(JsonBody body) {
+    return Commands.createInstance(
+        CreateProcessInstanceRequest.newBuilder()
+            .setProcessDefinitionKey(body.takeLong("processDefinitionKey"))
+            .setBpmnProcessId(body.takeString("processDefinitionId"))
+            .setVersion(body.takeInt("processDefinitionVersion"))
+            .setVariables(body.takeJson(VARIABLES))
+            .setTenantId(body.takeString(TENANT_ID))
+            .setBusinessId(body.takeString("businessId"))
+            .addAllTags(body.takeStrings("tags"))
+            .build(),
+        body.takeStrings("fetchVariables"));
+  }
+
+  static ActivateJobsRequest parseActivation(JsonBody body) {
+    // With one tenant, both values of the filter select the same jobs.
+    body.takeString("tenantFilter");
+    String worker = body.takeString("worker");
+    return ActivateJobsRequest.newBuilder()
+        .setType(body.takeString("type"))
+        .setWorker(worker.isEmpty() ? "default" : worker)
+        .setTimeout(body.takeLong("timeout"))
+        .setMaxJobsToActivate(body.takeInt("maxJobsToActivate"))
+        .addAllFetchVariable(body.takeStrings("fetchVariable"))
+        .setRequestTimeout(body.takeLong("requestTimeout"))
+        .addAllTenantIds(body.takeStrings("tenantIds"))
+        .build();
+  }
+
+  static Request parseCompletion(long jobKey, JsonBody body) {
+    return Commands.completeJob(
+        CompleteJobRequest.newBuilder().setJobKey(jobKey).setVariables(body.takeJson(VARIABLES)).build());
+  }
+
+  static Request parseFailure(long jobKey, JsonBody body) {
+    return Commands.failJob(
+        FailJobRequest.newBuilder()
+            .setJobKey(jobKey)
+            .setRetries(body.takeInt("retries"))
+            .setErrorMessage(body.takeString("errorMessage"))
+            .setRetryBackOff(body.takeLong("retryBackOff"))
+            .setVariables(body.takeJson(VARIABLES))
+            .build());
+  }
+
+  static Request parseError(long jobKey, JsonBody body) {
+    return Commands.throwError(
+        ThrowErrorRequest.newBuilder()
+            .setJobKey(jobKey)
+            .setErrorCode(body.takeString("errorCode"))
+            .setErrorMessage(body.takeString("errorMessage"))
+            .setVariables(body.takeJson(VARIABLES))
+            .build());
+  }
+
+  static Request parseJobUpdate(long jobKey, JsonBody body) {
+    JsonBody changes = body.takeObject("changeset");
+    return Commands.updateJob(
+        jobKey,
+        changes.hasField("retries") ? changes.takeInt("retries") : null,
+        changes.hasField("timeout") ? changes.takeLong("timeout") : null);
+  }
+
+  static Request parseVariableUpdate(long elementInstanceKey, JsonBody body) {
+    return Commands.setVariables(
+        SetVariablesRequest.newBuilder()
+            .setElementInstanceKey(elementInstanceKey)
+            .setVariables(body.takeJson(VARIABLES))
+            .setLocal(body.takeBoolean("local"))
+            .build());
+  }
+
+  static Request parseCancellation(long instanceKey, JsonBody body) {
+    return Commands.cancelInstance(
+        CancelProcessInstanceRequest.newBuilder()
+            .setProcessInstanceKey(instanceKey)
+            .setOperationReference(body.takeLong("operationReference"))
+            .build());
+  }
+
+  static Request parseResolution(long incidentKey, JsonBody body) {
+    return Commands.resolveIncident(
+        ResolveIncidentRequest.newBuilder()
+            .setIncidentKey(incidentKey)
+            .setOperationReference(body.takeLong("operationReference"))
+            .build());
+  }
+
+  static Request parseUserTaskCompletion(long userTaskKey, JsonBody body) {
+    String action = body.takeString("action");
+    Checks.require(action.isEmpty() || action.equals("complete"), "A custom action is not supported");
+    return Commands.completeUserTask(userTaskKey, body.takeJson(VARIABLES));
+  }
+}

@@ -1,0 +1,142 @@
+package io.tierflow.gateway.rest;
+
+import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.api.Commands;
+import java.util.function.Function;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.protocol.schema.IncidentView;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.protocol.Keys;
+import java.util.List;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.gateway.core.Requests;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
+/** The REST endpoints that read. All of them see committed, current state. */
+final class RestQueries {
+  private static final int DEFAULT_LIMIT = 100;
+  private static final int MAX_LIMIT = 1000;
+
+  /** The records that a search lists. All have one state, because ended records are deleted. */
+  private enum RecordKind {
+    INCIDENT("ACTIVE"),
+    USER_TASK("CREATED");
+
+    final String state;
+
+    RecordKind(String state) {
+      this.state = state;
+    }
+
+    Request createRequest(long startKey, int limit) {
+      ListRecords.Builder list = ListRecords.newBuilder().setStartKey(startKey).setLimit(limit);
+      Request.Builder request = Request.newBuilder();
+      return Requests.addressToSlot(this == INCIDENT ? request.setListIncidents(list) : request.setListUserTasks(list));
+    }
+  }
+
+  private final ClientApi api;
+
+  RestQueries(ClientApi api) {
+    this.api = api;
+  }
+
+  List<HttpRoute> createRoutes() {
+    return List.of(
+        RestCalls.createRoute("GET", "/topology", this::getTopology),
+        RestCalls.createRoute("GET", "/process-instances/{}", this::getInstance),
+        RestCalls.createRoute("POST", "/process-instances/search", this::searchInstances),
+        RestCalls.createRoute("POST", "/incidents/search", call -> searchRecords(call, RecordKind.INCIDENT)),
+        RestCalls.createRoute("POST", "/user-tasks/search", call -> searchRecords(call, RecordKind.USER_TASK)));
+  }
+
+  private void getTopology(HttpCall call) {
+    api.getTopology(
+        topology -> call.respond(HttpReply.createJson(RestViews.describeTopology(topology))),
+        failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  private void getInstance(HttpCall call) {
+    submitQuery(
+        call,
+        Commands.getInstance(RestCalls.getPathKey(call)),
+        response -> RestViews.describeInstance(response.getInstance()));
+  }
+
+  private void searchInstances(HttpCall call) {
+    JsonBody body = new JsonBody(call.getBody());
+    String correlationKey = body.takeObject("filter").takeString("correlationKey");
+    int limit = takeLimit(body.takeObject("page"));
+    body.rejectUnreadFields();
+    submitQuery(
+        call,
+        Commands.findInstances(correlationKey, limit),
+        response -> RestViews.describePage(response.getPage(), response.getPage().getInstanceKeysCount() >= limit));
+  }
+
+  private void searchRecords(HttpCall call, RecordKind kind) {
+    JsonBody body = new JsonBody(call.getBody());
+    JsonBody filter = body.takeObject("filter");
+    JsonBody page = body.takeObject("page");
+    boolean hasInstanceKey = filter.hasField("processInstanceKey");
+    long instanceKey = filter.takeLong("processInstanceKey");
+    String state = filter.takeString("state");
+    Checks.require(state.isEmpty() || state.equals(kind.state), "filter.state can only be " + kind.state);
+    long startKey = page.takeLong("after");
+    Checks.require(startKey >= 0, "page.after must be the endCursor of an earlier page");
+    int limit = takeLimit(page);
+    body.rejectUnreadFields();
+    if (hasInstanceKey) {
+      // An instance's records are in its slot and have higher keys.
+      submitQuery(
+          call,
+          kind.createRequest(Math.max(startKey, instanceKey), MAX_LIMIT),
+          response -> describeRecords(selectRecords(response.getPage(), instanceKey, limit)));
+    } else {
+      api.listRecords(
+          kind.createRequest(startKey, limit),
+          RestCalls.getOptions(call),
+          RestCalls.createResponder(call, response -> describeRecords(response.getPage())));
+    }
+  }
+
+  private static JsonNode describeRecords(Page page) {
+    return RestViews.describePage(page, page.hasNextKey());
+  }
+
+  private static Page selectRecords(Page page, long instanceKey, int limit) {
+    List<IncidentView> incidents =
+        page.getIncidentsList().stream().filter(incident -> incident.getInstanceKey() == instanceKey).toList();
+    List<UserTaskView> tasks =
+        page.getUserTasksList().stream().filter(task -> task.getInstanceKey() == instanceKey).toList();
+    Page.Builder selected =
+        Page.newBuilder()
+            .addAllIncidents(incidents.stream().limit(limit).toList())
+            .addAllUserTasks(tasks.stream().limit(limit).toList());
+    if (incidents.size() > limit) {
+      selected.setNextKey(incidents.get(limit).getIncidentKey());
+    } else if (tasks.size() > limit) {
+      selected.setNextKey(tasks.get(limit).getUserTaskKey());
+    } else if (page.hasNextKey() && Keys.getSlot(page.getNextKey()) == Keys.getSlot(instanceKey)) {
+      selected.setNextKey(page.getNextKey());
+    }
+    return selected.build();
+  }
+
+  private static int takeLimit(JsonBody page) {
+    int limit = page.hasField("limit") ? page.takeInt("limit") : DEFAULT_LIMIT;
+    Checks.require(limit >= 1 && limit <= MAX_LIMIT, "page.limit must be from 1 to " + MAX_LIMIT);
+    return limit;
+  }
+
+  private void submitQuery(HttpCall call, Request query, Function<Response, JsonNode> view) {
+    api.submitCommand(
+        query, new CallOptions(RestCalls.getOptions(call).timeoutMillis(), null), RestCalls.createResponder(call, view));
+  }
+}

@@ -1,0 +1,206 @@
+package io.tierflow.gateway.rest;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
+import com.google.protobuf.ByteString;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.ElementView;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.InstanceView;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.tierflow.gateway.api.JsonTexts;
+import io.tierflow.protocol.schema.LeasedJob;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.protocol.schema.Page;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.Response;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.protocol.schema.UserTaskView;
+/** Builds the bodies of REST responses. Keys are strings, because they exceed 2^53. */
+final class RestViews {
+  private static final String INSTANCE_KEY = "processInstanceKey";
+  private static final String ELEMENT_INSTANCE_KEY = "elementInstanceKey";
+  private static final String ELEMENT_ID = "elementId";
+  private static final String VARIABLES = "variables";
+
+  private RestViews() {}
+
+  static ObjectNode describeKey(String field, Response response) {
+    return createEntity().put(field, formatKey(response.getKey()));
+  }
+
+  static JsonNode describeCorrelation(Response response) {
+    return describeKey("messageKey", response).put(INSTANCE_KEY, formatKey(response.getInstance().getInstanceKey()));
+  }
+
+  static JsonNode describeCreation(Response response) {
+    return summarizeInstance(response.getInstance());
+  }
+
+  static JsonNode describeInstance(InstanceView instance) {
+    ObjectNode view =
+        summarizeInstance(instance)
+            .put("state", instance.getCompleted() ? "COMPLETED" : "ACTIVE")
+            .put("startDate", formatTime(instance.getStartTimeMillis()))
+            .put("hasIncident", instance.getIncidentsCount() > 0)
+            .put("parentProcessInstanceKey", formatKey(instance.getParentInstanceKey()));
+    ArrayNode elements = view.putArray("activeElements");
+    for (ElementView element : instance.getActiveElementsList()) {
+      elements
+          .addObject()
+          .put(ELEMENT_INSTANCE_KEY, formatKey(element.getElementInstanceKey()))
+          .put(ELEMENT_ID, element.getElementId())
+          .put("type", element.getElementType())
+          .put("jobKey", formatKey(element.getJobKey()))
+          .putRawValue(VARIABLES, embedObject(element.getLocalVariables()));
+    }
+    view.putArray("incidents").addAll(instance.getIncidentsList().stream().map(RestViews::describeIncident).toList());
+    return view;
+  }
+
+  private static ObjectNode summarizeInstance(InstanceView instance) {
+    ObjectNode view =
+        describeDefinition(instance.getDefinition())
+            .put(INSTANCE_KEY, formatKey(instance.getInstanceKey()))
+            .put("businessId", instance.getBusinessId().isEmpty() ? null : instance.getBusinessId())
+            .putRawValue(VARIABLES, embedObject(instance.getVariables()));
+    instance.getTagsList().forEach(view.putArray("tags")::add);
+    return view;
+  }
+
+  static JsonNode describeJobs(ActivateJobsRequest request, List<LeasedJob> jobs) {
+    ObjectNode response = JsonNodeFactory.instance.objectNode();
+    ArrayNode views = response.putArray("jobs");
+    for (LeasedJob job : jobs) {
+      ObjectNode view =
+          describeDefinition(job.getDefinition())
+              .put("jobKey", formatKey(job.getLease().getJobKey()))
+              .put("type", request.getType())
+              .put("worker", request.getWorker())
+              .put(INSTANCE_KEY, formatKey(job.getInstanceKey()))
+              .put(ELEMENT_ID, job.getElementId())
+              .put(ELEMENT_INSTANCE_KEY, formatKey(job.getElementInstanceKey()))
+              .put("retries", job.getRetries())
+              .put("deadline", job.getLease().getDeadlineMillis())
+              .put("kind", "BPMN_ELEMENT")
+              .put("listenerEventType", "UNSPECIFIED")
+              .putRawValue("customHeaders", embedObject(job.getCustomHeaders()))
+              .putRawValue(VARIABLES, embedObject(job.getVariables()));
+      job.getTagsList().forEach(view.putArray("tags")::add);
+      views.add(view);
+    }
+    return response;
+  }
+
+  static JsonNode describeDeployment(Deployment deployment) {
+    ObjectNode view = createEntity().put("deploymentKey", formatKey(deployment.getDeploymentKey()));
+    ArrayNode entries = view.putArray("deployments");
+    for (Resource resource : deployment.getResourcesList()) {
+      for (ProcessDefinition process : resource.getProcessesList()) {
+        entries.addObject().set("processDefinition", describeDefinition(process).put("resourceName", resource.getName()));
+      }
+    }
+    return view;
+  }
+
+  static JsonNode describeTopology(TopologyResponse topology) {
+    ObjectNode view =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("clusterId", topology.getClusterId())
+            .put("clusterSize", topology.getClusterSize())
+            .put("partitionsCount", topology.getPartitionsCount())
+            .put("replicationFactor", topology.getReplicationFactor())
+            .put("gatewayVersion", topology.getGatewayVersion());
+    ArrayNode brokers = view.putArray("brokers");
+    for (BrokerInfo broker : topology.getBrokersList()) {
+      ArrayNode partitions =
+          brokers
+              .addObject()
+              .put("nodeId", broker.getNodeId())
+              .put("host", broker.getHost())
+              .put("port", broker.getPort())
+              .put("version", broker.getVersion())
+              .putArray("partitions");
+      for (Partition partition : broker.getPartitionsList()) {
+        partitions
+            .addObject()
+            .put("partitionId", partition.getPartitionId())
+            .put("role", partition.getRole().name().toLowerCase(Locale.ROOT))
+            .put("health", partition.getHealth().name().toLowerCase(Locale.ROOT));
+      }
+    }
+    return view;
+  }
+
+  /** {@code totalItems} counts only this page, because a total would need a scan. */
+  static JsonNode describePage(Page page, boolean mayHaveMore) {
+    ObjectNode view = JsonNodeFactory.instance.objectNode();
+    ArrayNode items = view.putArray("items");
+    page.getInstanceKeysList().forEach(key -> items.add(createEntity().put(INSTANCE_KEY, formatKey(key))));
+    page.getIncidentsList().forEach(incident -> items.add(describeIncident(incident)));
+    page.getUserTasksList().forEach(task -> items.add(describeUserTask(task)));
+    view.putObject("page")
+        .put("totalItems", items.size())
+        .put("hasMoreTotalItems", mayHaveMore)
+        .put("endCursor", formatKey(page.getNextKey()));
+    return view;
+  }
+
+  private static JsonNode describeIncident(IncidentView incident) {
+    return describeDefinition(incident.getDefinition())
+        .put("incidentKey", formatKey(incident.getIncidentKey()))
+        .put(INSTANCE_KEY, formatKey(incident.getInstanceKey()))
+        .put(ELEMENT_ID, incident.getElementId())
+        .put(ELEMENT_INSTANCE_KEY, formatKey(incident.getElementInstanceKey()))
+        .put("jobKey", formatKey(incident.getJobKey()))
+        .put("errorType", incident.getErrorType())
+        .put("errorMessage", incident.getErrorMessage())
+        .put("creationTime", formatTime(incident.getCreationTimeMillis()))
+        .put("state", "ACTIVE");
+  }
+
+  private static JsonNode describeUserTask(UserTaskView task) {
+    return describeDefinition(task.getDefinition())
+        .put("userTaskKey", formatKey(task.getUserTaskKey()))
+        .put(INSTANCE_KEY, formatKey(task.getInstanceKey()))
+        .put(ELEMENT_ID, task.getElementId())
+        .put(ELEMENT_INSTANCE_KEY, formatKey(task.getElementInstanceKey()))
+        .put("creationDate", formatTime(task.getCreationTimeMillis()))
+        .put("state", "CREATED");
+  }
+
+  private static ObjectNode describeDefinition(ProcessDefinition definition) {
+    return createEntity()
+        .put("processDefinitionId", definition.getProcessId())
+        .put("processDefinitionVersion", definition.getVersion())
+        .put("processDefinitionKey", formatKey(definition.getDefinitionKey()));
+  }
+
+  private static ObjectNode createEntity() {
+    return JsonNodeFactory.instance.objectNode().put("tenantId", Checks.DEFAULT_TENANT);
+  }
+
+  private static RawValue embedObject(ByteString document) {
+    return new RawValue(JsonTexts.decodeObject(document));
+  }
+
+  /** No entity has key 0. */
+  private static @Nullable String formatKey(long key) {
+    return key == 0 ? null : Long.toString(key);
+  }
+
+  private static String formatTime(long epochMillis) {
+    return Instant.ofEpochMilli(epochMillis).toString();
+  }
+}
