@@ -2,37 +2,41 @@ package io.tierflow.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
-import io.tierflow.gateway.api.ClientApi;
-import io.tierflow.gateway.api.CoreBridge;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tierflow.gateway.api.Deployer;
-import java.time.Duration;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.EventLoopGroup;
-import io.tierflow.gateway.grpc.FeedService;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.api.CoreBridge;
+import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
+import io.tierflow.gateway.rest.RestApi;
+import io.tierflow.protocol.Limits;
+import io.tierflow.runtime.LoopContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import io.tierflow.protocol.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import io.tierflow.runtime.LoopContext;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.NettyServerBuilder;
-import io.tierflow.gateway.rest.RestApi;
-import com.google.common.base.Throwables;
-import io.grpc.Server;
-import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The gRPC and HTTP listeners of a gateway. */
 public final class ClientServer {
-  /** Above the payload limit, so that an oversized payload gets a status that clients don't retry. */
+  /**
+   * Above the payload limit, so that an oversized payload gets a status that clients don't retry.
+   */
   private static final int MAX_GRPC_MESSAGE_BYTES = 4 * Limits.MAX_PAYLOAD_BYTES;
 
   /** Zeebe clients ping every 45 seconds by default, and some are configured to ping more often. */
@@ -68,7 +72,8 @@ public final class ClientServer {
     Deployer deployer = new Deployer(processCache, context.backgroundPool(), control::submit);
     feed = new FeedService(bridge);
     NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
             .channelType(EpollServerSocketChannel.class)
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
@@ -87,7 +92,8 @@ public final class ClientServer {
     grpcServer = builder.build();
     List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, deployer));
     routes.addAll(settings.httpRoutes());
-    httpServer = new HttpServer(ioThreads, settings.httpSslContext(), routes, settings.httpFilter());
+    httpServer =
+        new HttpServer(ioThreads, settings.httpSslContext(), routes, settings.httpFilter());
   }
 
   /**
@@ -151,8 +157,7 @@ public final class ClientServer {
       if (grpcServer.isTerminated() && httpServer.isIdle()) {
         bridge.runOnCore(core -> isCoreIdle.set(core.isIdle()));
       }
-      Uninterruptibles.sleepUninterruptibly(
-          Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
     }
     return isCoreIdle.get();
   }

@@ -1,12 +1,13 @@
 package io.tierflow.gateway;
 
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerServiceDefinition;
+import io.netty.handler.ssl.SslContext;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.grpc.ServerInterceptor;
-import io.grpc.ServerServiceDefinition;
-import io.netty.handler.ssl.SslContext;
+
 /**
  * The listeners of a {@link ClientServer}, and what the node adds to them.
  *

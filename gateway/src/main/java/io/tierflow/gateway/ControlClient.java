@@ -1,8 +1,9 @@
 package io.tierflow.gateway;
 
-import java.util.function.Consumer;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import java.util.function.Consumer;
+
 /** The gateway's access to the control tier. */
 @FunctionalInterface
 public interface ControlClient {

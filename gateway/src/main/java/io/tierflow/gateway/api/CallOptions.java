@@ -1,6 +1,7 @@
 package io.tierflow.gateway.api;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a call carries besides its request.
  *

@@ -1,13 +1,15 @@
 package io.tierflow.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import java.time.Duration;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.protocol.Limits;
+import java.time.Duration;
 import java.util.List;
-import com.google.protobuf.UnsafeByteOperations;
+
 /** Checks of request fields. Each throws InvalidRequestException, and never quotes variables. */
 public final class Checks {
   /** The one tenant. */

@@ -1,29 +1,31 @@
 package io.tierflow.gateway.api;
 
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.core.CallResult;
-import java.util.function.Consumer;
-import io.tierflow.protocol.schema.CreateInstance;
-import java.util.concurrent.Executor;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.IdempotencyKeys;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.gateway.core.JobSelection;
-import io.tierflow.protocol.schema.Metadata;
-import org.jspecify.annotations.Nullable;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
 /** The operations of the client APIs. Call on an I/O thread; callbacks run on the same thread. */
 public final class ClientApi {
   static final CallResult QUEUE_FULL =
       CallResult.createFailure(
-          Outcome.OVERLOADED, "The gateway is overloaded. The request was not applied; retry later");
+          Outcome.OVERLOADED,
+          "The gateway is overloaded. The request was not applied; retry later");
 
   private static final CallResult UNKNOWN_DEFINITION =
       CallResult.createFailure(
@@ -31,9 +33,10 @@ public final class ClientApi {
           "This node does not know the process, so it cannot place a creation that has an"
               + " idempotency-key. Check that the process is deployed");
 
-  private static final CallResult NOT_JOINED = CallResult.createFailure(Outcome.UNAVAILABLE, "The node has not joined its cluster yet");
+  private static final CallResult NOT_JOINED =
+      CallResult.createFailure(Outcome.UNAVAILABLE, "The node has not joined its cluster yet");
 
-private static final long DEFAULT_POLL_MILLIS = 10_000;
+  private static final long DEFAULT_POLL_MILLIS = 10_000;
   private static final long DEFAULT_RESULT_MILLIS = 15_000;
   private static final long DEFINITION_WAIT_MILLIS = 2_000;
   private static final long DEFINITION_POLL_MILLIS = 10;
@@ -62,11 +65,15 @@ private static final long DEFAULT_POLL_MILLIS = 10_000;
 
   public void submitCommand(Request request, CallOptions options, Consumer<CallResult> callback) {
     Request keyed = IdempotencyKeys.applyKey(request, options.idempotencyKey());
-    callCore(keyed, callback, (core, reply) -> core.submit(keyed, options.timeoutMillis(), null, reply));
+    callCore(
+        keyed, callback, (core, reply) -> core.submit(keyed, options.timeoutMillis(), null, reply));
   }
 
   public void listRecords(Request request, CallOptions options, Consumer<CallResult> callback) {
-    callCore(request, callback, (core, reply) -> core.listRecords(request, options.timeoutMillis(), reply));
+    callCore(
+        request,
+        callback,
+        (core, reply) -> core.listRecords(request, options.timeoutMillis(), reply));
   }
 
   /** Returns how long a creation with result waits, given the request's field. */
@@ -89,7 +96,10 @@ private static final long DEFAULT_POLL_MILLIS = 10_000;
     Consumer<GatewayCore> work =
         core -> {
           TopologyResponse topology = Topologies.describeCluster(core);
-          replies.addReply(topology == null ? () -> onFailure.accept(NOT_JOINED) : () -> callback.accept(topology));
+          replies.addReply(
+              topology == null
+                  ? () -> onFailure.accept(NOT_JOINED)
+                  : () -> callback.accept(topology));
         };
     if (!bridge.offerCall(0, work)) {
       onFailure.accept(QUEUE_FULL);
@@ -97,16 +107,16 @@ private static final long DEFAULT_POLL_MILLIS = 10_000;
   }
 
   /** The poll ends after its request's timeout, or after {@code maxWaitMillis} if that is less. */
-  public WorkerCall pollJobs(ActivateJobsRequest request, long maxWaitMillis, JobListener listener) {
+  public WorkerCall pollJobs(
+      ActivateJobsRequest request, long maxWaitMillis, JobListener listener) {
     JobSelection selection = Commands.selectJobs(request);
     long waitMillis =
         Math.min(
             request.getRequestTimeout() == 0 ? DEFAULT_POLL_MILLIS : request.getRequestTimeout(),
             maxWaitMillis);
     return new WorkerCall(bridge, listener)
-        .open(
-            (core, receiver) ->
-                core.pollJobs(selection, request.getMaxJobsToActivate(), waitMillis, receiver));
+        .open((core, receiver) ->
+            core.pollJobs(selection, request.getMaxJobsToActivate(), waitMillis, receiver));
   }
 
   public WorkerCall streamJobs(StreamActivatedJobsRequest request, JobListener listener) {
@@ -152,28 +162,32 @@ private static final long DEFAULT_POLL_MILLIS = 10_000;
         retryLater(waitedMillis, timeoutMillis > 0, QUEUE_FULL);
         return;
       }
-      Request request = placement.createRequest(creation, key, metadata, ThreadLocalRandom.current());
+      Request request =
+          placement.createRequest(creation, key, metadata, ThreadLocalRandom.current());
       if (request == null) {
         retryLater(
             waitedMillis,
             timeoutMillis > 0 && waitedMillis < DEFINITION_WAIT_MILLIS,
             UNKNOWN_DEFINITION);
       } else if (withResult) {
-        callCore(request, callback, (core, reply) -> core.createWithResult(request, timeoutMillis, reply));
+        callCore(
+            request,
+            callback,
+            (core, reply) -> core.createWithResult(request, timeoutMillis, reply));
       } else {
-        callCore(request, callback, (core, reply) -> core.submit(request, timeoutMillis, null, reply));
+        callCore(
+            request, callback, (core, reply) -> core.submit(request, timeoutMillis, null, reply));
       }
     }
 
     private void startCompilation(Metadata metadata) {
       if (isCompiling.compareAndSet(false, true)) {
-        backgroundPool.execute(
-            () -> {
-              // The placement keeps the compiled expression.
-              placement.createRequest(
-                  creation, options.idempotencyKey(), metadata, ThreadLocalRandom.current());
-              isCompiling.set(false);
-            });
+        backgroundPool.execute(() -> {
+          // The placement keeps the compiled expression.
+          placement.createRequest(
+              creation, options.idempotencyKey(), metadata, ThreadLocalRandom.current());
+          isCompiling.set(false);
+        });
       }
     }
 

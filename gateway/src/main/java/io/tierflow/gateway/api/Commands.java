@@ -1,37 +1,38 @@
 package io.tierflow.gateway.api;
 
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
-import io.tierflow.protocol.schema.BroadcastSignal;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalRequest;
-import io.tierflow.protocol.schema.CancelInstance;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
-import io.tierflow.protocol.schema.CompleteJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
-import io.tierflow.protocol.schema.CompleteUserTask;
-import io.tierflow.protocol.schema.CreateInstance;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
-import io.tierflow.protocol.schema.FailJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
-import io.tierflow.protocol.schema.FindInstances;
-import io.tierflow.protocol.schema.GetInstance;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.JobResult;
-import io.tierflow.gateway.core.JobSelection;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tierflow.protocol.schema.PublishMessage;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
-import io.tierflow.protocol.schema.Request;
-import io.tierflow.gateway.core.Requests;
-import io.tierflow.protocol.schema.ResolveIncident;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
-import io.tierflow.protocol.schema.SetVariables;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
-import io.tierflow.protocol.schema.ThrowError;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
-import io.tierflow.protocol.schema.UpdateJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobTimeoutRequest;
+import io.tierflow.gateway.core.JobSelection;
+import io.tierflow.gateway.core.Requests;
+import io.tierflow.protocol.schema.BroadcastSignal;
+import io.tierflow.protocol.schema.CancelInstance;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.CompleteUserTask;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.FindInstances;
+import io.tierflow.protocol.schema.GetInstance;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.ResolveIncident;
+import io.tierflow.protocol.schema.SetVariables;
+import io.tierflow.protocol.schema.ThrowError;
+import io.tierflow.protocol.schema.UpdateJob;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Validates Zeebe requests and translates them to commands. Throws InvalidRequestException. */
 public final class Commands {
   private static final int MAX_BUSINESS_ID_CHARS = 256;
@@ -89,7 +90,8 @@ public final class Commands {
     }
     return creation
         .setProcessId(
-            Checks.requireName("The process id, without a definition key,", request.getBpmnProcessId()))
+            Checks.requireName(
+                "The process id, without a definition key,", request.getBpmnProcessId()))
         .setVersion(request.getVersion() > 0 ? request.getVersion() : -1)
         .build();
   }

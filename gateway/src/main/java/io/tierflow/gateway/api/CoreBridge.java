@@ -1,15 +1,16 @@
 package io.tierflow.gateway.api;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import io.netty.util.concurrent.EventExecutor;
-import io.tierflow.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.runtime.EventLoop;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
 /**
  * Passes work between the I/O threads and the core's loop, in batches in both directions: a wake-up
  * costs more CPU than a call does.
@@ -102,7 +103,8 @@ public final class CoreBridge {
     if (taskCount == MAX_TASKS_PER_DRAIN) {
       loop.execute(this::drainTasks);
     } else if (taskCount > 0) {
-      // Scheduled after the flush that these tasks requested, so that the next drain finds the batch
+      // Scheduled after the flush that these tasks requested, so that the next drain finds the
+      // batch
       // interval over, and a call waits for one interval instead of two.
       loop.execute(() -> loop.schedule(core.getSettings().batchIntervalNanos(), this::drainTasks));
     } else {

@@ -1,23 +1,25 @@
 package io.tierflow.gateway.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
+import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.gateway.core.CallResult;
-import java.util.function.Consumer;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
 import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.bpmn.model.ExecutableProcess;
-import java.util.concurrent.Executor;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
-import java.util.HashSet;
-import io.tierflow.bpmn.InvalidModelException;
-import io.tierflow.protocol.Limits;
-import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
+import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** Compiles resources on the background pool, and has the control tier order them. Thread-safe. */
 public final class Deployer {
@@ -33,7 +35,8 @@ public final class Deployer {
   /** The deployment is empty unless the result is OK. */
   public record Result(CallResult call, Deployment deployment) {
     static Result createFailure(Outcome outcome, String message) {
-      return new Result(CallResult.createFailure(outcome, message), Deployment.getDefaultInstance());
+      return new Result(
+          CallResult.createFailure(outcome, message), Deployment.getDefaultInstance());
     }
   }
 
@@ -72,20 +75,19 @@ public final class Deployer {
           callback.accept(result);
         };
     long startNanos = System.nanoTime();
-    backgroundPool.execute(
-        () -> {
-          try {
-            ControlRequest order = ControlRequest.newBuilder().setDeploy(compile(request)).build();
-            long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            control.submit(
-                order,
-                Math.clamp(timeoutMillis - elapsedMillis, 1, Limits.MAX_RETRY_MILLIS),
-                response -> finish.accept(translateResponse(response)));
-          } catch (InvalidModelException e) {
-            finish.accept(
-                Result.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
-          }
-        });
+    backgroundPool.execute(() -> {
+      try {
+        ControlRequest order = ControlRequest.newBuilder().setDeploy(compile(request)).build();
+        long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        control.submit(
+            order,
+            Math.clamp(timeoutMillis - elapsedMillis, 1, Limits.MAX_RETRY_MILLIS),
+            response -> finish.accept(translateResponse(response)));
+      } catch (InvalidModelException e) {
+        finish.accept(
+            Result.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+      }
+    });
   }
 
   private Deployment compile(DeployResourceRequest request) throws InvalidModelException {
@@ -93,7 +95,10 @@ public final class Deployer {
     Set<String> processIds = new HashSet<>();
     for (GatewayOuterClass.Resource source : request.getResourcesList()) {
       Resource.Builder resource =
-          deployment.addResourcesBuilder().setName(source.getName()).setContent(source.getContent());
+          deployment
+              .addResourcesBuilder()
+              .setName(source.getName())
+              .setContent(source.getContent());
       for (ExecutableProcess process :
           processCache.getOrCompile(source.getName(), source.getContent().toByteArray())) {
         if (!processIds.add(process.getId())) {

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.api;
 
 import com.google.protobuf.ByteString;
+
 /** Converts the JSON documents of commands to the text that clients expect. */
 public final class JsonTexts {
   private JsonTexts() {}

@@ -1,14 +1,15 @@
 package io.tierflow.gateway.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+
 import io.netty.util.concurrent.EventExecutor;
 import io.tierflow.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.RejectedExecutionException;
 
 /** Runs tasks on one I/O thread, which owns the state of its calls. */
 public final class ReplyQueue {

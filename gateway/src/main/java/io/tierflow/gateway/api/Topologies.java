@@ -1,21 +1,22 @@
 package io.tierflow.gateway.api;
 
-import java.util.ArrayList;
-import io.tierflow.protocol.schema.Assignment;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
-import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.protocol.schema.Group;
-import java.util.HashMap;
 import com.google.common.net.HostAndPort;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeaderHint;
-import java.util.List;
-import java.util.Map;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
-import org.jspecify.annotations.Nullable;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
 import io.tierflow.protocol.schema.ReplicaId;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Describes the cluster in Zeebe's terms. */
 final class Topologies {
   /** The Zeebe API that the gateway implements. Clients parse it as a semantic version. */

@@ -1,14 +1,15 @@
 package io.tierflow.gateway.api;
 
 import io.tierflow.gateway.core.CallResult;
-import java.util.function.Consumer;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.JobHandle;
 import io.tierflow.gateway.core.JobReceiver;
+import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.tierflow.gateway.core.Outcome;
+
 /** Connects a poll or stream on an I/O thread with its handle on the core's loop. */
 public final class WorkerCall {
   private static final CallResult TOO_MANY_WORKERS =
@@ -61,23 +62,21 @@ public final class WorkerCall {
   }
 
   private void runWithHandle(Consumer<JobHandle> action) {
-    bridge.runOnCore(
-        core -> {
-          if (handle != null) {
-            action.accept(handle);
-          }
-        });
+    bridge.runOnCore(core -> {
+      if (handle != null) {
+        action.accept(handle);
+      }
+    });
   }
 
   private final class Receiver implements JobReceiver {
     @Override
     public void onJobs(List<LeasedJob> jobs) {
-      replies.addReply(
-          () -> {
-            if (!listener.writeJobs(jobs)) {
-              bridge.runOnCore(core -> core.returnJobs(jobs));
-            }
-          });
+      replies.addReply(() -> {
+        if (!listener.writeJobs(jobs)) {
+          bridge.runOnCore(core -> core.returnJobs(jobs));
+        }
+      });
     }
 
     @Override

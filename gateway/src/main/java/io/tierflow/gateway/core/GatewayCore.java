@@ -172,9 +172,11 @@ public final class GatewayCore {
   }
 
   /** Ends every pending call as if its timeout had expired. */
-public void expirePendingCalls() { router.expireCalls(); }
+  public void expirePendingCalls() {
+    router.expireCalls();
+  }
 
-/** Returns whether no call is pending, and no serving partition may still push a job. */
+  /** Returns whether no call is pending, and no serving partition may still push a job. */
   public boolean isIdle() {
     return router.getCallCount() == 0 && !jobs.hasUnsettledSession();
   }

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.core;
 
 import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.VariableLookup;
@@ -125,7 +126,7 @@ public final class InstancePlacement {
     Resource resource = definition.resource();
     try {
       return processCache
-          .getOrCompile(resource.getName(), resource.getContent().toByteArray())
+          .getOrCompileDeployed(resource.getName(), resource.getContent().toByteArray())
           .stream()
           .filter(process -> process.getId().equals(definition.process().getProcessId()))
           .findFirst()

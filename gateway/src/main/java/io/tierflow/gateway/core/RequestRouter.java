@@ -360,9 +360,11 @@ final class RequestRouter {
     }
   }
 
-  void expireCalls() { List.copyOf(calls.values()).forEach(this::expireCall); }
+  void expireCalls() {
+    List.copyOf(calls.values()).forEach(this::expireCall);
+  }
 
-private void expireCall(Call call) {
+  private void expireCall(Call call) {
     if (call.isInFlight) {
       call.abandonAttempt();
     }

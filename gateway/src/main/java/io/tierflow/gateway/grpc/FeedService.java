@@ -1,15 +1,15 @@
 package io.tierflow.gateway.grpc;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.tierflow.gateway.api.CoreBridge;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
-import java.util.Set;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoUtils;
+import io.tierflow.gateway.api.CoreBridge;
 import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The service tierflow.v1.Feed. */
 public final class FeedService {
@@ -21,7 +21,8 @@ public final class FeedService {
               ProtoUtils.marshaller(MessageBatch.getDefaultInstance()),
               ProtoUtils.marshaller(BatchResult.getDefaultInstance()))
           .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
-          .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, "PublishMessages"))
+          .setFullMethodName(
+              MethodDescriptor.generateFullMethodName(SERVICE_NAME, "PublishMessages"))
           .build();
 
   /** Each stream buffers several megabytes. */

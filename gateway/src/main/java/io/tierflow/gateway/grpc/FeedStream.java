@@ -1,26 +1,26 @@
 package io.tierflow.gateway.grpc;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.api.Commands;
-import java.util.function.Consumer;
-import io.tierflow.gateway.api.CoreBridge;
-import java.util.Deque;
-import io.tierflow.gateway.api.InvalidRequestException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.gateway.api.ReplyQueue;
-import io.tierflow.protocol.schema.Request;
+import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
-import io.grpc.Metadata;
+import io.tierflow.gateway.api.Commands;
+import io.tierflow.gateway.api.CoreBridge;
+import io.tierflow.gateway.api.InvalidRequestException;
+import io.tierflow.gateway.api.ReplyQueue;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
 import io.tierflow.gateway.feed.MessageResult;
+import io.tierflow.protocol.schema.Request;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One PublishMessages call. Confined to its I/O thread. */
 final class FeedStream extends ServerCall.Listener<MessageBatch> {
@@ -61,27 +61,33 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
   private @Nullable Status endStatus;
 
   FeedStream(
-      CoreBridge bridge, ServerCall<MessageBatch, BatchResult> call, Consumer<FeedStream> endListener) {
+      CoreBridge bridge,
+      ServerCall<MessageBatch, BatchResult> call,
+      Consumer<FeedStream> endListener) {
     this.bridge = bridge;
     this.call = call;
     this.endListener = endListener;
     replies = bridge.getReplyQueue();
     Status failure =
         Status.ABORTED.withDescription("A message was not published; continue in a new stream");
-    publisher = new OrderedPublisher(bridge.getLoop(), () -> replies.addReply(() -> endStream(failure)));
+    publisher =
+        new OrderedPublisher(bridge.getLoop(), () -> replies.addReply(() -> endStream(failure)));
     call.sendHeaders(new Metadata());
   }
 
   /** Thread-safe. */
   void requestStop() {
-    replies.runOnIoThread(() -> endStream(Status.UNAVAILABLE.withDescription("The gateway is shutting down")));
+    replies.runOnIoThread(
+        () -> endStream(Status.UNAVAILABLE.withDescription("The gateway is shutting down")));
   }
 
   @Override
   public void onMessage(MessageBatch messages) {
     isReading = false;
     if (messages.getMessagesCount() > MAX_BATCH_MESSAGES) {
-      endStream(Status.INVALID_ARGUMENT.withDescription("A batch has at most " + MAX_BATCH_MESSAGES + " messages"));
+      endStream(
+          Status.INVALID_ARGUMENT.withDescription(
+              "A batch has at most " + MAX_BATCH_MESSAGES + " messages"));
     }
     if (endStatus != null) {
       return;
@@ -93,17 +99,17 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
         requests.put(index, Commands.publishMessage(messages.getMessages(index)));
       } catch (InvalidRequestException e) {
         batch.results[index] =
-            describeResult(CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+            describeResult(
+                CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
       }
     }
     batch.unansweredCount = requests.size();
     batch.isComplete = requests.isEmpty();
     batches.add(batch);
     pendingBytes += batch.sizeBytes;
-    bridge.runOnCore(
-        core ->
-            requests.forEach(
-                (index, request) -> publisher.publishMessage(core, request, result -> recordResult(batch, index, result))));
+    bridge.runOnCore(core ->
+        requests.forEach((index, request) ->
+            publisher.publishMessage(core, request, result -> recordResult(batch, index, result))));
     advanceStream();
   }
 
@@ -112,13 +118,13 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
     batch.results[index] =
         result
             .map(FeedStream::describeResult)
-            .orElseGet(() -> MessageResult.newBuilder().setCode(Status.Code.ABORTED.value()).build());
+            .orElseGet(
+                () -> MessageResult.newBuilder().setCode(Status.Code.ABORTED.value()).build());
     if (--batch.unansweredCount == 0) {
-      replies.addReply(
-          () -> {
-            batch.isComplete = true;
-            advanceStream();
-          });
+      replies.addReply(() -> {
+        batch.isComplete = true;
+        advanceStream();
+      });
     }
   }
 
@@ -144,7 +150,8 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
     while (!batches.isEmpty() && batches.getFirst().isComplete) {
       Batch batch = batches.remove();
       pendingBytes -= batch.sizeBytes;
-      call.sendMessage(BatchResult.newBuilder().addAllResults(Arrays.asList(batch.results)).build());
+      call.sendMessage(
+          BatchResult.newBuilder().addAllResults(Arrays.asList(batch.results)).build());
     }
     if (endStatus != null && batches.isEmpty()) {
       isClosed = true;

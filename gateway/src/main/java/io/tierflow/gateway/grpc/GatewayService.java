@@ -1,34 +1,35 @@
 package io.tierflow.gateway.grpc;
 
-import io.tierflow.gateway.api.CallOptions;
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceResponse;
-import io.tierflow.gateway.api.ClientApi;
-import io.tierflow.gateway.api.Commands;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
-import io.tierflow.gateway.api.Deployer;
-import io.tierflow.protocol.schema.Deployment;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobResponse;
-import java.util.function.Function;
-import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
-import java.util.List;
-import io.grpc.MethodDescriptor;
-import io.tierflow.gateway.api.ReplyQueue;
-import io.tierflow.protocol.schema.Request;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentResponse;
-import io.tierflow.protocol.schema.Response;
-import io.grpc.ServerCall;
-import io.grpc.ServerServiceDefinition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobTimeoutResponse;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.api.Commands;
+import io.tierflow.gateway.api.Deployer;
+import io.tierflow.gateway.api.ReplyQueue;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+import java.util.function.Function;
+
 /** Zeebe's gateway_protocol.Gateway. gRPC answers UNIMPLEMENTED for the methods not listed here. */
 public final class GatewayService {
   private final ClientApi api;
@@ -43,8 +44,14 @@ public final class GatewayService {
 
   /** Call once. */
   public ServerServiceDefinition createDefinition() {
-    addCommand(GatewayGrpc.getPublishMessageMethod(), Commands::publishMessage, Responses::describePublication);
-    addCommand(GatewayGrpc.getBroadcastSignalMethod(), Commands::broadcastSignal, Responses::describeBroadcast);
+    addCommand(
+        GatewayGrpc.getPublishMessageMethod(),
+        Commands::publishMessage,
+        Responses::describePublication);
+    addCommand(
+        GatewayGrpc.getBroadcastSignalMethod(),
+        Commands::broadcastSignal,
+        Responses::describeBroadcast);
     addCommand(
         GatewayGrpc.getSetVariablesMethod(),
         Commands::setVariables,
@@ -64,19 +71,30 @@ public final class GatewayService {
     addMethod(GatewayGrpc.getTopologyMethod(), (request, options, call) -> sendTopology(call));
     addMethod(
         GatewayGrpc.getDeployResourceMethod(),
-        (request, options, call) -> deployResources(request, options, call, Responses::describeDeployment));
+        (request, options, call) ->
+            deployResources(request, options, call, Responses::describeDeployment));
     return service.build();
   }
 
   private void addJobMethods() {
     service.addMethod(
-        GatewayGrpc.getActivateJobsMethod(), (call, headers) -> new JobCalls.PollListener(api, call));
+        GatewayGrpc.getActivateJobsMethod(),
+        (call, headers) -> new JobCalls.PollListener(api, call));
     service.addMethod(
         GatewayGrpc.getStreamActivatedJobsMethod(),
         (call, headers) -> new JobCalls.StreamListener(api, call));
-    addCommand(GatewayGrpc.getCompleteJobMethod(), Commands::completeJob, response -> CompleteJobResponse.getDefaultInstance());
-    addCommand(GatewayGrpc.getFailJobMethod(), Commands::failJob, response -> FailJobResponse.getDefaultInstance());
-    addCommand(GatewayGrpc.getThrowErrorMethod(), Commands::throwError, response -> ThrowErrorResponse.getDefaultInstance());
+    addCommand(
+        GatewayGrpc.getCompleteJobMethod(),
+        Commands::completeJob,
+        response -> CompleteJobResponse.getDefaultInstance());
+    addCommand(
+        GatewayGrpc.getFailJobMethod(),
+        Commands::failJob,
+        response -> FailJobResponse.getDefaultInstance());
+    addCommand(
+        GatewayGrpc.getThrowErrorMethod(),
+        Commands::throwError,
+        response -> ThrowErrorResponse.getDefaultInstance());
     addCommand(
         GatewayGrpc.getUpdateJobRetriesMethod(),
         Commands::updateJobRetries,
@@ -94,7 +112,10 @@ public final class GatewayService {
         (request, options, call) -> {
           DeployResourceRequest.Builder resources = DeployResourceRequest.newBuilder();
           for (GatewayOuterClass.ProcessRequestObject process : request.getProcessesList()) {
-            resources.addResourcesBuilder().setName(process.getName()).setContent(process.getDefinition());
+            resources
+                .addResourcesBuilder()
+                .setName(process.getName())
+                .setContent(process.getDefinition());
           }
           deployResources(
               resources.build(),
@@ -108,17 +129,22 @@ public final class GatewayService {
         });
   }
 
-  private <Q, R> void addMethod(MethodDescriptor<Q, R> method, GrpcCalls.RequestHandler<Q, R> handler) {
+  private <Q, R> void addMethod(
+      MethodDescriptor<Q, R> method, GrpcCalls.RequestHandler<Q, R> handler) {
     service.addMethod(method, GrpcCalls.createHandler(handler));
   }
 
   private <Q, R> void addCommand(
-      MethodDescriptor<Q, R> method, Function<Q, Request> command, Function<Response, R> translation) {
+      MethodDescriptor<Q, R> method,
+      Function<Q, Request> command,
+      Function<Response, R> translation) {
     addMethod(
         method,
         (request, options, call) ->
             api.submitCommand(
-                command.apply(request), options, result -> GrpcCalls.sendResult(call, result, translation)));
+                command.apply(request),
+                options,
+                result -> GrpcCalls.sendResult(call, result, translation)));
   }
 
   private void createInstance(
@@ -137,7 +163,8 @@ public final class GatewayService {
       CallOptions options,
       ServerCall<?, CreateProcessInstanceWithResultResponse> call) {
     long timeoutMillis =
-        Math.min(options.timeoutMillis(), ClientApi.getResultTimeoutMillis(request.getRequestTimeout()));
+        Math.min(
+            options.timeoutMillis(), ClientApi.getResultTimeoutMillis(request.getRequestTimeout()));
     api.createInstance(
         Commands.createInstance(request.getRequest(), request.getFetchVariablesList()),
         true,
@@ -155,12 +182,14 @@ public final class GatewayService {
         request,
         options.timeoutMillis(),
         result ->
-            replies.runOnIoThread(
-                () -> GrpcCalls.sendResult(call, result.call(), response -> translation.apply(result.deployment()))));
+            replies.runOnIoThread(() ->
+                GrpcCalls.sendResult(
+                    call, result.call(), response -> translation.apply(result.deployment()))));
   }
 
   private void sendTopology(ServerCall<?, TopologyResponse> call) {
     api.getTopology(
-        topology -> GrpcCalls.sendResponse(call, topology), failure -> GrpcCalls.sendFailure(call, failure));
+        topology -> GrpcCalls.sendResponse(call, topology),
+        failure -> GrpcCalls.sendFailure(call, failure));
   }
 }

@@ -1,19 +1,20 @@
 package io.tierflow.gateway.grpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tierflow.gateway.api.CallOptions;
-import io.tierflow.gateway.core.CallResult;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.grpc.Context;
 import io.grpc.Deadline;
-import java.util.function.Function;
-import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.protocol.schema.Response;
+import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
-import io.grpc.Metadata;
+import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.Response;
+import java.util.function.Function;
 
 /** What all gRPC methods share: options, statuses and the handling of a single request. */
 final class GrpcCalls {

@@ -3,17 +3,17 @@ package io.tierflow.gateway.grpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
-import io.tierflow.gateway.core.CallResult;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.JobListener;
+import io.tierflow.gateway.api.WorkerCall;
+import io.tierflow.gateway.core.CallResult;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.grpc.ServerCall;
-import io.grpc.Status;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
-import io.tierflow.gateway.api.WorkerCall;
-import io.grpc.Metadata;
 
 /** The listeners of ActivateJobs and StreamActivatedJobs. */
 final class JobCalls {
@@ -44,7 +44,8 @@ final class JobCalls {
     }
   }
 
-  static final class PollListener extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
+  static final class PollListener
+      extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
     private final ClientApi api;
 
     PollListener(ClientApi api, ServerCall<ActivateJobsRequest, ActivateJobsResponse> call) {
@@ -74,10 +75,11 @@ final class JobCalls {
     }
   }
 
-  static final class StreamListener extends WorkerListener<StreamActivatedJobsRequest, ActivatedJob> {
+  static final class StreamListener
+      extends WorkerListener<StreamActivatedJobsRequest, ActivatedJob> {
     private final ClientApi api;
     private boolean isPaused;
-private boolean hasSentHeaders;
+    private boolean hasSentHeaders;
 
     StreamListener(ClientApi api, ServerCall<StreamActivatedJobsRequest, ActivatedJob> call) {
       super(call);
@@ -91,12 +93,10 @@ private boolean hasSentHeaders;
       worker = api.streamJobs(request, this);
     }
 
-    
-
     @Override
     public boolean writeJobs(List<LeasedJob> jobs) {
       // Jobs assigned before a pause are still written. The stream's cap bounds them.
-if (call.isCancelled()) {
+      if (call.isCancelled()) {
         return false;
       }
       if (!hasSentHeaders) {

@@ -2,18 +2,20 @@ package io.tierflow.gateway.grpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.util.ArrayDeque;
+
 import io.tierflow.gateway.core.CallResult;
-import java.util.function.Consumer;
-import io.tierflow.runtime.EventLoop;
 import io.tierflow.gateway.core.GatewayCore;
-import java.util.HashMap;
+import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import io.tierflow.gateway.core.Outcome;
 import java.util.Queue;
-import io.tierflow.protocol.schema.Request;
+import java.util.function.Consumer;
+
 /**
  * Publishes messages with one in flight per correlation key. That keeps their order through leader
  * changes and slot moves, which pipelining cannot. Confined to the core's loop.
@@ -45,7 +47,8 @@ final class OrderedPublisher {
     }
     Message message = new Message(request, callback);
     String key = request.getPublishMessage().getCorrelationKey();
-    Queue<Message> waiting = key.isEmpty() ? null : waitingByKey.putIfAbsent(key, new ArrayDeque<>(0));
+    Queue<Message> waiting =
+        key.isEmpty() ? null : waitingByKey.putIfAbsent(key, new ArrayDeque<>(0));
     if (waiting == null) {
       sendMessage(core, message, loop.getMonotonicNanos());
     } else {
@@ -55,12 +58,16 @@ final class OrderedPublisher {
 
   void stopPublishing() {
     isStopped = true;
-    waitingByKey.values().forEach(waiting -> waiting.forEach(message -> message.callback().accept(Optional.empty())));
+    waitingByKey
+        .values()
+        .forEach(
+            waiting -> waiting.forEach(message -> message.callback().accept(Optional.empty())));
     waitingByKey.clear();
   }
 
   private void sendMessage(GatewayCore core, Message message, long startNanos) {
-    long timeoutMillis = Limits.MAX_RETRY_MILLIS - NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
+    long timeoutMillis =
+        Limits.MAX_RETRY_MILLIS - NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
     core.submit(
         message.request(),
         timeoutMillis,
@@ -77,7 +84,9 @@ final class OrderedPublisher {
 
   private void finishMessage(GatewayCore core, Message message, CallResult result) {
     Outcome outcome = result.outcome();
-    if (outcome == Outcome.OVERLOADED || outcome == Outcome.UNAVAILABLE || outcome == Outcome.UNKNOWN) {
+    if (outcome == Outcome.OVERLOADED
+        || outcome == Outcome.UNAVAILABLE
+        || outcome == Outcome.UNKNOWN) {
       // The client may send this message again, so no later one may overtake it.
       failureListener.run();
       stopPublishing();

@@ -1,22 +1,23 @@
 package io.tierflow.gateway.grpc;
 
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
-import java.util.ArrayList;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalResponse;
-import io.tierflow.gateway.api.Checks;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceResponse;
-import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.protocol.schema.InstanceView;
-import io.tierflow.gateway.api.JsonTexts;
-import io.tierflow.protocol.schema.LeasedJob;
-import java.util.List;
-import io.tierflow.protocol.schema.ProcessDefinition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ProcessMetadata;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.JsonTexts;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Translates the partitions' answers to Zeebe's responses. */
 final class Responses {
   private Responses() {}

@@ -1,9 +1,10 @@
 package io.tierflow.gateway.grpc;
 
-import io.tierflow.gateway.api.InvalidRequestException;
-import org.jspecify.annotations.Nullable;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.tierflow.gateway.api.InvalidRequestException;
+import org.jspecify.annotations.Nullable;
+
 /** Listens to a call that has one request, and refuses that request if it is invalid. */
 abstract class SingleRequestListener<Q, R> extends ServerCall.Listener<Q> {
   final ServerCall<Q, R> call;

@@ -1,14 +1,15 @@
 package io.tierflow.gateway.http;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import io.netty.handler.codec.http.QueryStringDecoder;
+
 /** One request and the means to answer it. */
 public final class HttpCall {
   private final HttpConnection connection;

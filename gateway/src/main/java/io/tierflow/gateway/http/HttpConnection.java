@@ -1,10 +1,10 @@
 package io.tierflow.gateway.http;
 
-import java.util.ArrayDeque;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import java.util.Deque;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -12,11 +12,12 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.buffer.Unpooled;
+
 /** Serves the requests of one connection, one at a time and in order. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -42,7 +43,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     HttpCall call = parseCall(request);
     if (call == null) {
       if (calls.isEmpty()) {
-        channel.writeAndFlush(createResponse(HttpReply.createProblem(400, "INVALID_ARGUMENT", "The HTTP request is malformed", "/")));
+        channel.writeAndFlush(
+            createResponse(
+                HttpReply.createProblem(
+                    400, "INVALID_ARGUMENT", "The HTTP request is malformed", "/")));
       }
       channel.close();
       return;
@@ -79,7 +83,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     FullHttpResponse response = createResponse(reply);
     boolean isKeepAlive = call.isKeepAlive && server.isAccepting();
     HttpUtil.setKeepAlive(response, isKeepAlive);
-    channel.writeAndFlush(response).addListener(write -> finishCall(write.isSuccess() && isKeepAlive));
+    channel
+        .writeAndFlush(response)
+        .addListener(write -> finishCall(write.isSuccess() && isKeepAlive));
   }
 
   private void finishCall(boolean isKeepAlive) {
@@ -99,7 +105,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private static FullHttpResponse createResponse(HttpReply reply) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), Unpooled.wrappedBuffer(reply.body()));
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(reply.body()));
     HttpUtil.setContentLength(response, reply.body().length);
     if (!reply.contentType().isEmpty()) {
       response.headers().set(HttpHeaderNames.CONTENT_TYPE, reply.contentType());

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.http;
 
 import org.jspecify.annotations.Nullable;
+
 /** Sees each request before its route does. Runs on an I/O thread, so it must not block. */
 @FunctionalInterface
 public interface HttpFilter {

@@ -1,11 +1,13 @@
 package io.tierflow.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.util.Map;
-import com.google.common.net.UrlEscapers;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.net.UrlEscapers;
+import java.util.Map;
+
 /** A complete response. */
 public record HttpReply(int status, String contentType, byte[] body, Map<String, String> headers) {
   public static final HttpReply NO_CONTENT = new HttpReply(204, "", new byte[0], Map.of());
@@ -25,6 +27,7 @@ public record HttpReply(int status, String contentType, byte[] body, Map<String,
             .put("status", status)
             .put("detail", detail)
             .put("instance", UrlEscapers.urlFragmentEscaper().escape(path));
-    return new HttpReply(status, "application/problem+json", problem.toString().getBytes(UTF_8), Map.of());
+    return new HttpReply(
+        status, "application/problem+json", problem.toString().getBytes(UTF_8), Map.of());
   }
 }

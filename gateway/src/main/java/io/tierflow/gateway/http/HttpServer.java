@@ -1,27 +1,28 @@
 package io.tierflow.gateway.http;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
-import java.io.IOException;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.net.InetSocketAddress;
-import java.util.stream.IntStream;
 import io.tierflow.protocol.Limits;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.handler.ssl.SslContext;
+
 /** Accepts HTTP/1.1 connections, guards against web pages of other origins, and routes requests. */
 public final class HttpServer {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
@@ -49,7 +50,10 @@ public final class HttpServer {
   private int port;
 
   public HttpServer(
-      EventLoopGroup ioThreads, @Nullable SslContext sslContext, List<HttpRoute> routes, HttpFilter filter) {
+      EventLoopGroup ioThreads,
+      @Nullable SslContext sslContext,
+      List<HttpRoute> routes,
+      HttpFilter filter) {
     this.ioThreads = ioThreads;
     this.sslContext = sslContext;
     this.routes = routes.stream().map(HttpServer::compileRoute).toList();
@@ -57,7 +61,10 @@ public final class HttpServer {
   }
 
   private static CompiledRoute compileRoute(HttpRoute route) {
-    String regex = Pattern.quote(route.pathPattern()).replace("{}", "\\E([^/]+)\\Q").replace("*", "\\E(.*)\\Q");
+    String regex =
+        Pattern.quote(route.pathPattern())
+            .replace("{}", "\\E([^/]+)\\Q")
+            .replace("*", "\\E(.*)\\Q");
     return new CompiledRoute(route, Pattern.compile(regex));
   }
 
@@ -145,11 +152,15 @@ public final class HttpServer {
     }
   }
 
-  /** Detects a page of another origin, and one whose host name was rebound to a loopback address. */
+  /**
+   * Detects a page of another origin, and one whose host name was rebound to a loopback address.
+   */
   private boolean isForeignRequest(HttpCall call) {
     String host = call.getHeader("host");
     String origin = call.getHeader("origin");
-    if (origin != null && !origin.equalsIgnoreCase("http://" + host) && !origin.equalsIgnoreCase("https://" + host)) {
+    if (origin != null
+        && !origin.equalsIgnoreCase("http://" + host)
+        && !origin.equalsIgnoreCase("https://" + host)) {
       return true;
     }
     return isLoopback && host != null && !LOOPBACK_HOST.matcher(host).matches();
@@ -162,7 +173,8 @@ public final class HttpServer {
       }
       Matcher matcher = candidate.path().matcher(call.getPath());
       if (matcher.matches()) {
-        call.pathParameters = IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList();
+        call.pathParameters =
+            IntStream.rangeClosed(1, matcher.groupCount()).mapToObj(matcher::group).toList();
         candidate.route().handler().handleCall(call);
         return;
       }

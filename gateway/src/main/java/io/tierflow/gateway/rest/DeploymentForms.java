@@ -1,26 +1,27 @@
 package io.tierflow.gateway.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.netty.handler.codec.http.multipart.Attribute;
+
 import com.google.protobuf.ByteString;
-import io.tierflow.gateway.api.Checks;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.multipart.DefaultHttpDataFactory;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
-import io.netty.handler.codec.http.multipart.FileUpload;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.tierflow.gateway.http.HttpCall;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.multipart.HttpPostMultipartRequestDecoder;
-import io.netty.handler.codec.http.HttpVersion;
-import java.io.IOException;
-import io.netty.handler.codec.http.multipart.InterfaceHttpData;
-import io.tierflow.gateway.api.InvalidRequestException;
-import java.util.List;
-import java.util.Locale;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.multipart.Attribute;
+import io.netty.handler.codec.http.multipart.DefaultHttpDataFactory;
+import io.netty.handler.codec.http.multipart.FileUpload;
+import io.netty.handler.codec.http.multipart.HttpPostMultipartRequestDecoder;
+import io.netty.handler.codec.http.multipart.InterfaceHttpData;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.InvalidRequestException;
+import io.tierflow.gateway.http.HttpCall;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
 
 /** Reads the multipart form of a deployment. */
 final class DeploymentForms {
@@ -35,12 +36,14 @@ final class DeploymentForms {
         contentType.toLowerCase(Locale.ROOT).startsWith("multipart/form-data"),
         "The content type must be multipart/form-data");
     FullHttpRequest request =
-        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/", Unpooled.wrappedBuffer(call.getBody()));
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.POST, "/", Unpooled.wrappedBuffer(call.getBody()));
     request.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
     DefaultHttpDataFactory memory = new DefaultHttpDataFactory(/* useDisk= */ false);
     try {
       HttpPostMultipartRequestDecoder decoder =
-          new HttpPostMultipartRequestDecoder(memory, request, UTF_8, MAX_FIELDS, call.getBody().length);
+          new HttpPostMultipartRequestDecoder(
+              memory, request, UTF_8, MAX_FIELDS, call.getBody().length);
       try {
         return readParts(decoder.getBodyHttpDatas());
       } finally {
@@ -57,11 +60,15 @@ final class DeploymentForms {
     DeployResourceRequest.Builder deployment = DeployResourceRequest.newBuilder();
     for (InterfaceHttpData part : parts) {
       if (part instanceof FileUpload file && part.getName().equals("resources")) {
-        deployment.addResourcesBuilder().setName(file.getFilename()).setContent(ByteString.copyFrom(file.get()));
+        deployment
+            .addResourcesBuilder()
+            .setName(file.getFilename())
+            .setContent(ByteString.copyFrom(file.get()));
       } else if (part instanceof Attribute attribute && part.getName().equals("tenantId")) {
         deployment.setTenantId(attribute.getValue());
       } else {
-        throw new InvalidRequestException("The form may have only files named resources, and tenantId");
+        throw new InvalidRequestException(
+            "The form may have only files named resources, and tenantId");
       }
     }
     return deployment.build();

@@ -1,22 +1,24 @@
 package io.tierflow.gateway.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.ArrayList;
-import io.tierflow.gateway.api.Checks;
-import java.io.IOException;
-import io.tierflow.bpmn.json.InvalidJsonException;
-import io.tierflow.gateway.api.InvalidRequestException;
-import io.tierflow.bpmn.json.JsonDocuments;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tierflow.bpmn.json.InvalidJsonException;
+import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.InvalidRequestException;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.util.Set;
+
 /**
- * A JSON object of a request. Variables keep their exact text. A field that is null counts as absent.
- * The methods throw InvalidRequestException.
+ * A JSON object of a request. Variables keep their exact text. A field that is null counts as
+ * absent. The methods throw InvalidRequestException.
  */
 final class JsonBody {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -67,7 +69,8 @@ final class JsonBody {
   /** Also accepts a number, as correlation keys and entity keys may be written as one. */
   String takeString(String name) {
     JsonNode value = takeNode(name);
-    requireType(name, value.isMissingNode() || value.isTextual() || value.isIntegralNumber(), "a string");
+    requireType(
+        name, value.isMissingNode() || value.isTextual() || value.isIntegralNumber(), "a string");
     return value.asText();
   }
 
@@ -98,18 +101,18 @@ final class JsonBody {
     JsonNode value = takeNode(name);
     requireType(
         name,
-        value.isMissingNode() || (value.isArray() && value.valueStream().allMatch(JsonNode::isTextual)),
+        value.isMissingNode()
+            || (value.isArray() && value.valueStream().allMatch(JsonNode::isTextual)),
         "an array of strings");
     return value.valueStream().map(JsonNode::asText).toList();
   }
 
   /** Refuses the request if it sets a field that nothing has read. */
   void rejectUnreadFields() {
-    unreadFields.forEach(
-        (name, value) ->
-            Checks.require(
-                EMPTY_VALUES.contains(new String(value, UTF_8).replaceAll("\\s", "")),
-                "The field " + prefix + name + " is not supported"));
+    unreadFields.forEach((name, value) ->
+        Checks.require(
+            EMPTY_VALUES.contains(new String(value, UTF_8).replaceAll("\\s", "")),
+            "The field " + prefix + name + " is not supported"));
     children.forEach(JsonBody::rejectUnreadFields);
   }
 

@@ -1,23 +1,24 @@
 package io.tierflow.gateway.rest;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
-import java.util.ArrayList;
 import io.tierflow.gateway.api.CallOptions;
-import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.api.ClientApi;
-import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.gateway.api.Deployer;
-import java.util.function.Function;
+import io.tierflow.gateway.api.JobListener;
+import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
-import io.tierflow.gateway.api.JobListener;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.LeasedJob;
-import java.util.List;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
 /** The commands of REST v2. Each body becomes Zeebe's gRPC request, and takes that one's path. */
 public final class RestApi {
   /** Reads a command from a body. {@code key} is the key in the path. */
@@ -41,12 +42,24 @@ public final class RestApi {
 
   private List<HttpRoute> createCommandRoutes() {
     return List.of(
-        createRoute("POST", "/messages/publication", RestParsers::parsePublication, response -> RestViews.describeKey("messageKey", response)),
+        createRoute(
+            "POST",
+            "/messages/publication",
+            RestParsers::parsePublication,
+            response -> RestViews.describeKey("messageKey", response)),
         createRoute("POST", "/jobs/{}/completion", RestParsers::parseCompletion),
         RestCalls.createRoute("POST", "/jobs/activation", this::activateJobs),
         RestCalls.createRoute("POST", "/process-instances", this::createInstance),
-        createRoute("POST", "/messages/correlation", RestParsers::parseCorrelation, RestViews::describeCorrelation),
-        createRoute("POST", "/signals/broadcast", RestParsers::parseSignal, response -> RestViews.describeKey("signalKey", response)),
+        createRoute(
+            "POST",
+            "/messages/correlation",
+            RestParsers::parseCorrelation,
+            RestViews::describeCorrelation),
+        createRoute(
+            "POST",
+            "/signals/broadcast",
+            RestParsers::parseSignal,
+            response -> RestViews.describeKey("signalKey", response)),
         createRoute("POST", "/jobs/{}/failure", RestParsers::parseFailure),
         createRoute("POST", "/jobs/{}/error", RestParsers::parseError),
         createRoute("PATCH", "/jobs/{}", RestParsers::parseJobUpdate),
@@ -70,11 +83,18 @@ public final class RestApi {
   }
 
   private HttpRoute createRoute(
-      String method, String path, Function<JsonBody, Request> parser, Function<Response, JsonNode> view) {
+      String method,
+      String path,
+      Function<JsonBody, Request> parser,
+      Function<Response, JsonNode> view) {
     return RestCalls.createRoute(
         method,
         path,
-        call -> api.submitCommand(parseBody(call, parser), RestCalls.getOptions(call), RestCalls.createResponder(call, view)));
+        call ->
+            api.submitCommand(
+                parseBody(call, parser),
+                RestCalls.getOptions(call),
+                RestCalls.createResponder(call, view)));
   }
 
   private static <T> T parseBody(HttpCall call, Function<JsonBody, T> parser) {
@@ -122,7 +142,8 @@ public final class RestApi {
         DeploymentForms.parseForm(call),
         RestCalls.getOptions(call).timeoutMillis(),
         result ->
-            RestCalls.createResponder(call, response -> RestViews.describeDeployment(result.deployment()))
+            RestCalls.createResponder(
+                    call, response -> RestViews.describeDeployment(result.deployment()))
                 .accept(result.call()));
   }
 }

@@ -1,16 +1,17 @@
 package io.tierflow.gateway.rest;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.api.InvalidRequestException;
 import io.tierflow.gateway.core.CallResult;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
-import io.tierflow.gateway.api.InvalidRequestException;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Response;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** What all REST endpoints share: options, statuses and the refusal of invalid requests. */
 final class RestCalls {
   /** HTTP carries no deadline. This is just below the Java client's timeout of 10 seconds. */
@@ -27,7 +28,9 @@ final class RestCalls {
           try {
             handler.handleCall(call);
           } catch (InvalidRequestException e) {
-            sendFailure(call, CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+            sendFailure(
+                call,
+                CallResult.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
           }
         });
   }
@@ -40,11 +43,14 @@ final class RestCalls {
     return JsonBody.parseLong("The key in the path", call.getPathParameter(0));
   }
 
-  static Consumer<CallResult> createResponder(HttpCall call, Function<Response, JsonNode> translation) {
-    return result -> sendResult(call, result, response -> HttpReply.createJson(translation.apply(response)));
+  static Consumer<CallResult> createResponder(
+      HttpCall call, Function<Response, JsonNode> translation) {
+    return result ->
+        sendResult(call, result, response -> HttpReply.createJson(translation.apply(response)));
   }
 
-  static void sendResult(HttpCall call, CallResult result, Function<Response, HttpReply> translation) {
+  static void sendResult(
+      HttpCall call, CallResult result, Function<Response, HttpReply> translation) {
     if (result.isOk()) {
       call.respond(translation.apply(result.response()));
     } else {

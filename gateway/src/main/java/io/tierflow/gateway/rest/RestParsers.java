@@ -3,17 +3,18 @@ package io.tierflow.gateway.rest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
-import io.tierflow.gateway.api.Checks;
-import io.tierflow.gateway.api.Commands;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
-import io.tierflow.protocol.schema.CreateInstance;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
-import io.tierflow.protocol.schema.Request;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
+import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.Commands;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Request;
+
 /** Reads the bodies of REST commands. The methods throw InvalidRequestException. */
 final class RestParsers {
   private static final String VARIABLES = "variables";
@@ -23,7 +24,10 @@ final class RestParsers {
 
   static Request parsePublication(JsonBody body) {
     return Commands.publishMessage(
-        parseMessage(body).setTimeToLive(body.takeLong("timeToLive")).setMessageId(body.takeString("messageId")).build());
+        parseMessage(body)
+            .setTimeToLive(body.takeLong("timeToLive"))
+            .setMessageId(body.takeString("messageId"))
+            .build());
   }
 
   static Request parseCorrelation(JsonBody body) {
@@ -78,7 +82,10 @@ final class RestParsers {
 
   static Request parseCompletion(long jobKey, JsonBody body) {
     return Commands.completeJob(
-        CompleteJobRequest.newBuilder().setJobKey(jobKey).setVariables(body.takeJson(VARIABLES)).build());
+        CompleteJobRequest.newBuilder()
+            .setJobKey(jobKey)
+            .setVariables(body.takeJson(VARIABLES))
+            .build());
   }
 
   static Request parseFailure(long jobKey, JsonBody body) {
@@ -137,7 +144,8 @@ final class RestParsers {
 
   static Request parseUserTaskCompletion(long userTaskKey, JsonBody body) {
     String action = body.takeString("action");
-    Checks.require(action.isEmpty() || action.equals("complete"), "A custom action is not supported");
+    Checks.require(
+        action.isEmpty() || action.equals("complete"), "A custom action is not supported");
     return Commands.completeUserTask(userTaskKey, body.takeJson(VARIABLES));
   }
 }

@@ -1,23 +1,24 @@
 package io.tierflow.gateway.rest;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.Commands;
-import java.util.function.Function;
+import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
-import io.tierflow.protocol.schema.IncidentView;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.protocol.Keys;
-import java.util.List;
+import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.gateway.core.Requests;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskView;
+import java.util.List;
+import java.util.function.Function;
+
 /** The REST endpoints that read. All of them see committed, current state. */
 final class RestQueries {
   private static final int DEFAULT_LIMIT = 100;
@@ -37,7 +38,8 @@ final class RestQueries {
     Request createRequest(long startKey, int limit) {
       ListRecords.Builder list = ListRecords.newBuilder().setStartKey(startKey).setLimit(limit);
       Request.Builder request = Request.newBuilder();
-      return Requests.addressToSlot(this == INCIDENT ? request.setListIncidents(list) : request.setListUserTasks(list));
+      return Requests.addressToSlot(
+          this == INCIDENT ? request.setListIncidents(list) : request.setListUserTasks(list));
     }
   }
 
@@ -52,8 +54,10 @@ final class RestQueries {
         RestCalls.createRoute("GET", "/topology", this::getTopology),
         RestCalls.createRoute("GET", "/process-instances/{}", this::getInstance),
         RestCalls.createRoute("POST", "/process-instances/search", this::searchInstances),
-        RestCalls.createRoute("POST", "/incidents/search", call -> searchRecords(call, RecordKind.INCIDENT)),
-        RestCalls.createRoute("POST", "/user-tasks/search", call -> searchRecords(call, RecordKind.USER_TASK)));
+        RestCalls.createRoute(
+            "POST", "/incidents/search", call -> searchRecords(call, RecordKind.INCIDENT)),
+        RestCalls.createRoute(
+            "POST", "/user-tasks/search", call -> searchRecords(call, RecordKind.USER_TASK)));
   }
 
   private void getTopology(HttpCall call) {
@@ -77,7 +81,9 @@ final class RestQueries {
     submitQuery(
         call,
         Commands.findInstances(correlationKey, limit),
-        response -> RestViews.describePage(response.getPage(), response.getPage().getInstanceKeysCount() >= limit));
+        response ->
+            RestViews.describePage(
+                response.getPage(), response.getPage().getInstanceKeysCount() >= limit));
   }
 
   private void searchRecords(HttpCall call, RecordKind kind) {
@@ -87,7 +93,8 @@ final class RestQueries {
     boolean hasInstanceKey = filter.hasField("processInstanceKey");
     long instanceKey = filter.takeLong("processInstanceKey");
     String state = filter.takeString("state");
-    Checks.require(state.isEmpty() || state.equals(kind.state), "filter.state can only be " + kind.state);
+    Checks.require(
+        state.isEmpty() || state.equals(kind.state), "filter.state can only be " + kind.state);
     long startKey = page.takeLong("after");
     Checks.require(startKey >= 0, "page.after must be the endCursor of an earlier page");
     int limit = takeLimit(page);
@@ -112,9 +119,13 @@ final class RestQueries {
 
   private static Page selectRecords(Page page, long instanceKey, int limit) {
     List<IncidentView> incidents =
-        page.getIncidentsList().stream().filter(incident -> incident.getInstanceKey() == instanceKey).toList();
+        page.getIncidentsList().stream()
+            .filter(incident -> incident.getInstanceKey() == instanceKey)
+            .toList();
     List<UserTaskView> tasks =
-        page.getUserTasksList().stream().filter(task -> task.getInstanceKey() == instanceKey).toList();
+        page.getUserTasksList().stream()
+            .filter(task -> task.getInstanceKey() == instanceKey)
+            .toList();
     Page.Builder selected =
         Page.newBuilder()
             .addAllIncidents(incidents.stream().limit(limit).toList())
@@ -137,6 +148,8 @@ final class RestQueries {
 
   private void submitQuery(HttpCall call, Request query, Function<Response, JsonNode> view) {
     api.submitCommand(
-        query, new CallOptions(RestCalls.getOptions(call).timeoutMillis(), null), RestCalls.createResponder(call, view));
+        query,
+        new CallOptions(RestCalls.getOptions(call).timeoutMillis(), null),
+        RestCalls.createResponder(call, view));
   }
 }

@@ -1,31 +1,32 @@
 package io.tierflow.gateway.rest;
 
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
 import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.JsonTexts;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.tierflow.gateway.api.JsonTexts;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.protocol.schema.Page;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
-import io.tierflow.protocol.schema.ProcessDefinition;
-import com.fasterxml.jackson.databind.util.RawValue;
-import io.tierflow.protocol.schema.Resource;
-import io.tierflow.protocol.schema.Response;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
-import io.tierflow.protocol.schema.UserTaskView;
+
 /** Builds the bodies of REST responses. Keys are strings, because they exceed 2^53. */
 final class RestViews {
   private static final String INSTANCE_KEY = "processInstanceKey";
@@ -40,7 +41,8 @@ final class RestViews {
   }
 
   static JsonNode describeCorrelation(Response response) {
-    return describeKey("messageKey", response).put(INSTANCE_KEY, formatKey(response.getInstance().getInstanceKey()));
+    return describeKey("messageKey", response)
+        .put(INSTANCE_KEY, formatKey(response.getInstance().getInstanceKey()));
   }
 
   static JsonNode describeCreation(Response response) {
@@ -64,7 +66,8 @@ final class RestViews {
           .put("jobKey", formatKey(element.getJobKey()))
           .putRawValue(VARIABLES, embedObject(element.getLocalVariables()));
     }
-    view.putArray("incidents").addAll(instance.getIncidentsList().stream().map(RestViews::describeIncident).toList());
+    view.putArray("incidents")
+        .addAll(instance.getIncidentsList().stream().map(RestViews::describeIncident).toList());
     return view;
   }
 
@@ -107,7 +110,11 @@ final class RestViews {
     ArrayNode entries = view.putArray("deployments");
     for (Resource resource : deployment.getResourcesList()) {
       for (ProcessDefinition process : resource.getProcessesList()) {
-        entries.addObject().set("processDefinition", describeDefinition(process).put("resourceName", resource.getName()));
+        entries
+            .addObject()
+            .set(
+                "processDefinition",
+                describeDefinition(process).put("resourceName", resource.getName()));
       }
     }
     return view;
@@ -147,7 +154,8 @@ final class RestViews {
   static JsonNode describePage(Page page, boolean mayHaveMore) {
     ObjectNode view = JsonNodeFactory.instance.objectNode();
     ArrayNode items = view.putArray("items");
-    page.getInstanceKeysList().forEach(key -> items.add(createEntity().put(INSTANCE_KEY, formatKey(key))));
+    page.getInstanceKeysList()
+        .forEach(key -> items.add(createEntity().put(INSTANCE_KEY, formatKey(key))));
     page.getIncidentsList().forEach(incident -> items.add(describeIncident(incident)));
     page.getUserTasksList().forEach(task -> items.add(describeUserTask(task)));
     view.putObject("page")
