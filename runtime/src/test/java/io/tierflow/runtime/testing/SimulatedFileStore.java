@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -96,13 +97,25 @@ public final class SimulatedFileStore implements FileStore {
 
   /** Flips one bit of a random file, outside its trailing zeros. Returns where, or null. */
   public @Nullable String flipRandomBit() {
+    return damageRandomFile((contents, offset) -> contents.flipBit(offset, random.nextInt(8)));
+  }
+
+  /** Durably truncates a random file within its written part. Returns where, or null. */
+  public @Nullable String truncateRandomFile() {
+    return damageRandomFile((contents, offset) -> {
+      contents.truncate(offset);
+      contents.sync();
+    });
+  }
+
+  private @Nullable String damageRandomFile(ObjIntConsumer<FileContents> damage) {
     List<String> names = listFiles().stream().filter(name -> getWrittenSize(name) > 0).toList();
     if (names.isEmpty()) {
       return null;
     }
     String name = names.get(random.nextInt(names.size()));
     int offset = random.nextInt(getWrittenSize(name));
-    flipBit(name, offset, random.nextInt(8));
+    damage.accept(getContents(name), offset);
     return name + " at offset " + offset;
   }
 
