@@ -1,0 +1,168 @@
+package io.tierflow.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.tierflow.runtime.FileStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the local file system. Interrupting a thread closes the file that it uses. */
+public final class DiskFileStore implements FileStore {
+  /** Bounds the direct buffer that the JDK caches for each thread that transfers heap buffers. */
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private final Path directory;
+
+  /** Durably creates {@code directory} and its parents if they are absent. */
+  public DiskFileStore(Path directory) {
+    this.directory = directory.toAbsolutePath();
+    Path parent = this.directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      DiskFileStore parentStore = new DiskFileStore(parent);
+      callIo("create", directory, () -> Files.createDirectories(directory));
+      parentStore.syncDirectory();
+    }
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return callIo(
+        "list",
+        directory,
+        () -> {
+          try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> String.valueOf(path.getFileName())).sorted().toList();
+          }
+        });
+  }
+
+  @Override
+  public File openFile(String name) {
+    Path path = directory.resolve(name);
+    return new DiskFile(
+        path, callIo("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+  }
+
+  @Override
+  public void renameFile(String source, String target) {
+    Path path = directory.resolve(source);
+    callIo(
+        "rename",
+        path,
+        () -> Files.move(path, directory.resolve(target), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    Path path = directory.resolve(name);
+    callIo("delete", path, () -> Files.deleteIfExists(path));
+  }
+
+  @Override
+  public void syncDirectory() {
+    runIo(
+        "sync",
+        directory,
+        () -> {
+          try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+          }
+        });
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return directory.toFile().getTotalSpace();
+  }
+
+  interface IoSupplier<T> {
+    T get() throws IOException;
+  }
+
+  interface IoRunnable {
+    void run() throws IOException;
+  }
+
+  static <T> T callIo(String verb, Path path, IoSupplier<T> operation) {
+    try {
+      return operation.get();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot " + verb + " " + path + ": " + e, e);
+    }
+  }
+
+  static void runIo(String verb, Path path, IoRunnable operation) {
+    callIo(
+        verb,
+        path,
+        () -> {
+          operation.run();
+          return true;
+        });
+  }
+
+  private record DiskFile(Path path, FileChannel channel) implements File {
+    @Override
+    public long getSize() {
+      return callIo("read the size of", path, channel::size);
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+      runIo("read", path, () -> transferBytes(offset, target, channel::read));
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) {
+      runIo("write", path, () -> transferBytes(offset, source, channel::write));
+    }
+
+    @Override
+    public void truncate(long size) {
+      callIo("truncate", path, () -> channel.truncate(size));
+    }
+
+    @Override
+    public void sync() {
+      // fdatasync also persists a changed file size.
+      runIo("sync", path, () -> channel.force(false));
+    }
+
+    @Override
+    public void close() {
+      runIo("close", path, channel::close);
+    }
+
+    private static void transferBytes(long offset, ByteBuffer buffer, Transfer transfer)
+        throws IOException {
+      int start = buffer.position();
+      while (buffer.hasRemaining()) {
+        int position = buffer.position();
+        ByteBuffer part = buffer.slice(position, Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+        int byteCount = transfer.apply(part, offset + position - start);
+        if (byteCount < 0) {
+          return;
+        }
+        buffer.position(position + byteCount);
+      }
+    }
+  }
+
+  private interface Transfer {
+    int apply(ByteBuffer buffer, long offset) throws IOException;
+  }
+}

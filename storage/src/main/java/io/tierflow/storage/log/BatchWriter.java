@@ -1,0 +1,104 @@
+package io.tierflow.storage.log;
+
+import io.tierflow.storage.log.LogFormat.BatchHeader;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Appends batches to the last segment, with one write and one fsync each. Confined to the writer.
+ */
+final class BatchWriter {
+  /** A batch is larger only if it holds a single record. */
+  private static final int MAX_BATCH_BODY_BYTES = 4 << 20;
+
+  private final LogIndex index;
+  private final SegmentPool pool;
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
+
+  /** After a failed fsync the file's contents are unknown, and a later fsync proves nothing. */
+  private boolean failed;
+
+  BatchWriter(LogIndex index, SegmentPool pool) {
+    this.index = index;
+    this.pool = pool;
+  }
+
+  /** Returns when {@code records} are durable and in the index. A crash preserves a prefix. */
+  void writeRecords(List<LogRecord> records) {
+    if (failed) {
+      throw new IllegalStateException("An earlier write to the write-ahead log failed");
+    }
+    failed = true;
+    int start = 0;
+    int bodyBytes = 0;
+    for (int i = 0; i < records.size(); i++) {
+      int sizeBytes = records.get(i).getSizeBytes();
+      if (bodyBytes > 0 && bodyBytes + sizeBytes > MAX_BATCH_BODY_BYTES) {
+        writeBatch(records.subList(start, i), bodyBytes);
+        start = i;
+        bodyBytes = 0;
+      }
+      bodyBytes += sizeBytes;
+    }
+    List<LogRecord> rest = records.subList(start, records.size());
+    if (bodyBytes > 0) {
+      writeBatch(rest, bodyBytes);
+    } else {
+      index.applyRecords(rest, 0);
+    }
+    failed = false;
+  }
+
+  /** Replaces the header of any torn batch, and records that all earlier batches are synced. */
+  void writeEmptyBatch() {
+    writeBatch(List.of(), 0);
+  }
+
+  private void writeBatch(List<LogRecord> records, int bodyBytes) {
+    Segment segment = index.getLastSegment();
+    long offset = segment.endOffset;
+    int batchBytes = segment.getBatchBytes(bodyBytes);
+    if (offset + batchBytes > Segment.MAX_OFFSET) {
+      throw new IllegalStateException(
+          "Log segment " + segment.getSequence() + " is full and its successor is not ready");
+    }
+    // Seal early enough that the next batch rarely extends the file. If the successor is not
+    // ready, the file grows instead, which only makes the fsyncs slower.
+    int allocatedBytes = segment.header.allocatedBytes();
+    boolean nearlyFull =
+        offset + batchBytes + Math.max(batchBytes, allocatedBytes / 64) > allocatedBytes;
+    Segment successor = nearlyFull ? pool.takeNextSegment() : null;
+
+    ByteBuffer buffer = getBuffer(batchBytes).position(LogFormat.BATCH_HEADER_BYTES);
+    for (LogRecord record : records) {
+      if (record.type() != RecordType.FLUSHED_INDEX) {
+        LogFormat.encodeRecord(buffer, record);
+      }
+    }
+    int start = buffer.arrayOffset();
+    Arrays.fill(buffer.array(), start + buffer.position(), start + batchBytes, (byte) 0);
+    int checksum = LogFormat.computeChecksum(buffer.flip(), LogFormat.BATCH_HEADER_BYTES);
+    LogFormat.encodeBatchHeader(
+        buffer, segment.header, offset, new BatchHeader(bodyBytes, checksum, successor != null));
+    segment.file.write(offset, buffer.limit(batchBytes));
+    segment.file.sync();
+
+    segment.endOffset += batchBytes;
+    index.applyRecords(records, segment.toPosition(offset + LogFormat.BATCH_HEADER_BYTES));
+    if (successor != null) {
+      index.addSegment(successor);
+    }
+    pool.startTask();
+  }
+
+  private ByteBuffer getBuffer(int sizeBytes) {
+    if (sizeBytes > MAX_BATCH_BODY_BYTES) {
+      return ByteBuffer.allocate(sizeBytes);
+    }
+    if (sizeBytes > reusedBuffer.capacity()) {
+      reusedBuffer = ByteBuffer.allocate(2 * Integer.highestOneBit(sizeBytes));
+    }
+    return reusedBuffer.clear();
+  }
+}

@@ -1,0 +1,182 @@
+package io.tierflow.storage.log;
+
+import io.tierflow.protocol.schema.HardState;
+import io.tierflow.protocol.schema.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Deletes the oldest segment while the log exceeds its retention. Confined to the writer, where it
+ * takes one step per task, so that commits continue in between.
+ */
+final class LogCompactor {
+  private static final int MOVE_BYTES = 1 << 20;
+
+  /** Called on the writer. */
+  interface Listener {
+    void onFlushRequired(int groupId);
+
+    void onBaseIndexAdvanced(int groupId, long baseIndex);
+  }
+
+  private final LogIndex index;
+  private final BatchWriter batchWriter;
+  private final SegmentPool pool;
+  private final LogExecutors executors;
+  private final long retentionBytes;
+  private final Listener listener;
+  private boolean stepPending;
+
+  /**
+   * How much compaction may still write. Only the groups' own writes replenish it, so compaction
+   * ends on an idle node even if its own records fill segments.
+   */
+  private long stepBudgetBytes;
+
+  /** The last segment at the latest flush request. Requests repeat once per segment. */
+  private long flushRequestSequence;
+
+  LogCompactor(
+      LogIndex index,
+      BatchWriter batchWriter,
+      SegmentPool pool,
+      LogExecutors executors,
+      long retentionBytes,
+      Listener listener) {
+    this.index = index;
+    this.batchWriter = batchWriter;
+    this.pool = pool;
+    this.executors = executors;
+    this.retentionBytes = retentionBytes;
+    this.listener = listener;
+  }
+
+  /** Call when the log has a new segment, or when a group may have released entries. */
+  void requestCompaction() {
+    stepBudgetBytes = retentionBytes;
+    requestStep();
+  }
+
+  private void requestStep() {
+    if (!stepPending) {
+      stepPending = true;
+      executors.writer().execute(this::runStep);
+    }
+  }
+
+  private void runStep() {
+    stepPending = false;
+    List<Segment> segments = index.getSegments();
+    long logBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum();
+    if (logBytes <= retentionBytes || segments.size() == 1 || stepBudgetBytes <= 0) {
+      return;
+    }
+    Segment oldest = segments.getFirst();
+    Map<Integer, Long> baseIndexes = new TreeMap<>();
+    List<Integer> blockingGroupIds = new ArrayList<>();
+    index
+        .getGroups()
+        .forEach((groupId, group) -> {
+          long baseIndex =
+              group
+                  .findIndexesInSegment(oldest.getSequence())
+                  .max()
+                  .orElse(group.state.getBaseIndex());
+          baseIndexes.put(groupId, baseIndex);
+          if (baseIndex > group.state.getFlushedIndex()) {
+            blockingGroupIds.add(groupId);
+          }
+        });
+    if (blockingGroupIds.isEmpty()) {
+      deleteSegment(oldest, baseIndexes);
+      return;
+    }
+    if (flushRequestSequence != segments.getLast().getSequence()) {
+      flushRequestSequence = segments.getLast().getSequence();
+      blockingGroupIds.forEach(listener::onFlushRequired);
+    }
+    if (shouldMoveEntries(logBytes)) {
+      readBlockingEntries(blockingGroupIds.getFirst(), oldest);
+    }
+  }
+
+  /**
+   * A group has half a retention period to flush. The second condition keeps the log at least three
+   * times as large as the entries to move, so that moving them reclaims more than it writes.
+   */
+  private boolean shouldMoveEntries(long logBytes) {
+    return logBytes > retentionBytes + retentionBytes / 2
+        && logBytes
+            > 3
+                * index.getGroups().values().stream()
+                    .mapToLong(DurableGroup::sumUnflushedBytes)
+                    .sum();
+  }
+
+  private void deleteSegment(Segment oldest, Map<Integer, Long> baseIndexes) {
+    List<LogRecord> records = new ArrayList<>();
+    index
+        .getGroups()
+        .forEach((groupId, group) -> {
+          long baseIndex = baseIndexes.getOrDefault(groupId, 0L);
+          records.add(
+              LogRecord.ofPosition(
+                  RecordType.BASE, groupId, baseIndex, group.state.getTerm(baseIndex)));
+          HardState hardState = group.state.hardState;
+          if (hardState != null) {
+            records.add(LogRecord.ofHardState(groupId, hardState));
+          }
+        });
+    records.add(LogRecord.ofPosition(RecordType.FIRST_SEGMENT, 0, oldest.getSequence() + 1, 0));
+    writeRecords(records);
+    baseIndexes.forEach(listener::onBaseIndexAdvanced);
+    pool.addObsoleteSegment(oldest);
+    pool.startTask();
+    requestStep();
+  }
+
+  private void readBlockingEntries(int groupId, Segment oldest) {
+    DurableGroup group = Objects.requireNonNull(index.getGroups().get(groupId));
+    List<EntryLocation> locations =
+        index.acquireLocations(
+            groupId,
+            group
+                .findIndexesInSegment(oldest.getSequence())
+                .filter(entryIndex -> entryIndex > group.state.getFlushedIndex()),
+            MOVE_BYTES);
+    stepPending = true;
+    executors
+        .backgroundPool()
+        .execute(() -> {
+          List<LogEntry> entries = locations.stream().map(EntryLocation::readEntry).toList();
+          executors.writer().execute(() -> writeMovedEntries(locations, entries));
+        });
+  }
+
+  private void writeMovedEntries(List<EntryLocation> locations, List<LogEntry> entries) {
+    List<LogRecord> records = new ArrayList<>();
+    for (int i = 0; i < locations.size(); i++) {
+      EntryLocation location = locations.get(i);
+      DurableGroup group = index.getGroups().get(location.groupId());
+      // The entry may have been replaced or removed during the read.
+      if (group != null
+          && group.containsEntry(location.index())
+          && group.getPosition(location.index()) == location.position()) {
+        records.add(LogRecord.ofEntry(RecordType.MOVED_ENTRY, location.groupId(), entries.get(i)));
+      }
+    }
+    writeRecords(records);
+    runStep();
+  }
+
+  private void writeRecords(List<LogRecord> records) {
+    stepBudgetBytes -=
+        index
+            .getLastSegment()
+            .getBatchBytes(records.stream().mapToInt(LogRecord::getSizeBytes).sum());
+    batchWriter.writeRecords(records);
+  }
+}

@@ -1,0 +1,96 @@
+package io.tierflow.storage.log;
+
+import io.tierflow.raft.LogStorage;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.FileStore;
+import io.tierflow.storage.DamagedDiskException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/**
+ * One log for all groups and event loops of a node. It has no thread or clock of its own, so the
+ * simulator runs it unchanged. An I/O failure is thrown on the executor that met it, and must stop
+ * the node.
+ */
+public final class WriteAheadLog implements LogStorage, AutoCloseable {
+  private final long diskId;
+  private final LogIndex index;
+  private final SegmentPool pool;
+  private final CommitQueue commitQueue;
+  private final Executor readPool;
+  private final GroupOwners owners = new GroupOwners();
+  private final List<Integer> recoveredGroupIds;
+
+  private WriteAheadLog(SegmentFiles files, LogExecutors executors) {
+    LogRecovery.Result recovered = LogRecovery.recoverLog(files);
+    diskId = files.diskId();
+    readPool = executors.readPool();
+    index = recovered.index();
+    recoveredGroupIds =
+        index.getGroups().entrySet().stream()
+            .filter(group -> group.getValue().state.hardState != null)
+            .map(Map.Entry::getKey)
+            .toList();
+    pool =
+        new SegmentPool(
+            files,
+            executors.backgroundPool(),
+            index.getLastSegment().getSequence() + 1,
+            recovered.unusedSegment());
+    BatchWriter batchWriter = new BatchWriter(index, pool);
+    LogCompactor compactor =
+        new LogCompactor(
+            index, batchWriter, pool, executors, files.settings().retentionBytes(), owners);
+    commitQueue = new CommitQueue(executors.writer(), index, batchWriter, compactor);
+    batchWriter.writeEmptyBatch();
+  }
+
+  /**
+   * Recovers the log in {@code files}, or creates one if there is none. Blocks until everything
+   * that it recovered is durable. No executor may run a task on the submitting thread's stack.
+   *
+   * @param writer runs tasks one at a time, in submission order
+   * @param readPool reads entries for the groups
+   * @param backgroundPool prepares segments and reads entries for compaction
+   * @throws DamagedDiskException if synced data is corrupt or missing, or has another disk id
+   */
+  public static WriteAheadLog open(
+      FileStore files,
+      Executor writer,
+      Executor readPool,
+      Executor backgroundPool,
+      LogSettings settings,
+      long diskId) {
+    return new WriteAheadLog(
+        new SegmentFiles(files, settings, diskId),
+        new LogExecutors(writer, readPool, backgroundPool));
+  }
+
+  /** Returns whether {@code files} has a segment. After the first {@link #open} it always has. */
+  public static boolean exists(FileStore files) {
+    return !SegmentFiles.listSequences(files).isEmpty();
+  }
+
+  @Override
+  public long getDiskId() {
+    return diskId;
+  }
+
+  @Override
+  public List<Integer> getRecoveredGroupIds() {
+    return recoveredGroupIds;
+  }
+
+  @Override
+  public Session openSession(EventLoop loop) {
+    return new LogSession(loop, index, commitQueue, owners, readPool);
+  }
+
+  /** Call after the executors have terminated. Writes nothing. */
+  @Override
+  public void close() {
+    index.getSegments().forEach(segment -> segment.file.close());
+    pool.closeFiles();
+  }
+}

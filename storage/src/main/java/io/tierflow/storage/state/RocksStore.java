@@ -1,0 +1,240 @@
+package io.tierflow.storage.state;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.KeyValueStore;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+
+/** One column family. Every native call holds the read lock, so none can use a freed handle. */
+final class RocksStore extends RocksReader implements KeyValueStore {
+  private enum State {
+    OPEN,
+    /** Reads find nothing and writes are ignored. */
+    DELETED,
+    /** The data still exists, so operations fail: an empty result would be a wrong answer. */
+    CLOSED
+  }
+
+  private interface NativeCall<T> {
+    T call() throws RocksDBException;
+  }
+
+  private final RocksDatabase database;
+  private final ColumnFamilyHandle handle;
+  private final ReadOptions readOptions = new ReadOptions();
+  private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
+
+  /** The write lock is taken only after the state has left OPEN. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private volatile State state = State.OPEN;
+
+  RocksStore(RocksDatabase database, ColumnFamilyHandle handle) {
+    this.database = database;
+    this.handle = handle;
+  }
+
+  @Override
+  public void write(List<MutationBatch> batches) {
+    callIfOpen(
+        () -> {
+          try (WriteBatch writeBatch = new WriteBatch()) {
+            for (MutationBatch batch : batches) {
+              for (Mutation mutation : batch.getMutationsList()) {
+                addMutation(writeBatch, mutation);
+              }
+            }
+            database.db().write(database.options().write, writeBatch);
+          }
+          if (database.options().isMemoryExhausted()) {
+            flush();
+          }
+          return true;
+        },
+        false);
+  }
+
+  private void addMutation(WriteBatch writeBatch, Mutation mutation) throws RocksDBException {
+    byte[] key = mutation.getKey().toByteArray();
+    if (mutation.hasValue()) {
+      writeBatch.put(handle, key, mutation.getValue().toByteArray());
+    } else if (!mutation.hasRangeEnd()) {
+      writeBatch.delete(handle, key);
+    } else if (ByteString.unsignedLexicographicalComparator()
+            .compare(mutation.getKey(), mutation.getRangeEnd())
+        < 0) {
+      writeBatch.deleteRange(handle, key, mutation.getRangeEnd().toByteArray());
+    }
+  }
+
+  @Override
+  public void flush() {
+    callIfOpen(
+        () -> {
+          database.db().flush(database.options().flush, handle);
+          return true;
+        },
+        false);
+  }
+
+  @Override
+  public long estimateSizeBytes() {
+    return callIfOpen(
+        () ->
+            database.db().getLongProperty(handle, "rocksdb.live-sst-files-size")
+                + database.db().getLongProperty(handle, "rocksdb.cur-size-all-mem-tables"),
+        0L);
+  }
+
+  @Override
+  public Snapshot createSnapshot() {
+    return createSnapshot(false);
+  }
+
+  private RocksSnapshot createSnapshot(boolean fillCache) {
+    RocksSnapshot snapshot = new RocksSnapshot();
+    callIfOpen(() -> snapshot.acquireView(fillCache), false);
+    return snapshot;
+  }
+
+  @Override
+  public List<@Nullable ByteString> getAll(List<ByteString> keys) {
+    if (keys.size() <= 1) {
+      return super.getAll(keys);
+    }
+    try (RocksSnapshot snapshot = createSnapshot(true)) {
+      return snapshot.getAll(keys);
+    }
+  }
+
+  @Override
+  public List<List<KeyValue>> scan(List<KeyRange> ranges, int maxCount, int maxBytes) {
+    if (ranges.size() <= 1) {
+      return super.scan(ranges, maxCount, maxBytes);
+    }
+    try (RocksSnapshot snapshot = createSnapshot(true)) {
+      return snapshot.scan(ranges, maxCount, maxBytes);
+    }
+  }
+
+  @Override
+  <T> T runRead(Read<T> read, T emptyResult) {
+    return callIfOpen(() -> read.apply(database.db(), handle, readOptions), emptyResult);
+  }
+
+  /** Waits for the calls in progress, and durably drops the column family. */
+  void dropColumnFamily() {
+    stopCalls(State.DELETED);
+    try (handle) {
+      database.db().dropColumnFamily(handle);
+    } catch (RocksDBException e) {
+      throw database.translateFailure(e);
+    }
+  }
+
+  /** Waits for the calls in progress, and keeps the data. */
+  void closeColumnFamily() {
+    stopCalls(State.CLOSED);
+    handle.close();
+  }
+
+  private void stopCalls(State finalState) {
+    state = finalState;
+    lock.writeLock().lock();
+    try {
+      snapshots.forEach(RocksSnapshot::releaseView);
+      readOptions.close();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private <T> T callIfOpen(NativeCall<T> call, T resultIfDeleted) {
+    if (lock.readLock().tryLock()) {
+      try {
+        if (state == State.OPEN) {
+          return call.call();
+        }
+      } catch (RocksDBException e) {
+        throw database.translateFailure(e);
+      } finally {
+        lock.readLock().unlock();
+      }
+    }
+    if (state == State.CLOSED) {
+      throw new IllegalStateException("The state store in " + database.directory() + " is closed");
+    }
+    return resultIfDeleted;
+  }
+
+  private final class RocksSnapshot extends RocksReader implements Snapshot {
+    /** One for the owner and one for each read in progress. Once 0, it stays 0. */
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile @Nullable View view;
+
+    private record View(org.rocksdb.Snapshot snapshot, ReadOptions options) {}
+
+    boolean acquireView(boolean fillCache) {
+      org.rocksdb.Snapshot snapshot = database.db().getSnapshot();
+      view = new View(snapshot, new ReadOptions().setSnapshot(snapshot).setFillCache(fillCache));
+      return snapshots.add(this);
+    }
+
+    /** Requires the store's read or write lock. */
+    void releaseView() {
+      View released = view;
+      if (snapshots.remove(this) && released != null) {
+        released.options().close();
+        database.db().releaseSnapshot(released.snapshot());
+      }
+    }
+
+    @Override
+    <T> T runRead(Read<T> read, T emptyResult) {
+      View current = view;
+      if (current == null
+          || referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+        return emptyResult;
+      }
+      try {
+        return callIfOpen(() -> read.apply(database.db(), handle, current.options()), emptyResult);
+      } finally {
+        releaseReference();
+      }
+    }
+
+    @Override
+    public void close() {
+      if (closed.compareAndSet(false, true)) {
+        releaseReference();
+      }
+    }
+
+    private void releaseReference() {
+      // If the lock is unavailable, stopCalls holds it and releases the view.
+      if (referenceCount.decrementAndGet() == 0 && lock.readLock().tryLock()) {
+        try {
+          releaseView();
+        } finally {
+          lock.readLock().unlock();
+        }
+      }
+    }
+  }
+}

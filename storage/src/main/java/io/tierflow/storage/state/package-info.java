@@ -1,0 +1,5 @@
+/** The RocksDB key-value stores of a node. */
+@NullMarked
+package io.tierflow.storage.state;
+
+import org.jspecify.annotations.NullMarked;

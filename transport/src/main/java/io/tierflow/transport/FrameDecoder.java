@@ -1,0 +1,79 @@
+package io.tierflow.transport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Envelope;
+import java.util.List;
+
+/**
+ * Decodes a connection's bytes into a {@link Handshake} and then {@link Envelope}s. It holds only
+ * bytes that have arrived: no length field causes an allocation.
+ */
+final class FrameDecoder extends ByteToMessageDecoder {
+  private boolean handshakeReceived;
+  private boolean failed;
+  private ByteString fragments = ByteString.EMPTY;
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws InvalidProtocolBufferException {
+    if (failed) {
+      input.skipBytes(input.readableBytes());
+    } else if (input.readableBytes() >= FrameType.HEADER_BYTES) {
+      failed = true;
+      decodeFrame(input, output);
+      failed = false;
+    }
+  }
+
+  private void decodeFrame(ByteBuf input, List<Object> output)
+      throws InvalidProtocolBufferException {
+    FrameType type = FrameType.decodeType(input.getUnsignedByte(input.readerIndex()));
+    int payloadBytes = input.getUnsignedMedium(input.readerIndex() + 1);
+    validateHeader(type, payloadBytes);
+    if (input.readableBytes() < FrameType.HEADER_BYTES + payloadBytes) {
+      return;
+    }
+    ByteBuf payload = input.skipBytes(FrameType.HEADER_BYTES).readSlice(payloadBytes);
+    switch (type) {
+      case HANDSHAKE -> {
+        output.add(Handshake.decodePayload(payload));
+        handshakeReceived = true;
+      }
+      case ENVELOPE -> output.add(Envelope.parseFrom(payload.nioBuffer()));
+      case FIRST_FRAGMENT -> fragments = ByteString.copyFrom(payload.nioBuffer());
+      case FRAGMENT -> fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
+      case LAST_FRAGMENT -> {
+        output.add(Envelope.parseFrom(fragments.concat(ByteString.copyFrom(payload.nioBuffer()))));
+        fragments = ByteString.EMPTY;
+      }
+    }
+  }
+
+  private void validateHeader(FrameType type, int payloadBytes) {
+    if (!handshakeReceived && type != FrameType.HANDSHAKE) {
+      throw new CorruptedFrameException("a frame of type " + type + " precedes the handshake");
+    }
+    int maxBytes =
+        switch (type) {
+          case HANDSHAKE -> Handshake.MAX_BYTES;
+          case ENVELOPE, FIRST_FRAGMENT -> FrameType.MAX_PAYLOAD_BYTES;
+          case FRAGMENT, LAST_FRAGMENT ->
+              Math.min(FrameType.MAX_PAYLOAD_BYTES, Limits.MAX_ENVELOPE_BYTES - fragments.size());
+        };
+    if (payloadBytes > maxBytes) {
+      throw new CorruptedFrameException(
+          "a frame of type "
+              + type
+              + " has "
+              + payloadBytes
+              + " bytes, above the limit of "
+              + maxBytes);
+    }
+  }
+}

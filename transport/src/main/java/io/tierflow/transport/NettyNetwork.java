@@ -1,0 +1,294 @@
+package io.tierflow.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.runtime.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * TCP connections between nodes. All channels and the listener run on one event loop, and all that
+ * is sent to a peer during one iteration of that loop becomes one write. Call {@link #bind}, then
+ * {@link #start}; envelopes sent before that are dropped.
+ */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+  /** Shorter than the kernel's first SYN retransmission, so that a healed cut is noticed sooner. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  /** Replaces a connection whose data is unacknowledged, before its retransmissions back off. */
+  private static final int ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 1000;
+
+  private static final int MAX_CONNECTION_COUNT = 4096;
+  private static final int MAX_WARNING_LENGTH = 300;
+  private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
+
+  private final NettyEventLoop loop;
+  private final int localNodeId;
+  private final @Nullable TlsContexts tls;
+  private volatile @Nullable Channel serverChannel;
+  private volatile @Nullable PeerAddress advertisedAddress;
+  private volatile @Nullable Listener listener;
+
+  // Confined to the loop.
+  private final Map<Integer, Peer> peers = new HashMap<>();
+  private final Set<Connection> connections = new HashSet<>();
+  private long clusterId;
+  private long nextWarningNanos;
+
+  /**
+   * @param tls null for plaintext
+   */
+  public NettyNetwork(NettyEventLoop loop, int localNodeId, @Nullable TlsContexts tls) {
+    this.loop = loop;
+    this.localNodeId = localNodeId;
+    this.tls = tls;
+  }
+
+  /**
+   * Reserves the port, and advertises {@code host} with it. Blocks, so call it from another thread
+   * than the loop's.
+   *
+   * @param port 0 for any free port
+   * @return the bound port
+   * @throws UncheckedIOException if the address is in use or is not local
+   */
+  public int bind(String host, int port) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loop.getIoEventLoop())
+            .channel(NettyEventLoop.getServerChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(createInitializer(Handshake.ANY_NODE, null))
+            .bind(host, port)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "Cannot listen for other nodes on "
+              + new PeerAddress(host, port)
+              + ": "
+              + binding.cause(),
+          new IOException(binding.cause()));
+    }
+    serverChannel = binding.channel();
+    int boundPort = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    if (advertisedAddress == null) {
+      advertisedAddress = new PeerAddress(host, boundPort);
+    }
+    return boundPort;
+  }
+
+  /** Sets the HOST:PORT at which peers reach this node, if it is not the bound address. */
+  public void setAdvertisedAddress(String address) {
+    advertisedAddress = PeerAddress.parseAddress(address);
+  }
+
+  public String getAdvertisedAddress() {
+    return Objects.requireNonNull(advertisedAddress, "bind has not been called").toString();
+  }
+
+  /** Starts to accept and send. {@code listener} runs on the loop. */
+  public void start(Listener listener) {
+    Channel server = Objects.requireNonNull(serverChannel, "bind has not been called");
+    this.listener = listener;
+    loop.execute(() -> server.config().setAutoRead(true));
+  }
+
+  @Override
+  public void send(int nodeId, Envelope envelope) {
+    if (nodeId == localNodeId) {
+      loop.execute(() -> deliverEnvelope(nodeId, envelope));
+    } else if (envelope.getSerializedSize() > Limits.MAX_ENVELOPE_BYTES) {
+      LOG.error(
+          "Dropping a {} message of {} bytes for node {}: the limit is {} bytes",
+          envelope.getBodyCase(),
+          envelope.getSerializedSize(),
+          nodeId,
+          Limits.MAX_ENVELOPE_BYTES);
+    } else if (listener != null) {
+      runOnLoop(() -> getPeer(nodeId).sendEnvelope(envelope));
+    }
+  }
+
+  /** Ignores, with a warning, an address that is not HOST:PORT: it may come from another node. */
+  @Override
+  public void setPeerAddress(int nodeId, String address) {
+    runOnLoop(() -> {
+      try {
+        getPeer(nodeId).setAddress(PeerAddress.parseAddress(address));
+      } catch (IllegalArgumentException e) {
+        logWarning("Ignoring the address of node " + nodeId + ": " + e.getMessage());
+      }
+    });
+  }
+
+  @Override
+  public void setClusterId(long newClusterId) {
+    runOnLoop(() -> {
+      if (clusterId != newClusterId) {
+        clusterId = newClusterId;
+        List.copyOf(connections).forEach(Connection::revalidateCluster);
+      }
+    });
+  }
+
+  /** Sends what the sockets accept at once, and closes them. The listener is not called again. */
+  @Override
+  public void close() {
+    listener = null;
+    Channel server = serverChannel;
+    if (server == null || loop.getIoEventLoop().isShuttingDown()) {
+      return;
+    }
+    loop.execute(() ->
+        loop.executeAfterIteration(() -> {
+          List.copyOf(connections).forEach(Connection::closeChannel);
+          server.close().syncUninterruptibly();
+        }));
+    if (!loop.isCurrentThread()) {
+      server.closeFuture().awaitUninterruptibly();
+    }
+  }
+
+  NettyEventLoop getLoop() {
+    return loop;
+  }
+
+  Peer getPeer(int nodeId) {
+    return peers.computeIfAbsent(nodeId, id -> new Peer(this, localNodeId, id));
+  }
+
+  Handshake createHandshake(int expectedNodeId) {
+    return new Handshake(
+        localNodeId, expectedNodeId, clusterId, Objects.requireNonNull(advertisedAddress));
+  }
+
+  void deliverEnvelope(int fromNodeId, Envelope envelope) {
+    Listener current = listener;
+    if (current != null) {
+      loop.runTask(() -> current.onMessage(fromNodeId, envelope));
+    }
+  }
+
+  void reportReset(int nodeId) {
+    Listener current = listener;
+    if (current != null) {
+      loop.runTask(() -> current.onConnectionReset(nodeId));
+    }
+  }
+
+  /** Logs at most one warning a second, because a rejected peer keeps reconnecting. */
+  void logWarning(String message) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (nowNanos >= nextWarningNanos) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOG.warn("{}", message.substring(0, Math.min(message.length(), MAX_WARNING_LENGTH)));
+    }
+  }
+
+  /** Runs {@code onClosed} on the loop when the attempt has failed or its connection has ended. */
+  void openConnection(int nodeId, PeerAddress address, Runnable onClosed) {
+    Runnable resolveAndConnect =
+        () -> {
+          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+          loop.execute(() -> connectChannel(nodeId, address, resolved, onClosed));
+        };
+    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+      resolveAndConnect.run();
+    } else {
+      // A DNS lookup blocks.
+      Thread.startVirtualThread(resolveAndConnect);
+    }
+  }
+
+  private void connectChannel(
+      int nodeId, PeerAddress address, InetSocketAddress resolved, Runnable onClosed) {
+    if (listener == null) {
+      return;
+    }
+    if (resolved.isUnresolved()) {
+      logWarning("Cannot resolve the address " + address + " of node " + nodeId);
+      onClosed.run();
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop.getIoEventLoop())
+            .channel(NettyEventLoop.getChannelType())
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(createInitializer(nodeId, address))
+            .connect(resolved);
+    connecting.addListener(_ -> {
+      if (connecting.isSuccess()) {
+        connecting.channel().closeFuture().addListener(_ -> loop.runTask(onClosed));
+      } else {
+        loop.execute(onClosed);
+      }
+    });
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      int expectedNodeId, @Nullable PeerAddress dialledAddress) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        Connection connection = new Connection(NettyNetwork.this, channel, expectedNodeId);
+        if (listener == null
+            || (dialledAddress == null && connections.size() >= MAX_CONNECTION_COUNT)) {
+          connection.closeChannel();
+          return;
+        }
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        configureSocket(channel);
+        if (tls != null) {
+          SslHandler handler =
+              dialledAddress == null
+                  ? tls.server().newHandler(channel.alloc())
+                  : tls.client()
+                      .newHandler(channel.alloc(), dialledAddress.host(), dialledAddress.port());
+          channel.pipeline().addLast(handler);
+        }
+        channel.pipeline().addLast(new FrameDecoder(), connection);
+      }
+    };
+  }
+
+  private static void configureSocket(Channel channel) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(128 << 10, 512 << 10));
+    // NIO channels ignore these options.
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
+    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 512L << 10);
+  }
+
+  private void runOnLoop(Runnable task) {
+    if (loop.isCurrentThread()) {
+      task.run();
+    } else {
+      loop.execute(task);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.tierflow.transport;
+
+import io.netty.channel.Channel;
+import io.tierflow.protocol.schema.Envelope;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The send queue and the connections for one other node. Confined to the network's loop.
+ *
+ * <p>Both directions use one connection, so that TCP acknowledgements travel with data. If both
+ * nodes dial at once, both send on the connection that the lower id dialled. The other one stays
+ * open and idle, because closing it would lose messages and look like a process failure.
+ */
+final class Peer {
+  private static final long MIN_BACKOFF_NANOS = 5_000_000;
+  private static final long MAX_BACKOFF_NANOS = 100_000_000;
+
+  /** With the socket's own buffers, this bounds the bytes that a heartbeat can wait behind. */
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private final NettyNetwork network;
+  private final int nodeId;
+  private final boolean preferOutbound;
+  private final SendQueue queue = new SendQueue();
+  private @Nullable PeerAddress address;
+  private @Nullable Connection outbound;
+  private @Nullable Connection inbound;
+  private @Nullable Connection lastWritten;
+  private boolean flushRequested;
+
+  /** True from the start of an attempt until its connection has ended and the backoff is over. */
+  private boolean dialling;
+
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+
+  Peer(NettyNetwork network, int localNodeId, int nodeId) {
+    this.network = network;
+    this.nodeId = nodeId;
+    this.preferOutbound = localNodeId < nodeId;
+  }
+
+  int getNodeId() {
+    return nodeId;
+  }
+
+  void setAddress(PeerAddress address) {
+    this.address = address;
+  }
+
+  void sendEnvelope(Envelope envelope) {
+    if (address == null) {
+      return;
+    }
+    if (!queue.offerEnvelope(envelope)) {
+      network.logWarning("Dropping messages for node " + nodeId + ": its send queue is full");
+    }
+    requestFlush();
+  }
+
+  void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      network.getLoop().executeAfterIteration(this::flushQueue);
+    }
+  }
+
+  void addConnection(Connection connection) {
+    Connection replaced = connection.isOutbound() ? outbound : inbound;
+    if (connection.isOutbound()) {
+      outbound = connection;
+    } else {
+      inbound = connection;
+    }
+    // The peer dials again only after it has lost the previous connection.
+    if (replaced != null) {
+      replaced.closeChannel();
+    }
+    backoffNanos = MIN_BACKOFF_NANOS;
+    requestFlush();
+  }
+
+  void removeConnection(Connection connection) {
+    if (connection.equals(outbound)) {
+      outbound = null;
+    } else if (connection.equals(inbound)) {
+      inbound = null;
+    }
+    requestFlush();
+    network.reportReset(nodeId);
+  }
+
+  private @Nullable Connection selectConnection() {
+    return outbound != null && (preferOutbound || inbound == null) ? outbound : inbound;
+  }
+
+  private void flushQueue() {
+    flushRequested = false;
+    if (queue.isEmpty()) {
+      return;
+    }
+    Connection connection = selectConnection();
+    if (connection == null) {
+      dialPeer();
+      return;
+    }
+    if (!connection.equals(lastWritten)) {
+      lastWritten = connection;
+      queue.restartFragments();
+    }
+    Channel channel = connection.getChannel();
+    if (channel.isWritable()) {
+      connection.writeFrames(queue.encodeFrames(channel.alloc(), WRITE_BYTES));
+      if (!queue.isEmpty() && channel.isWritable()) {
+        network.getLoop().execute(this::requestFlush);
+      }
+    }
+  }
+
+  private void dialPeer() {
+    if (!dialling) {
+      dialling = true;
+      network.openConnection(nodeId, Objects.requireNonNull(address), this::startBackoff);
+    }
+  }
+
+  private void startBackoff() {
+    // Senders retry, so delivering old messages to a node that returns would only delay new ones.
+    if (inbound == null) {
+      queue.clearEnvelopes();
+    }
+    network
+        .getLoop()
+        .schedule(
+            backoffNanos,
+            () -> {
+              dialling = false;
+              requestFlush();
+            });
+    backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+  }
+}
