@@ -175,9 +175,7 @@ final class Admission {
     }
     answers.put(voter, answer);
     learnCommitted(answer.getCommitted());
-    answer.getUncommittedList().stream()
-        .filter(configuration -> !reportedUncommitted.contains(configuration))
-        .forEach(reportedUncommitted::add);
+    answer.getUncommittedList().forEach(this::recordUncommitted);
     if (getAwaitedVoters().isEmpty()) {
       queryAwaitedVoters();
     }
@@ -196,10 +194,19 @@ final class Admission {
     }
   }
 
-  /** A running incarnation that was a learner until its promotion has forgotten no promise. */
-  void onPromotion(List<Long> promotedIncarnations) {
-    if (promotedIncarnations.contains(replica.incarnation)) {
+  /** {@code configuration} is in the log of some replica, and may or may not be committed. */
+  void learnConfiguration(Configuration configuration) {
+    if (configuration.getPromotedIncarnationsList().contains(replica.incarnation)) {
+      // This incarnation was a learner until then, so it has forgotten no promise.
       admitWithoutAnswers("its running incarnation was promoted");
+    } else {
+      recordUncommitted(configuration);
+    }
+  }
+
+  private void recordUncommitted(Configuration configuration) {
+    if (!admitted && !reportedUncommitted.contains(configuration)) {
+      reportedUncommitted.add(configuration);
     }
   }
 

@@ -34,10 +34,13 @@ final class Configurations {
     return configuration.getOutgoingVotersCount() > 0;
   }
 
-  /** Orders by epoch. A joint configuration precedes the final one of its epoch. */
+  /** Orders by epoch and step. A joint configuration precedes the final one of its step. */
   static boolean isNewer(Configuration configuration, Configuration other) {
-    return configuration.getEpoch() != other.getEpoch()
-        ? configuration.getEpoch() > other.getEpoch()
+    if (configuration.getEpoch() != other.getEpoch()) {
+      return configuration.getEpoch() > other.getEpoch();
+    }
+    return configuration.getStep() != other.getStep()
+        ? configuration.getStep() > other.getStep()
         : isJoint(other) && !isJoint(configuration);
   }
 

@@ -48,6 +48,7 @@ final class Election {
   private long nextYieldNanos;
   private int consecutiveElectionCount;
   private long electionCount;
+  private int unsyncedVoteCount;
 
   Election(Replica replica, ReplicaLog log, HostServices host) {
     this.replica = replica;
@@ -154,7 +155,7 @@ final class Election {
             .setPreVote(replica.getRole() == Role.PRE_CANDIDATE)
             .setLastIndex(position.index())
             .setLastTerm(position.term())
-            .addAllPromotedIncarnations(replica.getConfiguration().getPromotedIncarnationsList())
+            .setConfiguration(replica.getConfiguration())
             .build();
     for (ReplicaId voter : Configurations.getAllVoters(replica.getConfiguration())) {
       if (!voter.equals(replica.id) && !supporters.contains(voter)) {
@@ -228,7 +229,7 @@ final class Election {
   /** For a real vote, the replica has already adopted a higher term of {@code message}. */
   void onVoteRequest(RaftMessage message) {
     VoteRequest request = message.getVoteRequest();
-    replica.admission.onPromotion(request.getPromotedIncarnationsList());
+    replica.admission.learnConfiguration(request.getConfiguration());
     LogPosition position = new LogPosition(request.getLastTerm(), request.getLastIndex());
     if (message.getTerm() < replica.getTerm() || hasLiveLeader()) {
       sendVoteResponse(message, false);
@@ -239,13 +240,26 @@ final class Election {
       sendVoteResponse(message, decidePreVote(message, position));
     } else if (replica.admission.permitsVote(message.getTerm(), position)
         && isVoteAvailable(message.getSender())) {
-      log.saveVote(message.getSender());
-      replica.becomeFollower("it voted");
-      restartTimeout();
-      deferralEndNanos = loop.getMonotonicNanos() + SLOW_RETRY_NANOS;
-      replica.runAfterSync(() -> sendVoteResponse(message, true));
+      grantVote(message);
     } else {
       sendVoteResponse(message, false);
+    }
+  }
+
+  /** A repeated request causes no further sync. */
+  private void grantVote(RaftMessage request) {
+    replica.becomeFollower("it voted");
+    restartTimeout();
+    deferralEndNanos = loop.getMonotonicNanos() + SLOW_RETRY_NANOS;
+    if (!log.getHardState().hasVote()) {
+      log.saveVote(request.getSender());
+      unsyncedVoteCount++;
+      replica.runAfterSync(() -> {
+        unsyncedVoteCount--;
+        sendVoteResponse(request, true);
+      });
+    } else if (unsyncedVoteCount == 0) {
+      sendVoteResponse(request, true);
     }
   }
 

@@ -55,7 +55,7 @@ final class Follower {
         log.append(entry);
         appended = true;
         if (entry.hasConfiguration()) {
-          replica.admission.onPromotion(entry.getConfiguration().getPromotedIncarnationsList());
+          replica.admission.learnConfiguration(entry.getConfiguration());
         }
       }
     }

@@ -65,6 +65,11 @@ final class Leader {
     return session != null;
   }
 
+  /** Whether the configuration is committed, and no change of an earlier term can still commit. */
+  boolean isConfigurationSettled() {
+    return hasSession() && log.getConfigurations().isLatestCommitted();
+  }
+
   boolean isAcceptingProposals() {
     return !transfer.isActive()
         && log.getLastIndex() - replica.applier.getAppliedIndex() < MAX_UNAPPLIED_ENTRIES
@@ -142,11 +147,12 @@ final class Leader {
 
   void onTick() {
     updatePeers();
-    peers.forEach(PeerReplicator::onTick);
+    // Precedes the heartbeats, which would otherwise follow the resignation and revoke it.
     if (getQuorumValue(1, peer -> peer.health.isInContact() ? 1 : 0) == 0) {
       resign("no quorum of admitted voters responded within the election timeout");
       return;
     }
+    peers.forEach(PeerReplicator::onTick);
     membershipChange.advance();
     transfer.onTick();
   }

@@ -63,7 +63,7 @@ final class LeadershipTransfer {
       return;
     } else if (replica.host.isStorageStalled()) {
       startTransfer("the local log or state writer has stalled", _ -> true);
-    } else if (!replica.log.getConfigurations().isLatestCommitted()) {
+    } else if (!leader.isConfigurationSettled()) {
       return;
     } else if (!replica.getConfiguration().getVotersList().contains(replica.id)) {
       startTransfer("this replica is being removed", peer -> peer.health.isCaughtUp());

@@ -1,5 +1,7 @@
 package io.tierflow.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.LogEntry;
@@ -37,9 +39,7 @@ final class MembershipChange {
 
   /** Changes start one at a time, and only after a commit in the leader's own term. */
   void advance() {
-    if (!leader.hasSession()
-        || leader.transfer.isActive()
-        || !replica.log.getConfigurations().isLatestCommitted()) {
+    if (!leader.isConfigurationSettled() || leader.transfer.isActive()) {
       return;
     }
     Configuration current = replica.getConfiguration();
@@ -50,61 +50,72 @@ final class MembershipChange {
         appendConfiguration(current.toBuilder().clearOutgoingVoters().clearOutgoingEpoch());
       }
     } else if (target.getEpoch() > current.getEpoch()) {
-      List<PeerReplicator> learners =
-          leader.getPeers().stream()
-              .filter(peer -> !Configurations.isVoter(current, peer.id))
-              .toList();
-      if (learners.stream().allMatch(learner -> learner.health.isCaughtUp())) {
-        beginChange(target.getEpoch(), target.getReplicasList(), learners);
-      } else if (target.getEpoch() - 1 > current.getEpoch()) {
-        removeBlockingReplicas(learners, target.getEpoch() - 1);
-      }
+      approachTarget(current, target);
     }
   }
 
-  /**
-   * A superseded target can leave an old replica on the disk of a learner. That node deletes it
-   * only when a committed configuration excludes it, so one is committed under the skipped {@code
-   * epoch}.
-   */
-  private void removeBlockingReplicas(List<PeerReplicator> learners, long epoch) {
-    List<Long> blockedDiskIds =
-        learners.stream()
-            .filter(PeerReplicator::isCreationBlocked)
-            .map(learner -> learner.id.getDiskId())
-            .toList();
-    if (!blockedDiskIds.isEmpty()) {
+  private void approachTarget(Configuration current, Assignment target) {
+    List<ReplicaId> learners = getLearners();
+    List<ReplicaId> readyLearners = learners.stream().filter(this::isCaughtUp).toList();
+    if (readyLearners.size() == learners.size()) {
       beginChange(
-          epoch,
-          replica.getConfiguration().getVotersList().stream()
-              .filter(voter -> !blockedDiskIds.contains(voter.getDiskId()))
-              .toList(),
-          List.of());
+          Configuration.newBuilder()
+              .setEpoch(target.getEpoch())
+              .addAllVoters(target.getReplicasList()),
+          learners);
+      return;
+    }
+    // If a replica was removed and added again before its removal committed, its disk cannot hold
+    // the learner while the old identity votes. An intermediate step removes one such voter.
+    List<ReplicaId> blockingVoters =
+        current.getVotersList().stream()
+            .filter(voter ->
+                learners.stream().anyMatch(learner -> learner.getDiskId() == voter.getDiskId()))
+            .toList();
+    if (!blockingVoters.isEmpty()
+        && readyLearners.size() + blockingVoters.size() == learners.size()) {
+      Configuration.Builder next =
+          Configuration.newBuilder().setEpoch(current.getEpoch()).setStep(current.getStep() + 1);
+      current.getVotersList().stream()
+          .filter(voter ->
+              !voter.equals(blockingVoters.getFirst())
+                  && (!isPresumedDead(voter) || target.getReplicasList().contains(voter)))
+          .forEach(next::addVoters);
+      beginChange(next.addAllVoters(readyLearners), readyLearners);
     }
   }
 
-  private void beginChange(
-      long epoch, List<ReplicaId> voters, List<PeerReplicator> promotedLearners) {
-    Configuration current = replica.getConfiguration();
-    Configuration.Builder next = Configuration.newBuilder().setEpoch(epoch).addAllVoters(voters);
+  private boolean isCaughtUp(ReplicaId member) {
+    PeerReplicator peer = leader.findPeer(member);
+    return peer == null ? member.equals(replica.id) : peer.health.isCaughtUp();
+  }
+
+  private boolean isPresumedDead(ReplicaId member) {
+    PeerReplicator peer = leader.findPeer(member);
+    return peer != null && peer.health.isPresumedDead();
+  }
+
+  private void beginChange(Configuration.Builder next, List<ReplicaId> promotedLearners) {
     // The entry takes effect when it is appended, and would stop all commits without this quorum.
     boolean hasLiveQuorum =
         Configurations.hasQuorum(
             next.build(),
             voter -> {
               PeerReplicator peer = leader.findPeer(voter);
-              return peer == null
-                  || promotedLearners.contains(peer)
-                  || (peer.isAdmitted() && peer.health.isCaughtUp());
+              return isCaughtUp(voter)
+                  && (peer == null || peer.isAdmitted() || promotedLearners.contains(voter));
             });
-    if (hasLiveQuorum) {
-      promotedLearners.forEach(learner -> {
-        next.addPromotedIncarnations(learner.getIncarnation());
-        learner.health.onPromoted();
-      });
-      appendConfiguration(
-          next.addAllOutgoingVoters(current.getVotersList()).setOutgoingEpoch(current.getEpoch()));
+    if (!hasLiveQuorum) {
+      return;
     }
+    for (ReplicaId learner : promotedLearners) {
+      PeerReplicator peer = requireNonNull(leader.findPeer(learner));
+      next.addPromotedIncarnations(peer.getIncarnation());
+      peer.health.onPromoted();
+    }
+    Configuration current = replica.getConfiguration();
+    appendConfiguration(
+        next.addAllOutgoingVoters(current.getVotersList()).setOutgoingEpoch(current.getEpoch()));
   }
 
   private void appendConfiguration(Configuration.Builder configuration) {

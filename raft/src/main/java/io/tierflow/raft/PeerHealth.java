@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 /** A leader's view of how responsive one peer is and how closely it follows the log, in ticks. */
 final class PeerHealth {
   private static final int RESPONSIVE_TICKS = 3;
+  private static final int DEAD_ELECTION_TIMEOUTS = 20;
 
   private final long electionTicks;
   private long silentTicks;
@@ -57,8 +58,8 @@ final class PeerHealth {
     healthyTicks = isCaughtUp() && acceptsLeadership() ? healthyTicks + 1 : 0;
   }
 
-  long getSilentTicks() {
-    return silentTicks;
+  boolean isPresumedDead() {
+    return silentTicks > DEAD_ELECTION_TIMEOUTS * electionTicks;
   }
 
   boolean isResponsive() {
@@ -67,7 +68,7 @@ final class PeerHealth {
 
   /** Whether the peer counts toward the quorum that a leader needs to keep its role. */
   boolean isInContact() {
-    return uncountedTicks <= electionTicks;
+    return uncountedTicks < electionTicks;
   }
 
   boolean isCaughtUp() {

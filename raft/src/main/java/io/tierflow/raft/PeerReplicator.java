@@ -24,8 +24,6 @@ final class PeerReplicator {
   /** The most that the log may grow by while it is retained for a peer that is catching up. */
   private static final long MAX_RETAINED_BYTES = 4L << 30;
 
-  private static final long RETENTION_TIMEOUT_MILLIS = 10_000;
-
   final ReplicaId id;
   final PeerHealth health;
   private final Leader leader;
@@ -47,7 +45,7 @@ final class PeerReplicator {
   private long sentRound;
   private long ticksWithoutProgress;
   private long retentionStartBytes;
-  private boolean creationBlocked;
+
   private boolean closed;
 
   /** 0 until the first message. The fields below describe this incarnation only. */
@@ -87,10 +85,6 @@ final class PeerReplicator {
     return admitted;
   }
 
-  boolean isCreationBlocked() {
-    return creationBlocked;
-  }
-
   /** Returns the index up to which this peer counts toward a commit. */
   long getCountedIndex() {
     return admitted ? durableIndex : 0;
@@ -102,9 +96,7 @@ final class PeerReplicator {
 
   /** Without retention, the log would be compacted past a long snapshot before it is installed. */
   long getRetainedIndex() {
-    boolean isAlive =
-        incarnation != 0
-            && health.getSilentTicks() < replica.host.ticker.toTicks(RETENTION_TIMEOUT_MILLIS);
+    boolean isAlive = incarnation != 0 && !health.isPresumedDead();
     return isAlive && log.getAppendedBytes() - retentionStartBytes < MAX_RETAINED_BYTES
         ? nextIndex - 1
         : Long.MAX_VALUE;
@@ -149,13 +141,15 @@ final class PeerReplicator {
 
   private RaftMessage.Builder createHeartbeat(boolean periodic) {
     sentRound = leader.getRound();
-    return replica
-        .createMessage(id)
-        .setHeartbeat(
-            Heartbeat.newBuilder()
-                .setCommitIndex(log.getCommitIndex())
-                .setRound(sentRound)
-                .setPeriodic(periodic));
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setCommitIndex(log.getCommitIndex())
+            .setRound(sentRound)
+            .setPeriodic(periodic);
+    if (!health.isResponsive() && leader.isConfigurationSettled()) {
+      heartbeat.setSettled(replica.getConfiguration());
+    }
+    return replica.createMessage(id).setHeartbeat(heartbeat);
   }
 
   private void sendEntries() {
@@ -254,10 +248,7 @@ final class PeerReplicator {
   }
 
   void onMessage(RaftMessage message) {
-    creationBlocked = message.hasCreationBlocked();
-    if (creationBlocked) {
-      return;
-    }
+
     if (incarnation == 0 && !message.hasAdmissionQuery()) {
       incarnation = message.getIncarnation();
     }

@@ -212,7 +212,7 @@ final class Replica {
           election.suspectLeader("the leader resigned");
         }
       }
-      case FOLLOWER_STATUS, SNAPSHOT_ACK, CREATION_BLOCKED -> {
+      case FOLLOWER_STATUS, SNAPSHOT_ACK -> {
         if (leader != null && message.getTerm() == getTerm()) {
           leader.onPeerMessage(message);
         }

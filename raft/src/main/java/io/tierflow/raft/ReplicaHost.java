@@ -64,7 +64,7 @@ public final class ReplicaHost {
   public void reconcile(Group group) {
     boolean isRelevant =
         lifecyclesByGroupId.containsKey(group.getGroupId())
-            || group.getTarget().getReplicasList().stream()
+            || ReplicaLifecycle.streamReplicas(group)
                 .anyMatch(id -> id.getNodeId() == host.context.nodeId());
     if (isRelevant && ownsGroup.test(group.getGroupId())) {
       getLifecycle(group.getGroupId()).setGroup(group);

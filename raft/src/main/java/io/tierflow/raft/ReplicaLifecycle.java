@@ -1,16 +1,18 @@
 package io.tierflow.raft;
 
 import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
-import io.tierflow.protocol.schema.RaftMessage.CreationBlocked;
+import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +99,7 @@ final class ReplicaLifecycle {
       return;
     }
     if (replica == null) {
-      current.getTarget().getReplicasList().stream()
+      streamReplicas(current)
           .filter(id ->
               isOnThisDisk(id)
                   && id.getEpoch() > getHardState().getRemovedEpoch()
@@ -105,10 +107,24 @@ final class ReplicaLifecycle {
           .findFirst()
           .ifPresent(id -> createReplica(id, current.getInitial()));
     } else if (isRemoved(replica.id, current)) {
-      deleteReplica(replica, current);
+      deleteReplica(
+          replica,
+          Configurations.fromAssignment(current.getCommitted()),
+          current.getRetired() ? Long.MAX_VALUE : replica.id.getEpoch());
     } else {
       replica.onGroupChanged(current);
     }
+  }
+
+  /**
+   * Returns the replicas that should exist, the oldest first. A voter is needed for its own
+   * removal, even if the target dropped it before its node created it.
+   */
+  static Stream<ReplicaId> streamReplicas(Group group) {
+    Assignment voters =
+        group.getCommitted().getEpoch() == 0 ? group.getInitial() : group.getCommitted();
+    return Stream.concat(
+        voters.getReplicasList().stream(), group.getTarget().getReplicasList().stream());
   }
 
   private boolean isOnThisDisk(ReplicaId id) {
@@ -144,21 +160,20 @@ final class ReplicaLifecycle {
     resetStorage(hardState.build(), firstEntry, () -> openReplica(false));
   }
 
-  private void deleteReplica(Replica removed, Group current) {
+  private void deleteReplica(Replica removed, Configuration successor, long removedEpoch) {
     LOG.info(
-        "{} is deleted: {}",
+        "{} is deleted: the group is retired, or epoch {} excludes it",
         removed,
-        current.getRetired()
-            ? "the group is retired"
-            : "epoch " + current.getCommitted().getEpoch() + " excludes it");
+        successor.getEpoch());
     replica = null;
     busy = true;
     removed.close("the replica was removed");
     HardState tombstone =
         HardState.newBuilder()
             .setTerm(removed.getTerm())
-            .setRemovedEpoch(current.getRetired() ? Long.MAX_VALUE : removed.id.getEpoch())
-            .setSuccessor(Configurations.fromAssignment(current.getCommitted()))
+            .setRemovedEpoch(removedEpoch)
+            .setSuccessor(
+                Configurations.selectNewer(successor, removed.admission.getNewestCommitted()))
             .build();
     log.saveHardState(tombstone);
     host.logSession.sync(() -> resetStorage(tombstone, null, this::finishTransition));
@@ -235,14 +250,30 @@ final class ReplicaLifecycle {
       answerQuery(message, exists);
     } else if (replica != null && exists) {
       replica.onMessage(message);
-    } else if (replica != null
-        && message.hasHeartbeat()
-        && isOnThisDisk(message.getReceiver())
-        && replica.id.getEpoch() < message.getReceiver().getEpoch()) {
+    } else if (replica != null && message.getHeartbeat().hasSettled()) {
+      deleteIfSuperseded(replica, message);
+    }
+  }
+
+  /**
+   * Frees the disk for the learner that {@code message} addresses. The metadata cannot order this
+   * deletion, since no assignment commits before that learner has caught up.
+   */
+  private void deleteIfSuperseded(Replica local, RaftMessage message) {
+    Configuration settled = message.getHeartbeat().getSettled();
+    if (!isOnThisDisk(message.getReceiver())
+        || local.id.getEpoch() >= message.getReceiver().getEpoch()
+        || Configurations.isVoter(settled, local.id)) {
+      return;
+    }
+    if (message.getTerm() >= local.getTerm()) {
+      deleteReplica(local, settled, local.id.getEpoch());
+    } else {
+      // The leader of a later term may be promoting the local replica.
       host.sendMessage(
           createReply(message)
-              .setTerm(message.getTerm())
-              .setCreationBlocked(CreationBlocked.getDefaultInstance()));
+              .setTerm(local.getTerm())
+              .setFollowerStatus(FollowerStatus.getDefaultInstance()));
     }
   }
 

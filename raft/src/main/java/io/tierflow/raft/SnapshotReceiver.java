@@ -134,7 +134,7 @@ final class SnapshotReceiver {
             LOG.info("{} installed a snapshot at index {}", replica, state.getIndex());
             replica.applier.replaceStore(store, state);
             replica.log.alignWithStore(state);
-            replica.admission.onPromotion(state.getConfiguration().getPromotedIncarnationsList());
+            replica.admission.learnConfiguration(state.getConfiguration());
             replica.requestOutput();
           }
           finishInstallation();
