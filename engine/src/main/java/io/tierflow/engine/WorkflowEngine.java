@@ -1,0 +1,170 @@
+package io.tierflow.engine;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.background.JobDispatcher;
+import io.tierflow.engine.background.Outbox;
+import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.element.Behaviors;
+import io.tierflow.engine.execution.EngineServices;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.SlotCommands;
+import io.tierflow.engine.execution.StartTimers;
+import io.tierflow.engine.request.RequestExecutor;
+import io.tierflow.engine.request.RequestRecords;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.state.DeploymentInstaller;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The engine: wires the transaction logic to the host and to the background indexes. */
+public final class WorkflowEngine implements Engine {
+  private static final int START_TIMER_PAGE_SIZE = 1_024;
+
+  private final EngineHost host;
+  private final EngineServices services;
+  private final RequestRecords requestRecords;
+
+  /** In the order in which they should start scanning. */
+  private final List<DueIndex> dueIndexes;
+
+  public WorkflowEngine(EngineHost host, ProcessCache processes) {
+    this.host = host;
+    DueIndex leases =
+        createDueIndex(
+            RecordKind.LEASE, (execution, entry) -> execution.getJobs().expireLease(entry));
+    DueIndex dueTasks =
+        createDueIndex(
+            RecordKind.DUE_TASK, (execution, entry) -> execution.getDueTasks().run(entry.key()));
+    JobDispatcher jobDispatcher =
+        new JobDispatcher(
+            host,
+            leases,
+            (transaction, entry, consumer) ->
+                execute(
+                    transaction,
+                    execution -> execution.getJobs().leaseFromBacklog(entry, consumer)));
+    this.services =
+        new EngineServices(
+            host,
+            processes,
+            Behaviors::getBehavior,
+            dueTasks,
+            leases,
+            new Outbox(host),
+            jobDispatcher,
+            new ResultWaiters(host));
+    this.requestRecords = new RequestRecords(host);
+    this.dueIndexes = List.of(leases, dueTasks, requestRecords.getIndex());
+  }
+
+  @Override
+  public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
+    new RequestExecutor(new Execution(services, transaction), requestRecords, gateway, request)
+        .execute();
+  }
+
+  @Override
+  public void executeSlotCommand(ByteString payload, Transaction transaction) {
+    SlotCommand command = Records.parse(SlotCommand.parser(), payload);
+    execute(transaction, execution -> new SlotCommands(execution).execute(command));
+  }
+
+  @Override
+  public void installDeployment(Deployment deployment, Transaction transaction) {
+    List<String> timerProcessIds =
+        new DeploymentInstaller(transaction, services.processes()).install(deployment);
+    transaction.afterSuccess(() -> timerProcessIds.forEach(this::reconcileStartTimers));
+  }
+
+  @Override
+  public void updateJobDemand(GatewayId gateway, JobDemand demand) {
+    services.jobDispatcher().updateDemand(gateway, demand);
+  }
+
+  @Override
+  public void onSlotsAcquired(SlotRange slots) {
+    dueIndexes.forEach(index -> index.acquireSlots(slots));
+    services.outbox().acquireSlots(slots);
+    services.jobDispatcher().acquireSlots(slots);
+    scanStartTimers(RecordKind.TIMER_START.startDefinitionKey().buildRange(), slots);
+  }
+
+  @Override
+  public void onSlotsReleased(SlotRange slots) {
+    dueIndexes.forEach(index -> index.releaseSlots(slots));
+    services.outbox().releaseSlots(slots);
+    services.jobDispatcher().releaseSlots(slots);
+    services.resultWaiters().releaseSlots(slots);
+  }
+
+  @Override
+  public void onTick() {
+    services.outbox().onTick();
+    services.jobDispatcher().onTick();
+    dueIndexes.forEach(DueIndex::onTick);
+    services.resultWaiters().onTick();
+  }
+
+  @Override
+  public void onRoutingChanged() {
+    services.outbox().resendAll();
+  }
+
+  @Override
+  public long getPurgeBoundMillis() {
+    return Math.min(host.getTimeMillis(), services.outbox().getPurgeBoundMillis());
+  }
+
+  private DueIndex createDueIndex(RecordKind kind, BiConsumer<Execution, KeyValue> handler) {
+    return new DueIndex(
+        host,
+        new DueIndex.Settings(kind, 0, 1),
+        (transaction, entries) ->
+            execute(transaction, execution -> handler.accept(execution, entries.getFirst())));
+  }
+
+  private void execute(Transaction transaction, Consumer<Execution> action) {
+    Execution execution = new Execution(services, transaction);
+    action.accept(execution);
+    execution.finish();
+  }
+
+  /** A deployment may have been installed while neither owner of a moving slot served it. */
+  private void scanStartTimers(KeyRange range, SlotRange slots) {
+    host.scan(
+        List.of(range),
+        START_TIMER_PAGE_SIZE,
+        pages -> {
+          List<KeyValue> page = pages.getFirst();
+          page.stream()
+              .map(entry -> entry.value().toStringUtf8())
+              .filter(processId -> Slots.contains(slots, StartTimers.getSlot(processId)))
+              .forEach(this::reconcileStartTimers);
+          if (page.size() == START_TIMER_PAGE_SIZE) {
+            scanStartTimers(range.getRangeAfter(page.getLast().key()), slots);
+          }
+        });
+  }
+
+  private void reconcileStartTimers(String processId) {
+    int slot = StartTimers.getSlot(processId);
+    if (host.ownsSlot(slot)) {
+      host.submitTask(
+          slot,
+          transaction ->
+              execute(transaction, execution -> new StartTimers(execution, processId).reconcile()));
+    }
+  }
+}

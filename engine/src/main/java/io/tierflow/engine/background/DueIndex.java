@@ -1,0 +1,305 @@
+package io.tierflow.engine.background;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An index of the owned slots whose keys start with a due time. It keeps a lower bound per slot,
+ * scans a slot when that bound has passed, and submits the due entries as tasks.
+ */
+public final class DueIndex {
+  private static final Logger LOG = LoggerFactory.getLogger(DueIndex.class);
+
+  /** The number of entries that the first scan of a slot reads. */
+  public static final int MIN_PAGE_SIZE = 8;
+
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final int MAX_PAGE_SIZE = 256;
+  private static final int MAX_SLOTS_PER_SCAN = 128;
+  private static final int MAX_OUTSTANDING_TASKS = 256;
+  private static final long RETRY_INTERVAL_MILLIS = 10_000;
+  private static final long NEAR_FUTURE_MILLIS = 600_000;
+
+  /** Processes due entries of one slot. They are hints, and may have been deleted since. */
+  @FunctionalInterface
+  public interface Handler {
+    void handle(Transaction transaction, List<KeyValue> entries);
+  }
+
+  /**
+   * How an index is processed.
+   *
+   * @param delayMillis how long a slot's first entry is overdue before the slot is scanned
+   */
+  public record Settings(RecordKind kind, long delayMillis, int entriesPerTask) {}
+
+  private final EngineHost host;
+  private final Settings settings;
+  private final Handler handler;
+  private final @Nullable SlotCursor[] cursors = new SlotCursor[Slots.COUNT];
+
+  /** The cursors that have entries and no scan or task in progress. */
+  private final NavigableSet<SlotCursor> idleCursors =
+      new TreeSet<>(
+          Comparator.<SlotCursor>comparingLong(cursor -> cursor.nextDueMillis)
+              .thenComparingInt(cursor -> cursor.slot));
+
+  /** The earliest due time per slot among the entries whose task failed. */
+  private final Map<Integer, Long> failedDueMillis = new TreeMap<>();
+
+  private long nextRetryMillis;
+  private boolean isScanning;
+  private int outstandingTaskCount;
+
+  private static final class SlotCursor {
+    final int slot;
+
+    /** No entry is due earlier. While busy, this covers only entries added since the scan began. */
+    long nextDueMillis;
+
+    /** Set if the last scan ended on a full page: the key after which the next one continues. */
+    @Nullable ByteString resumeKey;
+
+    /** No entry is due in this interval, so scans skip the tombstones in it. */
+    long gapStartMillis;
+
+    long gapEndMillis;
+    boolean isBusy;
+    int taskCount;
+
+    SlotCursor(int slot) {
+      this.slot = slot;
+    }
+  }
+
+  public DueIndex(EngineHost host, Settings settings, Handler handler) {
+    this.host = host;
+    this.settings = settings;
+    this.handler = handler;
+  }
+
+  /** Starts the key of an entry. The caller adds what makes it unique. */
+  public KeyBuilder startKey(int slot, long dueMillis) {
+    return settings.kind().startKey(slot).addLong(dueMillis);
+  }
+
+  public static long getDueMillis(ByteString key) {
+    return KeyBuilder.readLong(key, KeyBuilder.HEADER_BYTES);
+  }
+
+  public void put(Transaction transaction, ByteString key, MessageLite value) {
+    int slot = transaction.getSlot();
+    transaction.put(key, value.toByteString());
+    transaction.afterSuccess(() -> noteEntry(slot, getDueMillis(key)));
+  }
+
+  /** Returns false if the slot is not owned or certainly has no entry. */
+  public boolean mayHaveEntries(int slot) {
+    SlotCursor cursor = cursors[slot];
+    return cursor != null && (cursor.isBusy || cursor.nextDueMillis != NEVER);
+  }
+
+  public void acquireSlots(SlotRange slots) {
+    releaseSlots(slots);
+    for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
+      SlotCursor cursor = new SlotCursor(slot);
+      cursors[slot] = cursor;
+      idleCursors.add(cursor);
+    }
+  }
+
+  public void releaseSlots(SlotRange slots) {
+    for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
+      SlotCursor cursor = cursors[slot];
+      if (cursor != null) {
+        idleCursors.remove(cursor);
+        outstandingTaskCount -= cursor.taskCount;
+        cursors[slot] = null;
+      }
+    }
+  }
+
+  public void onTick() {
+    if (!failedDueMillis.isEmpty() && host.getMonotonicMillis() >= nextRetryMillis) {
+      nextRetryMillis = host.getMonotonicMillis() + RETRY_INTERVAL_MILLIS;
+      failedDueMillis.forEach(this::noteEntry);
+      failedDueMillis.clear();
+    }
+    scanDueSlots();
+  }
+
+  private void noteEntry(int slot, long dueMillis) {
+    SlotCursor cursor = cursors[slot];
+    if (cursor == null) {
+      return;
+    }
+    if (dueMillis >= cursor.gapStartMillis && dueMillis < cursor.gapEndMillis) {
+      if (dueMillis - host.getTimeMillis() < NEAR_FUTURE_MILLIS) {
+        cursor.gapStartMillis = dueMillis + 1;
+      } else {
+        cursor.gapEndMillis = dueMillis;
+      }
+    }
+    if (dueMillis <= cursor.nextDueMillis) {
+      idleCursors.remove(cursor);
+      cursor.nextDueMillis = dueMillis;
+      cursor.resumeKey = null;
+      if (!cursor.isBusy) {
+        idleCursors.add(cursor);
+      }
+    }
+  }
+
+  private void scanDueSlots() {
+    long nowMillis = host.getTimeMillis();
+    if (isScanning || outstandingTaskCount >= MAX_OUTSTANDING_TASKS) {
+      return;
+    }
+    List<SlotCursor> batch = new ArrayList<>();
+    while (batch.size() < MAX_SLOTS_PER_SCAN
+        && !idleCursors.isEmpty()
+        && idleCursors.first().nextDueMillis <= Math.max(0, nowMillis - settings.delayMillis())) {
+      batch.add(idleCursors.removeFirst());
+    }
+    if (batch.isEmpty()) {
+      return;
+    }
+    int pageSize =
+        batch.stream().anyMatch(cursor -> cursor.resumeKey != null)
+            ? Math.clamp(MAX_OUTSTANDING_TASKS / batch.size(), MIN_PAGE_SIZE, MAX_PAGE_SIZE)
+            : MIN_PAGE_SIZE;
+    List<SlotScan> scans = batch.stream().map(cursor -> new SlotScan(cursor, nowMillis)).toList();
+    isScanning = true;
+    host.scan(
+        scans.stream().map(scan -> scan.range).toList(),
+        pageSize,
+        pages -> {
+          isScanning = false;
+          for (int index = 0; index < scans.size(); index++) {
+            scans.get(index).processPage(pages.get(index), pageSize);
+          }
+          if (scans.size() == MAX_SLOTS_PER_SCAN) {
+            scanDueSlots();
+          }
+        });
+  }
+
+  /** One scan of one slot, and the tasks for the due entries that it returned. */
+  private final class SlotScan {
+    private final SlotCursor cursor;
+    private final long nowMillis;
+    private final KeyRange range;
+    private final boolean endsAtGap;
+    private boolean isPageFull;
+
+    SlotScan(SlotCursor cursor, long nowMillis) {
+      this.cursor = cursor;
+      this.nowMillis = nowMillis;
+      this.endsAtGap = Math.max(nowMillis, cursor.gapStartMillis) < cursor.gapEndMillis;
+      long endMillis = endsAtGap ? Math.max(cursor.gapStartMillis, cursor.nextDueMillis) : NEVER;
+      KeyRange whole =
+          new KeyRange(
+              startKey(cursor.slot, cursor.nextDueMillis).build(),
+              startKey(cursor.slot, endMillis).build());
+      this.range = cursor.resumeKey == null ? whole : whole.getRangeAfter(cursor.resumeKey);
+      if (!endsAtGap) {
+        // Provisional: entries that are added during the scan, and its result, narrow it.
+        cursor.gapStartMillis = nowMillis + 1;
+        cursor.gapEndMillis = NEVER;
+      }
+      cursor.isBusy = true;
+      cursor.nextDueMillis = NEVER;
+      cursor.resumeKey = null;
+    }
+
+    void processPage(List<KeyValue> page, int pageSize) {
+      if (isReleased()) {
+        return;
+      }
+      List<KeyValue> due =
+          page.stream().takeWhile(entry -> getDueMillis(entry.key()) <= nowMillis).toList();
+      isPageFull = due.size() == pageSize;
+      long remainderMillis = endsAtGap ? cursor.gapEndMillis : NEVER;
+      if (isPageFull || due.size() < page.size()) {
+        remainderMillis = getDueMillis(page.get(Math.min(due.size(), pageSize - 1)).key());
+      }
+      if (!endsAtGap) {
+        cursor.gapEndMillis = Math.min(cursor.gapEndMillis, remainderMillis);
+      }
+      if (remainderMillis < cursor.nextDueMillis) {
+        cursor.nextDueMillis = remainderMillis;
+        cursor.resumeKey = isPageFull ? due.getLast().key() : null;
+      }
+      for (int start = 0; start < due.size(); start += settings.entriesPerTask()) {
+        submitTask(due.subList(start, Math.min(due.size(), start + settings.entriesPerTask())));
+      }
+      if (due.isEmpty()) {
+        makeIdle();
+      }
+    }
+
+    private void submitTask(List<KeyValue> entries) {
+      cursor.taskCount++;
+      outstandingTaskCount++;
+      host.submitTask(
+          cursor.slot,
+          new EngineHost.Task() {
+            @Override
+            public void execute(Transaction transaction) {
+              handler.handle(transaction, entries);
+              transaction.afterSuccess(SlotScan.this::finishTask);
+            }
+
+            @Override
+            public void onFailure(RuntimeException failure) {
+              LOG.error("A {} task of slot {} failed", settings.kind(), cursor.slot, failure);
+              failedDueMillis.merge(cursor.slot, getDueMillis(entries.getFirst().key()), Math::min);
+              finishTask();
+            }
+          });
+    }
+
+    private void finishTask() {
+      if (isReleased()) {
+        return;
+      }
+      outstandingTaskCount--;
+      if (--cursor.taskCount == 0) {
+        makeIdle();
+        // Other slots wait for the next tick, which paces a model that loops without waiting.
+        if (isPageFull) {
+          scanDueSlots();
+        }
+      }
+    }
+
+    private void makeIdle() {
+      cursor.isBusy = false;
+      if (cursor.nextDueMillis != NEVER) {
+        idleCursors.add(cursor);
+      }
+    }
+
+    private boolean isReleased() {
+      return !cursor.equals(cursors[cursor.slot]);
+    }
+  }
+}

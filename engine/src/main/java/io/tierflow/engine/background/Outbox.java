@@ -1,0 +1,241 @@
+package io.tierflow.engine.background;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends commands to other slots, and resends them until their records are removed.
+ *
+ * <p>It tracks a bounded number of entries on the heap. A slot that was just acquired, or that has
+ * entries beyond the bound, is scanned when there is capacity.
+ */
+public final class Outbox {
+  private static final long RESEND_INTERVAL_MILLIS = 500;
+  private static final int MAX_TRACKED_COUNT = 65_536;
+  private static final int MAX_RESENDS_PER_TICK = 512;
+  private static final int MAX_SLOTS_PER_SCAN = 512;
+  private static final int PAGE_SIZE = 16;
+  private static final long NO_BOUND = Long.MAX_VALUE;
+
+  private final EngineHost host;
+
+  /** In the order of their next resend. */
+  private final SequencedMap<ByteString, TrackedEntry> trackedEntries = new LinkedHashMap<>();
+
+  /** The slots that may have untracked entries. */
+  private final Map<Integer, UnscannedSlot> unscannedSlots = new LinkedHashMap<>();
+
+  /** At most the purge bound of any entry. It is lowered at once and raised on the next tick. */
+  private long purgeBoundMillis = NO_BOUND;
+
+  private boolean isBoundStale;
+  private boolean isScanning;
+
+  private static final class TrackedEntry {
+    final long purgeBoundMillis;
+    long resendAtMillis;
+    boolean isResending;
+
+    TrackedEntry(OutboxRecord record, long resendAtMillis) {
+      this.purgeBoundMillis = getPurgeBoundMillis(record);
+      this.resendAtMillis = resendAtMillis;
+    }
+  }
+
+  private static final class UnscannedSlot {
+    final int slot;
+    KeyRange range;
+    long purgeBoundMillis = NO_BOUND;
+
+    /** An entry was left untracked since the current pass began, so another pass must follow. */
+    boolean needsAnotherPass;
+
+    UnscannedSlot(int slot) {
+      this.slot = slot;
+      this.range = RecordKind.OUTBOX.startKey(slot).buildRange();
+    }
+  }
+
+  public Outbox(EngineHost host) {
+    this.host = host;
+  }
+
+  public @Nullable OutboxRecord find(Transaction transaction, long id) {
+    return Records.read(transaction, createKey(transaction, id), OutboxRecord.parser());
+  }
+
+  /** Adds or replaces the entry {@code id}, and sends its command. */
+  public void put(Transaction transaction, long id, OutboxRecord record) {
+    ByteString key = createKey(transaction, id);
+    transaction.put(key, record.toByteString());
+    transaction.afterSuccess(() -> {
+      track(key, record);
+      send(record);
+    });
+  }
+
+  public void remove(Transaction transaction, long id) {
+    ByteString key = createKey(transaction, id);
+    transaction.delete(key);
+    transaction.afterSuccess(() -> untrack(key));
+  }
+
+  /** Returns the least purge bound of all entries, or 0 while a slot's entries are unknown. */
+  public long getPurgeBoundMillis() {
+    return purgeBoundMillis;
+  }
+
+  public void acquireSlots(SlotRange slots) {
+    for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
+      markUnscanned(slot, 0);
+    }
+    scanSlots();
+  }
+
+  public void releaseSlots(SlotRange slots) {
+    trackedEntries.keySet().removeIf(key -> Slots.contains(slots, getSlot(key)));
+    unscannedSlots.keySet().removeIf(slot -> Slots.contains(slots, slot));
+    isBoundStale = true;
+  }
+
+  public void resendAll() {
+    trackedEntries.values().forEach(entry -> entry.resendAtMillis = Long.MIN_VALUE);
+    resendDueEntries();
+  }
+
+  public void onTick() {
+    scanSlots();
+    resendDueEntries();
+    if (isBoundStale) {
+      isBoundStale = false;
+      purgeBoundMillis = NO_BOUND;
+      trackedEntries.values().forEach(entry -> lowerBound(entry.purgeBoundMillis));
+      unscannedSlots.values().forEach(slot -> lowerBound(slot.purgeBoundMillis));
+    }
+  }
+
+  private void track(ByteString key, OutboxRecord record) {
+    untrack(key);
+    if (trackedEntries.size() < MAX_TRACKED_COUNT) {
+      long resendAtMillis = host.getMonotonicMillis() + RESEND_INTERVAL_MILLIS;
+      trackedEntries.put(key, new TrackedEntry(record, resendAtMillis));
+      lowerBound(getPurgeBoundMillis(record));
+    } else {
+      markUnscanned(getSlot(key), getPurgeBoundMillis(record));
+    }
+  }
+
+  private void untrack(ByteString key) {
+    isBoundStale |= trackedEntries.remove(key) != null;
+  }
+
+  private void markUnscanned(int slot, long boundMillis) {
+    boolean isKnown = unscannedSlots.containsKey(slot);
+    UnscannedSlot unscanned = unscannedSlots.computeIfAbsent(slot, UnscannedSlot::new);
+    unscanned.needsAnotherPass = isKnown;
+    unscanned.purgeBoundMillis = Math.min(unscanned.purgeBoundMillis, boundMillis);
+    lowerBound(boundMillis);
+  }
+
+  private void resendDueEntries() {
+    long nowMillis = host.getMonotonicMillis();
+    for (int count = 0; count < MAX_RESENDS_PER_TICK && !trackedEntries.isEmpty(); count++) {
+      ByteString key = trackedEntries.firstEntry().getKey();
+      TrackedEntry entry = trackedEntries.firstEntry().getValue();
+      if (entry.resendAtMillis > nowMillis) {
+        return;
+      }
+      entry.resendAtMillis = nowMillis + RESEND_INTERVAL_MILLIS;
+      trackedEntries.putLast(key, entry);
+      if (!entry.isResending) {
+        entry.isResending = true;
+        host.submitTask(getSlot(key), transaction -> resend(transaction, key, entry));
+      }
+    }
+  }
+
+  private void resend(Transaction transaction, ByteString key, TrackedEntry entry) {
+    OutboxRecord record = Records.read(transaction, key, OutboxRecord.parser());
+    transaction.afterSuccess(() -> {
+      entry.isResending = false;
+      if (record == null) {
+        untrack(key);
+      } else {
+        send(record);
+      }
+    });
+  }
+
+  private void scanSlots() {
+    if (isScanning || unscannedSlots.isEmpty() || trackedEntries.size() > MAX_TRACKED_COUNT / 2) {
+      return;
+    }
+    List<UnscannedSlot> batch = unscannedSlots.values().stream().limit(MAX_SLOTS_PER_SCAN).toList();
+    int pageSize = Math.max(PAGE_SIZE, MAX_SLOTS_PER_SCAN / batch.size());
+    isScanning = true;
+    host.scan(
+        batch.stream().map(unscanned -> unscanned.range).toList(),
+        pageSize,
+        pages -> {
+          isScanning = false;
+          for (int index = 0; index < batch.size(); index++) {
+            trackPage(batch.get(index), pages.get(index), pageSize);
+          }
+          resendDueEntries();
+          scanSlots();
+        });
+  }
+
+  private void trackPage(UnscannedSlot unscanned, List<KeyValue> page, int pageSize) {
+    if (!unscannedSlots.remove(unscanned.slot, unscanned)) {
+      return;
+    }
+    isBoundStale = true;
+    for (KeyValue entry : page) {
+      if (!trackedEntries.containsKey(entry.key())) {
+        OutboxRecord record = Records.parse(OutboxRecord.parser(), entry.value());
+        trackedEntries.putFirst(entry.key(), new TrackedEntry(record, Long.MIN_VALUE));
+      }
+    }
+    if (page.size() == pageSize) {
+      unscanned.range = unscanned.range.getRangeAfter(page.getLast().key());
+      unscannedSlots.put(unscanned.slot, unscanned);
+    } else if (unscanned.needsAnotherPass) {
+      markUnscanned(unscanned.slot, unscanned.purgeBoundMillis);
+    }
+  }
+
+  private void send(OutboxRecord record) {
+    host.sendSlotCommand(record.getTargetSlot(), record.getCommand().toByteString());
+  }
+
+  private void lowerBound(long boundMillis) {
+    purgeBoundMillis = Math.min(purgeBoundMillis, boundMillis);
+  }
+
+  private static long getPurgeBoundMillis(OutboxRecord record) {
+    return record.hasPurgeBoundMillis() ? record.getPurgeBoundMillis() : NO_BOUND;
+  }
+
+  private static int getSlot(ByteString key) {
+    return StorageKeys.getSlotOrNamespace(key);
+  }
+
+  private static ByteString createKey(Transaction transaction, long id) {
+    return RecordKind.OUTBOX.startKey(transaction.getSlot()).addLong(id).build();
+  }
+}

@@ -1,0 +1,65 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.CallActivity;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.ErrorType;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Definition;
+import io.tierflow.engine.state.Element;
+import java.util.List;
+
+/** A call activity. The called instance is its only child, in the same element tree. */
+record CallActivityBehavior(CallActivity activity) implements Behavior {
+  /** Every event of a called instance reads the chain of its ancestors. */
+  private static final int MAX_CALL_DEPTH = 100;
+
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    String processId =
+        execution.getEvents().evaluateName(element, "process id", activity.getCalledProcessId());
+    Definition called = execution.getState().getDefinitions().findLatest(processId);
+    if (called == null) {
+      throw createFailure(processId, "to be deployed, but it is not");
+    }
+    if (called.process().getNoneStartEvent() == null) {
+      throw createFailure(processId, "to have a none start event, but it has none");
+    }
+    if (computeCallDepth(element) >= MAX_CALL_DEPTH) {
+      throw createFailure(processId, "to be called at a depth of at most " + MAX_CALL_DEPTH);
+    }
+    List<JsonVariable> variables =
+        activity.propagatesAllParentVariables()
+            ? element.getVariables().collectVisible(List.of())
+            : element.getVariables().collectLocal();
+    Element process = element.addCalledProcess(called);
+    process.getVariables().setLocal(variables);
+    execution.getInterpreter().schedule(process);
+  }
+
+  @Override
+  public void onChildCompleted(Execution execution, Element element, Element child) {
+    if (activity.propagatesAllChildVariables() || !activity.getOutputMappings().isEmpty()) {
+      execution.getInterpreter().applyResult(element, child.getVariables().collectLocal());
+    }
+  }
+
+  @Override
+  public void resume(Execution execution, Element element) {
+    if (!element.hasChildren()) {
+      execution.getInterpreter().complete(element);
+    }
+  }
+
+  private static int computeCallDepth(Element element) {
+    Element process = element.getProcess();
+    return process.isRoot() ? 0 : 1 + computeCallDepth(process.getParent());
+  }
+
+  private static StepFailure createFailure(String processId, String expectation) {
+    return new StepFailure(
+        ErrorType.CALLED_ELEMENT_ERROR,
+        "Expected the process with BPMN process id '" + processId + "' " + expectation);
+  }
+}

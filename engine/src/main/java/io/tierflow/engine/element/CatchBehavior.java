@@ -1,0 +1,16 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+
+/** A catch event or receive task, which waits for a message, signal or timer. */
+record CatchBehavior(FlowNode node, EventDefinition definition) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    execution.getEvents().subscribe(element, node, definition);
+  }
+}

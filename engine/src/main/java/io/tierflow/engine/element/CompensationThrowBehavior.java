@@ -1,0 +1,31 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.ThrowEvent;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Compensations;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.state.Element;
+
+/**
+ * Runs one handler for each completion of a compensated activity, concurrently and as its own
+ * children, and completes when they have.
+ */
+record CompensationThrowBehavior(ThrowEvent event) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) {
+    Compensations.claimRecords(element, event.getCompensatedActivity());
+    execution.getInterpreter().schedule(element);
+  }
+
+  @Override
+  public void resume(Execution execution, Element element) {
+    Activity handler = Compensations.takeNextHandler(element);
+    if (handler != null) {
+      execution.getInterpreter().activate(element, handler);
+      execution.getInterpreter().schedule(element);
+    } else if (!element.hasChildren()) {
+      execution.getInterpreter().complete(element);
+    }
+  }
+}

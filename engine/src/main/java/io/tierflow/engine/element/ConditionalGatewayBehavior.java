@@ -1,0 +1,49 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.model.ConditionalGateway;
+import io.tierflow.bpmn.model.ExclusiveGateway;
+import io.tierflow.bpmn.model.SequenceFlow;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.ErrorType;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An exclusive gateway takes the first eligible flow, an inclusive gateway all of them. */
+record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavior {
+  @Override
+  public void leave(Execution execution, Element element) throws StepFailure {
+    SequenceFlow defaultFlow = gateway.getDefaultFlow();
+    List<SequenceFlow> selected = new ArrayList<>(1);
+    for (SequenceFlow flow : gateway.getOutgoing()) {
+      if (!flow.equals(defaultFlow) && isEligible(execution, element, flow)) {
+        selected.add(flow);
+        if (gateway instanceof ExclusiveGateway) {
+          break;
+        }
+      }
+    }
+    if (selected.isEmpty() && defaultFlow != null) {
+      selected.add(defaultFlow);
+    }
+    if (selected.isEmpty() && !gateway.getOutgoing().isEmpty()) {
+      throw new StepFailure(
+          ErrorType.CONDITION_ERROR,
+          "Expected at least one condition of "
+              + gateway
+              + " to evaluate to true, or to have a default flow");
+    }
+    execution.getInterpreter().takeFlows(element, selected);
+  }
+
+  private static boolean isEligible(Execution execution, Element element, SequenceFlow flow)
+      throws StepFailure {
+    Expression condition = flow.getCondition();
+    return condition == null
+        || StepFailure.evaluate(
+            () -> condition.evaluateBoolean(element.getVariables(), execution.getTimeMillis()));
+  }
+}

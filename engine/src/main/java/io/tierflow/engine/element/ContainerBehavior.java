@@ -1,0 +1,43 @@
+package io.tierflow.engine.element;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.bpmn.model.FlowContainer;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.InclusiveGateway;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Interpreter;
+import io.tierflow.engine.execution.Joins;
+import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Records;
+
+/** A process, sub-process or event sub-process: it completes when no token is left in it. */
+record ContainerBehavior(FlowContainer container) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) {
+    ElementRecord.Builder record = element.getRecord();
+    FlowNode startEvent =
+        record.getStartEventIndex() == 0
+            ? requireNonNull(container.getNoneStartEvent())
+            : element.getDefinition().getNode(record.getStartEventIndex());
+    Interpreter interpreter = execution.getInterpreter();
+    interpreter.complete(
+        interpreter.activate(element, startEvent),
+        Records.splitVariables(record.getStartVariables()));
+    record.clearStartEventIndex().clearStartVariables();
+  }
+
+  @Override
+  public void resume(Execution execution, Element element) {
+    if (element.getRecord().getJoinTokensCount() > 0) {
+      InclusiveGateway gateway = Joins.takeReadyInclusiveGateway(element);
+      if (gateway != null) {
+        execution.getInterpreter().activate(element, gateway);
+      }
+    } else if (!element.hasChildren()) {
+      execution.getInterpreter().complete(element);
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.model.EventBasedGateway;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+
+/** Waits for all following events. The first that occurs replaces the gateway's token. */
+record EventBasedGatewayBehavior(EventBasedGateway gateway) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    execution.getEvents().subscribe(element, gateway.getEvents());
+  }
+}

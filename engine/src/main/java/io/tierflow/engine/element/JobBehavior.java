@@ -1,0 +1,15 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.model.JobDefinition;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+
+/** A task or message throw event that a job worker completes. */
+record JobBehavior(JobDefinition job) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    execution.getJobs().createJob(element, job, "");
+  }
+}

@@ -1,0 +1,14 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.model.IntermediateCatchEvent;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.state.Element;
+
+/** Passes the token to the link's catch event. */
+record LinkThrowBehavior(IntermediateCatchEvent target) implements Behavior {
+  @Override
+  public void leave(Execution execution, Element element) {
+    execution.getInterpreter().activate(element.getParent(), target);
+  }
+}

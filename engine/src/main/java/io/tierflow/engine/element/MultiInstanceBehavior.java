@@ -1,0 +1,141 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.LoopDefinition;
+import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.ErrorType;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.schema.LoopRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.LoopCollection;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.VariableScope;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The body of a multi-instance activity. It starts one inner instance per step. */
+record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    Expression collection = body.getLoop().inputCollection();
+    List<byte[]> items =
+        StepFailure.evaluate(
+            () -> collection.evaluateList(element.getVariables(), execution.getTimeMillis()));
+    element.getRecord().getLoopBuilder().setItemCount(items.size());
+    if (body.getLoop().inputElement() != null) {
+      new LoopCollection(element, RecordKind.LOOP_INPUT).writeAll(items);
+    }
+    execution.getInterpreter().schedule(element);
+  }
+
+  @Override
+  public void resume(Execution execution, Element element) {
+    LoopRecord.Builder loop = element.getRecord().getLoopBuilder();
+    boolean isSequential = body.getLoop().sequential();
+    if (!loop.getStopped() && loop.getStartedCount() < loop.getItemCount()) {
+      if (!isSequential || !element.hasChildren()) {
+        startInner(execution, element, loop.getStartedCount());
+        loop.setStartedCount(loop.getStartedCount() + 1);
+      }
+      if (!isSequential) {
+        execution.getInterpreter().schedule(element);
+      }
+    } else if (!element.hasChildren()) {
+      String outputName = body.getLoop().outputCollection();
+      if (outputName != null) {
+        byte[] outputs = JsonDocuments.joinArray(getOutputs(element).readAll());
+        element.getVariables().merge(List.of(new JsonVariable(outputName, outputs)));
+      }
+      execution.getInterpreter().complete(element);
+    }
+  }
+
+  @Override
+  public void onChildCompleted(Execution execution, Element element, Element child)
+      throws StepFailure {
+    LoopRecord.Builder loop = element.getRecord().getLoopBuilder();
+    Expression outputElement = body.getLoop().outputElement();
+    int outputBytes = 0;
+    if (outputElement != null) {
+      byte[] output =
+          StepFailure.evaluate(
+              () -> outputElement.evaluate(child.getVariables(), execution.getTimeMillis()));
+      outputBytes = output.length + 1;
+      if (loop.getOutputBytes() + outputBytes > JsonDocuments.MAX_DOCUMENT_BYTES) {
+        throw new StepFailure(
+            ErrorType.EXTRACT_VALUE_ERROR,
+            "Expected the output collection of %s to have at most %d bytes, but it would have %d"
+                .formatted(
+                    body, JsonDocuments.MAX_DOCUMENT_BYTES, loop.getOutputBytes() + outputBytes));
+      }
+      // A retry after a failed completion condition overwrites this item.
+      getOutputs(element).writeItem(child.getRecord().getLoopIndex(), output);
+    }
+    if (isCompletionConditionMet(execution, element, child)) {
+      loop.setStopped(true);
+      execution.getInterpreter().terminateChildren(element);
+    }
+    loop.setCompletedCount(loop.getCompletedCount() + 1);
+    loop.setOutputBytes(loop.getOutputBytes() + outputBytes);
+  }
+
+  @Override
+  public void release(Execution execution, Element element) {
+    if (body.getLoop().inputElement() != null) {
+      new LoopCollection(element, RecordKind.LOOP_INPUT).deleteAll();
+    }
+    if (body.getLoop().outputElement() != null) {
+      getOutputs(element).deleteAll();
+    }
+  }
+
+  private void startInner(Execution execution, Element element, int index) {
+    LoopDefinition definition = body.getLoop();
+    Element inner = execution.getInterpreter().activate(element, body.getInnerActivity());
+    inner.getRecord().setLoopIndex(index);
+    VariableScope variables = inner.getVariables();
+    if (definition.outputElementVariable() != null) {
+      variables.setLocal(definition.outputElementVariable(), JsonDocuments.encodeNull());
+    }
+    if (definition.inputElement() != null) {
+      byte[] item = new LoopCollection(element, RecordKind.LOOP_INPUT).readItem(index);
+      variables.setLocal(definition.inputElement(), item);
+    }
+    variables.setLocal("loopCounter", JsonDocuments.encodeLong(index + 1L));
+  }
+
+  private boolean isCompletionConditionMet(Execution execution, Element element, Element child)
+      throws StepFailure {
+    Expression condition = body.getLoop().completionCondition();
+    if (condition == null) {
+      return false;
+    }
+    LoopRecord loop = element.getRecord().getLoop();
+    int completedCount = loop.getCompletedCount() + 1;
+    List<JsonVariable> overlay = new ArrayList<>();
+    overlay.add(createCount("numberOfInstances", loop.getStartedCount()));
+    overlay.add(createCount("numberOfActiveInstances", loop.getStartedCount() - completedCount));
+    overlay.add(createCount("numberOfCompletedInstances", completedCount));
+    overlay.add(createCount("numberOfTerminatedInstances", 0));
+    String outputName = body.getLoop().outputCollection();
+    if (outputName != null && condition.getVariableNames().contains(outputName)) {
+      overlay.add(
+          new JsonVariable(outputName, JsonDocuments.joinArray(getOutputs(element).readAll())));
+    }
+    VariableLookup lookup = child.getVariables().withOverlay(overlay);
+    return StepFailure.evaluate(() -> condition.evaluateBoolean(lookup, execution.getTimeMillis()));
+  }
+
+  private static JsonVariable createCount(String name, int count) {
+    return new JsonVariable(name, JsonDocuments.encodeLong(count));
+  }
+
+  private static LoopCollection getOutputs(Element element) {
+    return new LoopCollection(element, RecordKind.LOOP_OUTPUT);
+  }
+}

@@ -1,0 +1,22 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.ScriptTask;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+import java.util.List;
+
+/** A task that completes with the value of a FEEL expression. */
+record ScriptTaskBehavior(ScriptTask task) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    byte[] value =
+        StepFailure.evaluate(
+            () -> task.getExpression().evaluate(element.getVariables(), execution.getTimeMillis()));
+    execution
+        .getInterpreter()
+        .complete(element, List.of(new JsonVariable(task.getResultVariable(), value)));
+  }
+}

@@ -1,0 +1,26 @@
+package io.tierflow.engine.element;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.bpmn.model.FlowContainer;
+import io.tierflow.bpmn.model.StartEvent;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Events;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+
+/**
+ * A start event. The event sub-processes of its container begin to wait when it completes, so that
+ * their correlation keys can use the variables of the starting message.
+ */
+record StartEventBehavior(StartEvent event) implements Behavior {
+  @Override
+  public void leave(Execution execution, Element element) throws StepFailure {
+    FlowContainer container = (FlowContainer) requireNonNull(event.getFlowScope());
+    execution
+        .getEvents()
+        .subscribe(element.getParent(), Events.getEventSubProcessStarts(container));
+    Behavior.super.leave(execution, element);
+  }
+}

@@ -1,0 +1,13 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.state.Element;
+
+/** Terminates everything else in its flow scope, which then completes normally. */
+record TerminateBehavior() implements Behavior {
+  @Override
+  public void leave(Execution execution, Element element) {
+    execution.getInterpreter().terminateChildren(element.getParent());
+  }
+}

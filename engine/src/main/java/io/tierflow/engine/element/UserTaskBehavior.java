@@ -1,0 +1,44 @@
+package io.tierflow.engine.element;
+
+import io.tierflow.bpmn.model.UserTask;
+import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.schema.UserTaskView;
+
+/** A user task, which is either a job or an entry of the user task list with the element's key. */
+record UserTaskBehavior(UserTask task) implements Behavior {
+  @Override
+  public void start(Execution execution, Element element) throws StepFailure {
+    long nowMillis = execution.getTimeMillis();
+    String headersJson =
+        StepFailure.evaluate(() -> task.evaluateHeadersJson(element.getVariables(), nowMillis));
+    if (task.isJobBased()) {
+      execution.getJobs().createJob(element, task.getJob(), headersJson);
+      return;
+    }
+    UserTaskView view =
+        UserTaskView.newBuilder()
+            .setUserTaskKey(element.getKey())
+            .setInstanceKey(element.getProcess().getKey())
+            .setDefinition(element.getDefinition().metadata())
+            .setElementId(task.getId())
+            .setElementInstanceKey(element.getKey())
+            .setCreationTimeMillis(nowMillis)
+            .build();
+    element.indexKey();
+    element.getRecord().setUserTask(true);
+    execution
+        .getTransaction()
+        .put(RecordKind.USER_TASK.createKey(element.getKey()), view.toByteString());
+  }
+
+  @Override
+  public void release(Execution execution, Element element) {
+    if (element.getRecord().getUserTask()) {
+      execution.getTransaction().delete(RecordKind.USER_TASK.createKey(element.getKey()));
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.EventSubProcess;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.IndexCount;
+import io.tierflow.engine.state.Element;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The completed activities of a scope that can still be compensated. */
+public final class Compensations {
+  private Compensations() {}
+
+  /** Records {@code completed} and the activities within it in its parent. */
+  static void recordCompletion(Element completed) {
+    if (completed.isProcess() || !(completed.getNode() instanceof Activity activity)) {
+      return;
+    }
+    for (IndexCount nested : completed.getRecord().getCompensationsList()) {
+      add(completed.getParent(), nested.getIndex(), nested.getCount());
+    }
+    if (activity.getCompensationHandler() != null) {
+      add(completed.getParent(), activity.getIndex(), 1);
+    }
+  }
+
+  /**
+   * Moves to {@code thrower} the records of its scope, and of the scope that an enclosing event
+   * sub-process belongs to.
+   *
+   * @param target restricts the records to this activity and those within it
+   */
+  public static void claimRecords(Element thrower, @Nullable Activity target) {
+    Element scope = thrower.getParent();
+    if (scope.getNode() instanceof EventSubProcess) {
+      moveRecords(scope.getParent(), thrower, target);
+    }
+    moveRecords(scope, thrower, target);
+  }
+
+  /** Removes the latest record that {@code thrower} claimed and returns its handler, or null. */
+  public static @Nullable Activity takeNextHandler(Element thrower) {
+    if (thrower.getRecord().getCompensationsCount() == 0) {
+      return null;
+    }
+    int index = thrower.getRecord().getCompensationsList().getLast().getIndex();
+    add(thrower, index, -1);
+    return ((Activity) thrower.getDefinition().getNode(index)).getCompensationHandler();
+  }
+
+  private static void moveRecords(Element scope, Element thrower, @Nullable Activity target) {
+    for (IndexCount count : List.copyOf(scope.getRecord().getCompensationsList())) {
+      if (target == null || isWithin(scope.getDefinition().getNode(count.getIndex()), target)) {
+        add(scope, count.getIndex(), -count.getCount());
+        add(thrower, count.getIndex(), count.getCount());
+      }
+    }
+  }
+
+  private static boolean isWithin(@Nullable FlowNode node, Activity target) {
+    return node != null && (node.equals(target) || isWithin(node.getFlowScope(), target));
+  }
+
+  private static void add(Element scope, int index, int delta) {
+    ElementRecord.Builder record = scope.getRecord();
+    List<IndexCount> counts = IndexCounts.add(record.getCompensationsList(), index, delta);
+    record.clearCompensations().addAllCompensations(counts);
+  }
+}

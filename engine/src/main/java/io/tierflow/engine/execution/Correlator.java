@@ -1,0 +1,273 @@
+package io.tierflow.engine.execution;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.GroupRecord;
+import io.tierflow.engine.schema.InstanceRef;
+import io.tierflow.engine.schema.LatestDefinition;
+import io.tierflow.engine.schema.MessageRecord;
+import io.tierflow.engine.schema.OpenSubscription;
+import io.tierflow.engine.schema.StartSubscription;
+import io.tierflow.engine.schema.SubscriberRecord;
+import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Definition;
+import io.tierflow.engine.state.Definitions;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.MessageLog;
+import io.tierflow.engine.state.Messages;
+import io.tierflow.engine.state.RecordKind;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The channel's side of messages and signals: which subscriber or start event gets which message.
+ * Changes only queue a group for matching, so that delivering never recurses.
+ */
+public final class Correlator {
+  private final Execution execution;
+  private final Deque<MatchRequest> requests = new ArrayDeque<>();
+
+  /** The message that this transaction published, and the first instance that it started. */
+  private long publishedKey;
+
+  private long startedInstanceKey;
+
+  /** {@code subscriberKey} restricts the matching of a signal group to one subscriber, unless 0. */
+  private record MatchRequest(Channel channel, GroupRecord.Builder group, long subscriberKey) {}
+
+  Correlator(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Appends a message or signal to {@code channel} and returns its key. */
+  public long publish(Channel channel, MessageRecord.Builder message) {
+    new Retention(execution).purge(channel);
+    publishedKey = execution.getTransaction().generateKey();
+    message.setKey(publishedKey);
+    long position = channel.getLog().getEndPosition();
+    for (StartSubscription start : readStartSubscriptions(channel)) {
+      if (channel.isSignal()) {
+        startInstance(start, "", message.getVariables());
+      } else {
+        message.addStartProcessIds(start.getProcessId());
+        GroupRecord.Builder group = channel.getGroup(start.getProcessId());
+        if (group.getStartPosition() == 0) {
+          group.setStartPosition(position);
+        }
+      }
+    }
+    channel.getLog().append(message);
+    execution.getState().getBudget().chargeBytes(message.getVariables().size());
+    for (GroupRecord.Builder group : channel.getGroups()) {
+      group.setFanOutAgain(channel.isSignal());
+      requests.add(new MatchRequest(channel, group, 0));
+    }
+    return publishedKey;
+  }
+
+  /** Returns the instance that the published message has started, or 0. */
+  public long getStartedInstanceKey() {
+    return startedInstanceKey;
+  }
+
+  /** Returns whether a message published now would start an instance. */
+  public boolean canStartInstance(Channel channel) {
+    return readStartSubscriptions(channel).stream()
+        .anyMatch(start -> !channel.getMailbox().isStartLocked(start.getProcessId()));
+  }
+
+  /** Registers a subscriber. Repeating this has no effect while it is registered. */
+  public void addSubscriber(SubscriptionAddress address, OpenSubscription open) {
+    Channel channel = getChannel(address);
+    if (channel.findSubscriber(address.getKey()) != null) {
+      return;
+    }
+    InstanceRef.Builder instance = address.getInstance().toBuilder();
+    if (instance.getInstanceKey() == channel.getMailbox().getInstanceKey()) {
+      instance.clearMailboxKey();
+    }
+    channel.addSubscriber(
+        channel.getGroup(address.getProcessId()),
+        SubscriberRecord.newBuilder()
+            .setKey(address.getKey())
+            .setInstance(instance)
+            .setCalledInstanceKey(open.getCalledInstanceKey())
+            .setWaitStartMillis(open.getWaitStartMillis()));
+    requestMatch(channel, address);
+  }
+
+  /**
+   * Removes a subscriber. Of its pending delivery, the messages up to {@code lastAppliedKey} are
+   * consumed, and the others are free for the next subscriber.
+   */
+  public void removeSubscriber(SubscriptionAddress address, long lastAppliedKey) {
+    Channel channel = getChannel(address);
+    SubscriberRecord.Builder subscriber = channel.findSubscriber(address.getKey());
+    if (subscriber != null) {
+      GroupRecord.Builder group = channel.getGroup(address.getProcessId());
+      new Deliveries(execution, channel, group).settle(subscriber, lastAppliedKey, true);
+      channel.removeSubscriber(group, subscriber);
+      requestMatch(channel, address);
+    }
+  }
+
+  /** Consumes the pending messages that a subscriber in another slot has applied. */
+  public void onAccepted(SubscriptionAddress address, long lastAppliedKey) {
+    Channel channel = getChannel(address);
+    SubscriberRecord.Builder subscriber = channel.findSubscriber(address.getKey());
+    if (subscriber != null) {
+      GroupRecord.Builder group = channel.getGroup(address.getProcessId());
+      new Deliveries(execution, channel, group).settle(subscriber, lastAppliedKey, false);
+      requestMatch(channel, address);
+    }
+  }
+
+  void continueMatching(Channel channel) {
+    channel.getRecord().setMatchScheduled(false);
+    channel.getGroups().forEach(group -> requests.add(new MatchRequest(channel, group, 0)));
+  }
+
+  /** Lets the oldest buffered message of each start event of the latest version start it. */
+  void releaseStartLock(Mailbox mailbox, String processId) {
+    mailbox.unlockStart(processId);
+    LatestDefinition latest = execution.getState().getDefinitions().readLatest(processId);
+    for (String name : latest.getStartMessageNamesList()) {
+      Channel channel = mailbox.getChannel(name);
+      requests.add(new MatchRequest(channel, channel.getGroup(processId), 0));
+    }
+  }
+
+  /** Serves one queued request. Returns false if there was none. */
+  boolean matchNext() {
+    MatchRequest request = requests.poll();
+    if (request == null) {
+      return false;
+    }
+    Channel channel = request.channel();
+    GroupRecord.Builder group = request.group();
+    boolean isFinished =
+        channel.isSignal()
+            ? matchSignals(channel, group, request.subscriberKey())
+            : matchMessages(channel, group);
+    if (!isFinished && !channel.getRecord().getMatchScheduled()) {
+      channel.getRecord().setMatchScheduled(true);
+      DueTask.Builder task = DueTask.newBuilder().setMatch(channel.getRef());
+      execution.getDueTasks().schedule(execution.getTimeMillis(), task);
+    }
+    return true;
+  }
+
+  private boolean matchMessages(Channel channel, GroupRecord.Builder group) {
+    Deliveries deliveries = new Deliveries(execution, channel, group);
+    while (group.getFirstSubscriberKey() != 0) {
+      Deliveries.Outcome outcome =
+          deliveries.deliverNext(channel.getSubscriber(group.getFirstSubscriberKey()));
+      if (outcome != Deliveries.Outcome.DELIVERED) {
+        return outcome == Deliveries.Outcome.WAITING;
+      }
+    }
+    return matchStartEvent(channel, group);
+  }
+
+  private boolean matchSignals(Channel channel, GroupRecord.Builder group, long subscriberKey) {
+    Deliveries deliveries = new Deliveries(execution, channel, group);
+    if (subscriberKey != 0) {
+      boolean isFinished = deliveries.deliverAll(subscriberKey);
+      group.setFanOutAgain(group.getFanOutAgain() || !isFinished);
+      return isFinished;
+    }
+    while (group.getFanOutKey() != 0 || group.getFanOutAgain()) {
+      long key = group.getFanOutKey();
+      if (key == 0) {
+        group.setFanOutKey(group.getFirstSubscriberKey()).setFanOutAgain(false);
+      } else if (!execution.getState().getBudget().allowsDelivery()
+          || !deliveries.deliverAll(key)) {
+        return false;
+      } else if (group.getFanOutKey() == key) {
+        group.setFanOutKey(channel.getSubscriber(key).getNextKey());
+      }
+    }
+    return true;
+  }
+
+  private boolean matchStartEvent(Channel channel, GroupRecord.Builder group) {
+    String processId = group.getProcessId();
+    Mailbox mailbox = channel.getMailbox();
+    if (group.getStartPosition() == 0 || mailbox.isStartLocked(processId)) {
+      return true;
+    }
+    long nowMillis = execution.getTimeMillis();
+    MessageLog log = channel.getLog();
+    MessageLog.SearchResult result =
+        log.search(
+            Math.max(group.getStartPosition(), group.getCursor().getPosition()),
+            message ->
+                message.getStartProcessIdsList().contains(processId)
+                    && (message.getKey() == publishedKey
+                        || Messages.getExpiryMillis(message) > nowMillis));
+    MessageRecord message = result.message();
+    group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);
+    if (message == null) {
+      return group.getStartPosition() == 0;
+    }
+    if (message.getKey() != publishedKey && !execution.getState().getBudget().allowsDelivery()) {
+      return false;
+    }
+    group.setStartPosition(message.getPosition() + 1);
+    for (StartSubscription start : readStartSubscriptions(channel)) {
+      if (start.getProcessId().equals(processId)) {
+        group.getCursorBuilder().setPosition(message.getPosition() + 1);
+        startByMessage(start, mailbox, message);
+      }
+    }
+    if (group.getStartPosition() == log.getEndPosition()) {
+      group.setStartPosition(0);
+    } else {
+      requests.add(new MatchRequest(channel, group, 0));
+    }
+    return true;
+  }
+
+  private void startByMessage(StartSubscription start, Mailbox mailbox, MessageRecord message) {
+    Instance instance = startInstance(start, mailbox.getCorrelationKey(), message.getVariables());
+    if (!mailbox.getCorrelationKey().isEmpty()) {
+      mailbox.lockStart(start.getProcessId());
+      instance.getRecord().setHoldsStartLock(true);
+    }
+    if (message.getKey() == publishedKey && startedInstanceKey == 0) {
+      startedInstanceKey = instance.getKey();
+    }
+  }
+
+  private Instance startInstance(
+      StartSubscription start, String placementKey, ByteString variables) {
+    Definition definition =
+        execution.getState().getDefinitions().getDefinition(start.getDefinitionKey());
+    return execution
+        .getLifecycle()
+        .startInstance(definition, start.getEventIndex(), placementKey, variables);
+  }
+
+  private List<StartSubscription> readStartSubscriptions(Channel channel) {
+    Definitions definitions = execution.getState().getDefinitions();
+    return channel.isSignal()
+        ? definitions.readStartSubscriptions(
+            RecordKind.SIGNAL_START, channel.getMailbox().getCorrelationKey())
+        : definitions.readStartSubscriptions(RecordKind.MESSAGE_START, channel.getName());
+  }
+
+  private void requestMatch(Channel channel, SubscriptionAddress address) {
+    requests.add(
+        new MatchRequest(channel, channel.getGroup(address.getProcessId()), address.getKey()));
+  }
+
+  private Channel getChannel(SubscriptionAddress address) {
+    return execution
+        .getState()
+        .getMailbox(address.getCorrelationKey())
+        .getChannel(address.getName());
+  }
+}

@@ -1,0 +1,192 @@
+package io.tierflow.engine.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.Outbox;
+import io.tierflow.engine.schema.ConsumerCursor;
+import io.tierflow.engine.schema.DeliveredMessage;
+import io.tierflow.engine.schema.Delivery;
+import io.tierflow.engine.schema.GroupRecord;
+import io.tierflow.engine.schema.MessageRecord;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.SubscriberRecord;
+import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.MessageLog;
+import io.tierflow.engine.state.Messages;
+import io.tierflow.protocol.Keys;
+
+/**
+ * Hands a channel's messages to the subscribers of one group, in publication order. A subscriber in
+ * this slot applies a message at once. One in another slot gets a batch through the outbox, which
+ * reserves those messages, and blocks the cursor, until the batch is settled.
+ */
+final class Deliveries {
+  private static final int MAX_BATCH_COUNT = 128;
+  private static final int MAX_BATCH_BYTES = 64 * 1024;
+
+  private final Execution execution;
+  private final Channel channel;
+  private final GroupRecord.Builder group;
+
+  enum Outcome {
+    /** A message was applied, or the subscriber was removed, so another delivery may follow. */
+    DELIVERED,
+    /** No message matches, or a delivery is pending. */
+    WAITING,
+    OUT_OF_BUDGET
+  }
+
+  Deliveries(Execution execution, Channel channel, GroupRecord.Builder group) {
+    this.execution = execution;
+    this.channel = channel;
+    this.group = group;
+  }
+
+  /** Delivers to one subscriber until it waits or is gone. Returns false if out of budget. */
+  boolean deliverAll(long subscriberKey) {
+    Outcome outcome = Outcome.DELIVERED;
+    while (outcome == Outcome.DELIVERED) {
+      SubscriberRecord.Builder subscriber = channel.findSubscriber(subscriberKey);
+      outcome = subscriber == null ? Outcome.WAITING : deliverNext(subscriber);
+    }
+    return outcome == Outcome.WAITING;
+  }
+
+  Outcome deliverNext(SubscriberRecord.Builder subscriber) {
+    ConsumerCursor.Builder cursor = channel.getCursor(group, subscriber);
+    if (cursor.getPendingSubscriberKey() != 0) {
+      return Outcome.WAITING;
+    }
+    MessageLog.SearchResult result = searchFromCursor(cursor, subscriber);
+    MessageRecord message = result.message();
+    if (message == null && result.position() >= channel.getLog().getEndPosition()) {
+      return Outcome.WAITING;
+    }
+    if (message == null || !execution.getState().getBudget().allowsDelivery()) {
+      return Outcome.OUT_OF_BUDGET;
+    }
+    if (Keys.getSlot(subscriber.getKey()) != execution.getTransaction().getSlot()) {
+      cursor.setPendingSubscriberKey(subscriber.getKey());
+      sendBatch(subscriber, message);
+      return Outcome.WAITING;
+    }
+    Instance instance = requireNonNull(execution.getState().findInstance(subscriber.getInstance()));
+    DeliveredMessage delivered = createDelivered(subscriber, message);
+    if (execution.getSubscriptions().applyMessage(instance, subscriber.getKey(), delivered)) {
+      consume(cursor, delivered);
+    }
+    return Outcome.DELIVERED;
+  }
+
+  /**
+   * Consumes the subscriber's pending messages up to {@code lastAppliedKey}. The others are freed
+   * if it is closed. Otherwise they stay reserved, since a repeat of the batch may still apply
+   * them.
+   */
+  void settle(SubscriberRecord.Builder subscriber, long lastAppliedKey, boolean isClosed) {
+    ConsumerCursor.Builder cursor = channel.getCursor(group, subscriber);
+    if (cursor.getPendingSubscriberKey() != subscriber.getKey()) {
+      return;
+    }
+    Outbox outbox = execution.getServices().outbox();
+    Transaction transaction = execution.getTransaction();
+    OutboxRecord entry = requireNonNull(outbox.find(transaction, subscriber.getKey()));
+    Delivery.Builder remainder = Delivery.newBuilder();
+    for (DeliveredMessage message : entry.getCommand().getDelivery().getMessagesList()) {
+      if (message.getKey() <= lastAppliedKey) {
+        consume(cursor, message);
+      } else {
+        remainder.addMessages(message);
+      }
+    }
+    if (isClosed || remainder.getMessagesCount() == 0) {
+      cursor.clearPendingSubscriberKey();
+      outbox.remove(transaction, subscriber.getKey());
+    } else if (remainder.getMessagesCount() < entry.getCommand().getDelivery().getMessagesCount()) {
+      putDelivery(subscriber, remainder);
+    }
+  }
+
+  /** Searches for the first match, and remembers the expired messages that it skipped. */
+  private MessageLog.SearchResult searchFromCursor(
+      ConsumerCursor.Builder cursor, SubscriberRecord.Builder subscriber) {
+    MessageLog log = channel.getLog();
+    long position = cursor.getPosition();
+    long openPosition = subscriber.getOpenPosition();
+    if (position >= openPosition || subscriber.getWaitStartMillis() >= log.getMaxExpiryMillis()) {
+      return log.search(Math.max(position, openPosition), _ -> true);
+    }
+    long skipExpiryMillis = 0;
+    if (subscriber.getWaitStartMillis() >= cursor.getSkipExpiryMillis()) {
+      position = Math.max(position, Math.min(cursor.getSkipPosition(), openPosition));
+      skipExpiryMillis = cursor.getSkipExpiryMillis();
+    }
+    MessageLog.SearchResult result = log.search(position, message -> isMatch(subscriber, message));
+    if (result.position() > position) {
+      cursor.setSkipPosition(Math.min(result.position(), openPosition));
+      cursor.setSkipExpiryMillis(Math.max(skipExpiryMillis, result.skippedExpiryMillis()));
+    }
+    return result;
+  }
+
+  private void sendBatch(SubscriberRecord.Builder subscriber, MessageRecord first) {
+    Delivery.Builder batch = Delivery.newBuilder();
+    int byteCount = 0;
+    MessageRecord message = first;
+    while (message != null) {
+      batch.addMessages(createDelivered(subscriber, message));
+      byteCount += message.getVariables().size();
+      if (batch.getMessagesCount() == MAX_BATCH_COUNT || byteCount >= MAX_BATCH_BYTES) {
+        break;
+      }
+      message =
+          channel
+              .getLog()
+              .search(message.getPosition() + 1, next -> isMatch(subscriber, next))
+              .message();
+    }
+    execution.getState().getBudget().chargeBytes(byteCount);
+    putDelivery(subscriber, batch);
+  }
+
+  private void putDelivery(SubscriberRecord.Builder subscriber, Delivery.Builder delivery) {
+    SubscriptionAddress.Builder address =
+        SubscriptionAddress.newBuilder()
+            .setKey(subscriber.getKey())
+            .setName(channel.getName())
+            .setCorrelationKey(channel.getMailbox().getCorrelationKey())
+            .setProcessId(group.getProcessId())
+            .setInstance(subscriber.getInstance());
+    OutboxRecord entry =
+        OutboxRecord.newBuilder()
+            .setTargetSlot(Keys.getSlot(subscriber.getKey()))
+            .setCommand(SlotCommand.newBuilder().setSubscription(address).setDelivery(delivery))
+            .setPurgeBoundMillis(delivery.getMessages(0).getMatchTimeMillis())
+            .build();
+    execution.getServices().outbox().put(execution.getTransaction(), subscriber.getKey(), entry);
+  }
+
+  private static void consume(ConsumerCursor.Builder cursor, DeliveredMessage message) {
+    cursor.setPosition(message.getPosition() + 1).clearSkipPosition().clearSkipExpiryMillis();
+  }
+
+  private static boolean isMatch(SubscriberRecord.Builder subscriber, MessageRecord message) {
+    return message.getPosition() >= subscriber.getOpenPosition()
+        || Messages.getExpiryMillis(message) > subscriber.getWaitStartMillis();
+  }
+
+  private static DeliveredMessage createDelivered(
+      SubscriberRecord.Builder subscriber, MessageRecord message) {
+    return DeliveredMessage.newBuilder()
+        .setKey(message.getKey())
+        .setPosition(message.getPosition())
+        .setMatchTimeMillis(
+            Math.max(subscriber.getWaitStartMillis(), message.getPublishTimeMillis()))
+        .setVariables(message.getVariables())
+        .build();
+  }
+}

@@ -1,0 +1,119 @@
+package io.tierflow.engine.execution;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.schema.ChannelRef;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Element;
+import java.util.function.Consumer;
+
+/**
+ * Schedules and runs the entries of the due-time index. An entry's key is its due time, the key of
+ * its owner, and a discriminator: a timer's event index or one of the negative constants.
+ */
+public final class DueTasks {
+  private static final int CONTINUATION = -1;
+  private static final int JOB_BACKOFF = -2;
+  private static final int UNOWNED = -3;
+
+  private final Execution execution;
+
+  DueTasks(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Schedules a task that is never cancelled, and must therefore tolerate being stale. */
+  public void schedule(long dueMillis, DueTask.Builder task) {
+    put(createKey(dueMillis, execution.getTransaction().generateKey(), UNOWNED), task);
+  }
+
+  /** Writes a record that is deleted after {@code retentionMillis}. */
+  public void putExpiring(ByteString key, MessageLite value, long retentionMillis) {
+    execution.getTransaction().put(key, value.toByteString());
+    long dueMillis = execution.getTimeMillis() + retentionMillis;
+    schedule(dueMillis, DueTask.newBuilder().setRecordExpiry(key));
+  }
+
+  /** Runs the entry that a scan found, unless it has been deleted since. */
+  public void run(ByteString key) {
+    DueTask task = execution.getState().read(key, DueTask.parser());
+    if (task == null) {
+      return;
+    }
+    execution.getTransaction().delete(key);
+    long dueMillis = DueIndex.getDueMillis(key);
+    int eventIndex = (int) task.getIndex();
+    switch (task.getTaskCase()) {
+      case TIMER ->
+          runOnLiveElement(
+              task.getTimer(),
+              owner -> execution.getEvents().fireTimer(owner, eventIndex, dueMillis));
+      case CONTINUATION -> {
+        Element element = execution.getState().findElement(task.getContinuation());
+        if (element != null) {
+          execution.getInterpreter().schedule(element);
+        }
+      }
+      case JOB_BACKOFF -> runOnLiveElement(task.getJobBackoff(), execution.getJobs()::activateJob);
+      case MATCH -> execution.getCorrelator().continueMatching(getChannel(task.getMatch()));
+      case CLEANUP -> new Retention(execution).cleanUp(getChannel(task.getCleanup()), dueMillis);
+      case PAGE_EXPIRY ->
+          new Retention(execution).expirePage(getChannel(task.getPageExpiry()), task.getIndex());
+      case RECORD_EXPIRY -> execution.getTransaction().delete(task.getRecordExpiry());
+      case START_TIMER_PROCESS_ID ->
+          new StartTimers(execution, task.getStartTimerProcessId()).fireTimer(eventIndex);
+      case TASK_NOT_SET -> throw new IllegalStateException("A due task has an unknown type");
+    }
+  }
+
+  void scheduleTimer(long ownerKey, TimerRecord timer, DueTask.Builder task) {
+    int eventIndex = timer.getEventIndex();
+    put(createKey(timer.getDueMillis(), ownerKey, eventIndex), task.setIndex(eventIndex));
+  }
+
+  void cancelTimer(long ownerKey, TimerRecord timer) {
+    ByteString key = createKey(timer.getDueMillis(), ownerKey, timer.getEventIndex());
+    execution.getTransaction().delete(key);
+  }
+
+  void scheduleContinuation(Element element) {
+    put(
+        createKey(execution.getTimeMillis(), element.getKey(), CONTINUATION),
+        DueTask.newBuilder().setContinuation(element.getRef()));
+  }
+
+  void scheduleJobBackoff(Element element, long dueMillis) {
+    put(
+        createKey(dueMillis, element.getKey(), JOB_BACKOFF),
+        DueTask.newBuilder().setJobBackoff(element.getRef()));
+  }
+
+  void cancelJobBackoff(Element element, long dueMillis) {
+    execution.getTransaction().delete(createKey(dueMillis, element.getKey(), JOB_BACKOFF));
+  }
+
+  private void runOnLiveElement(ElementRef ref, Consumer<Element> action) {
+    Element element = execution.getState().findElement(ref);
+    if (element != null && element.isLive()) {
+      action.accept(element);
+    }
+  }
+
+  private Channel getChannel(ChannelRef ref) {
+    return execution.getState().getMailbox(ref.getCorrelationKey()).getChannel(ref.getName());
+  }
+
+  private void put(ByteString key, DueTask.Builder task) {
+    execution.getServices().dueTasks().put(execution.getTransaction(), key, task.build());
+  }
+
+  private ByteString createKey(long dueMillis, long ownerKey, int discriminator) {
+    DueIndex index = execution.getServices().dueTasks();
+    int slot = execution.getTransaction().getSlot();
+    return index.startKey(slot, dueMillis).addLong(ownerKey).addLong(discriminator).build();
+  }
+}

@@ -1,0 +1,229 @@
+package io.tierflow.engine.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.CatchEvent;
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.EventSubProcess;
+import io.tierflow.bpmn.model.FlowContainer;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.StartEvent;
+import io.tierflow.bpmn.timer.TimerSchedule;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.VariableScope;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Subscribes elements to catch events, and carries out an event that occurs. */
+public final class Events {
+  private final Execution execution;
+
+  Events(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Makes {@code owner} wait for each of {@code events}. On failure it waits for none of them. */
+  public void subscribe(Element owner, List<? extends CatchEvent> events) throws StepFailure {
+    try {
+      for (CatchEvent event : events) {
+        subscribe(owner, event, event.getDefinition());
+      }
+    } catch (StepFailure failure) {
+      unsubscribe(owner, events::contains);
+      throw failure;
+    }
+  }
+
+  /** Makes {@code owner} wait for {@code definition}, which belongs to {@code event}. */
+  public void subscribe(Element owner, FlowNode event, EventDefinition definition)
+      throws StepFailure {
+    long nowMillis = execution.getTimeMillis();
+    VariableScope variables = owner.getVariables();
+    switch (definition) {
+      case EventDefinition.Message message -> {
+        Expression keyExpression = requireNonNull(message.correlationKey());
+        String correlationKey =
+            StepFailure.evaluateName(
+                "correlation key",
+                () -> keyExpression.evaluateCorrelationKey(variables, nowMillis));
+        String name = evaluateName(owner, "message name", message.name());
+        execution.getSubscriptions().open(owner, event, name, correlationKey);
+      }
+      case EventDefinition.Signal signal -> {
+        String name = evaluateName(owner, "signal name", signal.name());
+        execution.getSubscriptions().open(owner, event, Channel.SIGNAL_NAME, name);
+      }
+      case EventDefinition.Timer timer -> {
+        TimerSchedule schedule =
+            StepFailure.evaluate(() -> timer.timer().evaluate(variables, nowMillis));
+        startTimer(owner, Timers.createTimer(event, schedule, nowMillis));
+      }
+      // Errors and escalations are looked up in the model when they are thrown.
+      default -> {}
+    }
+  }
+
+  /** Evaluates an expression that must give a non-empty string of limited length. */
+  public String evaluateName(Element element, String description, Expression expression)
+      throws StepFailure {
+    String name =
+        StepFailure.evaluateName(
+            description,
+            () -> expression.evaluateString(element.getVariables(), execution.getTimeMillis()));
+    if (name.isEmpty()) {
+      throw new StepFailure(
+          ErrorType.EXTRACT_VALUE_ERROR,
+          "Expected the %s of %s to be non-empty, but '%s' evaluated to an empty string"
+              .formatted(description, element.getNode(), expression.getText()));
+    }
+    return name;
+  }
+
+  /**
+   * Triggers the innermost error event that catches {@code code}, also across call activities.
+   * Returns false if there is none.
+   */
+  public boolean throwError(Element source, String code, List<JsonVariable> variables) {
+    return throwToCatcher(
+        source,
+        variables,
+        event ->
+            event.getDefinition() instanceof EventDefinition.ErrorCatch error
+                ? rankCode(error.errorCode(), code)
+                : 0);
+  }
+
+  /** Triggers the innermost escalation event that catches {@code code}, if there is one. */
+  public void throwEscalation(Element source, String code) {
+    throwToCatcher(
+        source,
+        List.of(),
+        event ->
+            event.getDefinition() instanceof EventDefinition.EscalationCatch escalation
+                ? rankCode(escalation.escalationCode(), code)
+                : 0);
+  }
+
+  /** Ends the waits of {@code owner} for the events that {@code filter} selects. */
+  void unsubscribe(Element owner, Predicate<FlowNode> filter) {
+    ElementRecord.Builder record = owner.getRecord();
+    if (record.getTimersCount() > 0) {
+      List<TimerRecord> timers = List.copyOf(record.getTimersList());
+      record.clearTimers();
+      for (TimerRecord timer : timers) {
+        if (filter.test(owner.getDefinition().getNode(timer.getEventIndex()))) {
+          execution.getDueTasks().cancelTimer(owner.getKey(), timer);
+        } else {
+          record.addTimers(timer);
+        }
+      }
+    }
+    execution.getSubscriptions().detach(owner, filter);
+  }
+
+  /** Carries out {@code event}, which the live element {@code owner} was waiting for. */
+  void trigger(Element owner, FlowNode event, List<JsonVariable> variables) {
+    Interpreter interpreter = execution.getInterpreter();
+    if (event.equals(owner.getNode())) {
+      interpreter.complete(owner, variables);
+    } else if (event instanceof StartEvent start) {
+      startEventSubProcess(owner, start, variables);
+    } else {
+      // A boundary event, or the catch event behind an event-based gateway.
+      interpreter.complete(interpreter.activate(owner.getParent(), event), variables);
+      if (((CatchEvent) event).isInterrupting()) {
+        interpreter.terminate(owner);
+      }
+    }
+  }
+
+  void fireTimer(Element owner, int eventIndex, long dueMillis) {
+    List<TimerRecord> timers = owner.getRecord().getTimersList();
+    for (int index = 0; index < timers.size(); index++) {
+      TimerRecord timer = timers.get(index);
+      if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
+        owner.getRecord().removeTimers(index);
+        startTimer(owner, Timers.advanceTimer(timer, execution.getTimeMillis()));
+        trigger(owner, owner.getDefinition().getNode(eventIndex), List.of());
+        return;
+      }
+    }
+  }
+
+  private void startTimer(Element owner, TimerRecord timer) {
+    if (timer.getDueMillis() != TimerSchedule.NEVER) {
+      owner.getRecord().addTimers(timer);
+      DueTask.Builder task = DueTask.newBuilder().setTimer(owner.getRef());
+      execution.getDueTasks().scheduleTimer(owner.getKey(), timer, task);
+    }
+  }
+
+  private void startEventSubProcess(Element scope, StartEvent start, List<JsonVariable> variables) {
+    if (start.isInterrupting()) {
+      scope.getRecord().setInterrupted(true);
+      unsubscribe(scope, StartEvent.class::isInstance);
+      execution.getInterpreter().terminateChildren(scope);
+    }
+    execution
+        .getInterpreter()
+        .activate(scope, requireNonNull(start.getFlowScope()))
+        .getRecord()
+        .setStartEventIndex(start.getIndex())
+        .setStartVariables(Records.joinVariables(variables));
+  }
+
+  private boolean throwToCatcher(
+      Element source, List<JsonVariable> variables, Function<CatchEvent, Integer> ranking) {
+    boolean isFromEventSubProcess = false;
+    for (Element scope = source; ; scope = scope.getParent()) {
+      FlowNode node = scope.getNode();
+      CatchEvent catcher = null;
+      if (node instanceof FlowContainer container
+          && !isFromEventSubProcess
+          && !scope.getRecord().getInterrupted()) {
+        catcher = selectCatcher(getEventSubProcessStarts(container), ranking);
+      }
+      if (catcher == null) {
+        catcher = selectCatcher(node.getBoundaryEvents(), ranking);
+      }
+      if (catcher != null) {
+        trigger(scope, catcher, variables);
+        return true;
+      }
+      if (scope.isRoot()) {
+        return false;
+      }
+      isFromEventSubProcess = node instanceof EventSubProcess;
+    }
+  }
+
+  public static List<StartEvent> getEventSubProcessStarts(FlowContainer container) {
+    return container.getEventSubProcesses().stream().map(EventSubProcess::getStartEvent).toList();
+  }
+
+  private static @Nullable CatchEvent selectCatcher(
+      List<? extends CatchEvent> events, Function<CatchEvent, Integer> ranking) {
+    return events.stream()
+        .filter(event -> ranking.apply(event) > 0)
+        .max(Comparator.comparing(ranking))
+        .orElse(null);
+  }
+
+  /** Returns 2 for an event that names the code, 1 for one that catches all, and otherwise 0. */
+  private static int rankCode(@Nullable String caughtCode, String thrownCode) {
+    if (caughtCode == null) {
+      return 1;
+    }
+    return caughtCode.equals(thrownCode) ? 2 : 0;
+  }
+}

@@ -1,0 +1,100 @@
+package io.tierflow.engine.execution;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.state.WorkflowState;
+
+/**
+ * The context of one run of a transaction. A caller changes state through its parts, which queue
+ * the consequences, and then calls {@link #finish}.
+ */
+public final class Execution {
+  private final EngineServices services;
+  private final WorkflowState state;
+  private final Interpreter interpreter = new Interpreter(this);
+  private final Events events = new Events(this);
+  private final Subscriptions subscriptions = new Subscriptions(this);
+  private final Correlator correlator = new Correlator(this);
+  private final Jobs jobs = new Jobs(this);
+
+  public Execution(EngineServices services, Transaction transaction) {
+    this.services = services;
+    this.state = new WorkflowState(transaction, services.processes());
+  }
+
+  public EngineServices getServices() {
+    return services;
+  }
+
+  public WorkflowState getState() {
+    return state;
+  }
+
+  public Transaction getTransaction() {
+    return state.getTransaction();
+  }
+
+  public long getTimeMillis() {
+    return getTransaction().getTimeMillis();
+  }
+
+  public Interpreter getInterpreter() {
+    return interpreter;
+  }
+
+  public Events getEvents() {
+    return events;
+  }
+
+  public Subscriptions getSubscriptions() {
+    return subscriptions;
+  }
+
+  public Correlator getCorrelator() {
+    return correlator;
+  }
+
+  public Jobs getJobs() {
+    return jobs;
+  }
+
+  public Incidents getIncidents() {
+    return new Incidents(this);
+  }
+
+  public Lifecycle getLifecycle() {
+    return new Lifecycle(this);
+  }
+
+  public DueTasks getDueTasks() {
+    return new DueTasks(this);
+  }
+
+  /** Runs steps and correlates messages until everything waits or the budget is spent. */
+  public void runUntilIdle() {
+    do {
+      runSteps();
+    } while (correlator.matchNext());
+  }
+
+  /** Runs what is queued, leases or enqueues the new jobs, and writes all changes. */
+  public void finish() {
+    runUntilIdle();
+    jobs.dispatchActivatableJobs();
+    Retention retention = new Retention(this);
+    state.getLoadedChannels().forEach(retention::prepareForSave);
+    state.save();
+  }
+
+  /** Runs the queued steps without correlating messages. */
+  void runSteps() {
+    interpreter.runAgenda();
+    subscriptions.closeDetached();
+  }
+
+  void sendSlotCommand(int slot, SlotCommand.Builder command) {
+    ByteString payload = command.build().toByteString();
+    getTransaction().afterSuccess(() -> services.host().sendSlotCommand(slot, payload));
+  }
+}

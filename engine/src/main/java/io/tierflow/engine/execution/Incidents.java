@@ -1,0 +1,70 @@
+package io.tierflow.engine.execution;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.protocol.schema.IncidentView;
+import org.jspecify.annotations.Nullable;
+
+/** An element has at most one incident, which suspends its step or its job until resolution. */
+public final class Incidents {
+  private static final int MAX_MESSAGE_LENGTH = 10_000;
+
+  private final Execution execution;
+
+  Incidents(Execution execution) {
+    this.execution = execution;
+  }
+
+  public @Nullable IncidentRecord find(long incidentKey) {
+    WorkflowState state = execution.getState();
+    ByteString key = state.startKey(RecordKind.INCIDENT).addLong(incidentKey).build();
+    return state.read(key, IncidentRecord.parser());
+  }
+
+  /** Deletes the element's incident and retries what had failed. */
+  public void resolve(Element element) {
+    delete(element);
+    if (element.getRecord().hasJob()) {
+      execution.getJobs().activateJob(element);
+    } else {
+      execution.getInterpreter().schedule(element);
+    }
+  }
+
+  void raise(Element element, ErrorType type, @Nullable String message) {
+    long incidentKey = execution.getTransaction().generateKey();
+    String text = String.valueOf(message);
+    IncidentView.Builder view =
+        IncidentView.newBuilder()
+            .setIncidentKey(incidentKey)
+            .setInstanceKey(element.getProcess().getKey())
+            .setDefinition(element.getDefinition().metadata())
+            .setElementId(element.getNode().getId())
+            .setElementInstanceKey(element.getKey())
+            .setJobKey(element.getRecord().hasJob() ? element.getKey() : 0)
+            .setErrorType(type.name())
+            .setErrorMessage(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
+            .setCreationTimeMillis(execution.getTimeMillis());
+    IncidentRecord record =
+        IncidentRecord.newBuilder()
+            .setInstance(element.getInstance().getRef())
+            .setView(view)
+            .build();
+    element.indexKey();
+    element.getRecord().setIncidentKey(incidentKey);
+    execution
+        .getTransaction()
+        .put(RecordKind.INCIDENT.createKey(incidentKey), record.toByteString());
+  }
+
+  void delete(Element element) {
+    long incidentKey = element.getRecord().getIncidentKey();
+    if (incidentKey != 0) {
+      execution.getTransaction().delete(RecordKind.INCIDENT.createKey(incidentKey));
+      element.getRecord().clearIncidentKey();
+    }
+  }
+}

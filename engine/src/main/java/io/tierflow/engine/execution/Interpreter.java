@@ -1,0 +1,216 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.bpmn.expression.VariableMappings;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.SequenceFlow;
+import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.WorkBudget;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+
+/**
+ * Moves elements through their states. The agenda holds the elements that have a step to take; it
+ * is processed breadth-first, and what exceeds the budget becomes durable continuations. A step is
+ * determined by the element's state alone, so a repeated or stale continuation is harmless.
+ */
+public final class Interpreter {
+  /** Stops a model that multiplies its tokens without end. */
+  private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
+
+  private final Execution execution;
+  private final SequencedSet<Element> agenda = new LinkedHashSet<>();
+
+  Interpreter(Execution execution) {
+    this.execution = execution;
+  }
+
+  public void schedule(Element element) {
+    agenda.add(element);
+  }
+
+  public Element activate(Element scope, FlowNode node) {
+    Element element = scope.addChild(node);
+    schedule(element);
+    return element;
+  }
+
+  /** Ends the element's waits and schedules its completion. */
+  public void complete(Element element) {
+    releaseWaits(element);
+    element.getRecord().setState(ElementRecord.State.COMPLETING);
+    schedule(element);
+  }
+
+  /** Completes the element with the variables of a job, message or called process. */
+  public void complete(Element element, List<JsonVariable> variables) {
+    applyResult(element, variables);
+    complete(element);
+  }
+
+  /** Keeps a result local if output mappings will select from it, and otherwise merges it. */
+  public void applyResult(Element element, List<JsonVariable> variables) {
+    if (element.getNode().getOutputMappings().isEmpty()) {
+      element.getVariables().merge(variables);
+    } else {
+      element.getVariables().setLocal(variables);
+    }
+  }
+
+  /** Terminates the element and its descendants, which stop reacting at once. */
+  public void terminate(Element element) {
+    releaseWaits(element);
+    element.getRecord().setState(ElementRecord.State.TERMINATING);
+    agenda.addFirst(element);
+  }
+
+  /** Terminates the scope's present children and tokens. The scope resumes when they are gone. */
+  public void terminateChildren(Element scope) {
+    long nextKey = execution.getTransaction().generateKey();
+    scope.getRecord().setTerminatedBelowKey(nextKey).clearJoinTokens();
+    agenda.addFirst(scope);
+  }
+
+  public void takeFlows(Element source, List<SequenceFlow> flows) {
+    for (SequenceFlow flow : flows) {
+      execution.getState().getBudget().chargeStep();
+      if (Joins.acceptToken(source.getParent(), flow)) {
+        activate(source.getParent(), flow.getTarget());
+      }
+    }
+  }
+
+  void runAgenda() {
+    WorkBudget budget = execution.getState().getBudget();
+    while (!agenda.isEmpty()) {
+      Element element = agenda.removeFirst();
+      if (element.isRemoved()) {
+        continue;
+      }
+      if (budget.allowsStep()) {
+        budget.chargeStep();
+        runStep(element);
+      } else {
+        execution.getDueTasks().scheduleContinuation(element);
+      }
+    }
+  }
+
+  private void runStep(Element element) {
+    if (terminateFirstChild(element)) {
+      return;
+    }
+    if (element.isTerminating()) {
+      remove(element, false);
+      return;
+    }
+    if (!element.isLive() || element.getRecord().getIncidentKey() != 0) {
+      return;
+    }
+    Behavior behavior = getBehavior(element);
+    try {
+      switch (element.getRecord().getState()) {
+        case ACTIVATING -> runActivation(element, behavior);
+        case COMPLETING, LEAVING -> runCompletion(element, behavior);
+        default -> behavior.resume(execution, element);
+      }
+    } catch (StepFailure failure) {
+      execution.getIncidents().raise(element, failure.getType(), failure.getMessage());
+    }
+  }
+
+  /** Returns whether a terminated child remains. Its removal schedules {@code scope} again. */
+  private boolean terminateFirstChild(Element scope) {
+    ElementRecord.Builder record = scope.getRecord();
+    boolean isTerminated =
+        scope.isTerminating() || record.getFirstChildKey() < record.getTerminatedBelowKey();
+    Element child = isTerminated ? scope.findFirstChild() : null;
+    if (child != null && !child.isTerminating()) {
+      terminate(child);
+    }
+    return child != null;
+  }
+
+  private void runActivation(Element element, Behavior behavior) throws StepFailure {
+    if (element.getInstance().getElementCount() > MAX_ELEMENTS_PER_INSTANCE) {
+      throw new StepFailure(
+          ErrorType.UNKNOWN,
+          "Expected to activate %s, but the instance has more than %d active elements"
+              .formatted(element, MAX_ELEMENTS_PER_INSTANCE));
+    }
+    FlowNode node = element.getNode();
+    List<JsonVariable> inputs = evaluateMappings(element, node.getInputMappings());
+    List<JsonVariable> shadowed = new ArrayList<>();
+    for (JsonVariable input : inputs) {
+      byte[] previous = element.getVariables().findLocal(input.name());
+      if (previous != null) {
+        shadowed.add(new JsonVariable(input.name(), previous));
+      }
+      element.getVariables().setLocal(input.name(), input.value());
+    }
+    try {
+      element.getRecord().setState(ElementRecord.State.ACTIVE);
+      execution.getEvents().subscribe(element, node.getBoundaryEvents());
+      behavior.start(execution, element);
+    } catch (StepFailure failure) {
+      // The retry must evaluate the input mappings against the variables that the user corrects.
+      releaseWaits(element);
+      inputs.forEach(input -> element.getVariables().removeLocal(input.name()));
+      element.getVariables().setLocal(shadowed);
+      element.getRecord().setState(ElementRecord.State.ACTIVATING);
+      throw failure;
+    }
+  }
+
+  private void runCompletion(Element element, Behavior behavior) throws StepFailure {
+    if (element.getRecord().getState() == ElementRecord.State.COMPLETING) {
+      List<JsonVariable> outputs = evaluateMappings(element, element.getNode().getOutputMappings());
+      if (!outputs.isEmpty()) {
+        boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
+        (isLoopInstance ? element : element.getParent()).getVariables().merge(outputs);
+      }
+      element.getRecord().setState(ElementRecord.State.LEAVING);
+    }
+    if (!element.isRoot()) {
+      getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
+      behavior.leave(execution, element);
+      Compensations.recordCompletion(element);
+    }
+    remove(element, true);
+  }
+
+  private List<JsonVariable> evaluateMappings(Element element, VariableMappings mappings)
+      throws StepFailure {
+    return mappings.isEmpty()
+        ? List.of()
+        : StepFailure.evaluate(
+            ErrorType.IO_MAPPING_ERROR,
+            () -> mappings.apply(element.getVariables(), execution.getTimeMillis()));
+  }
+
+  private void remove(Element element, boolean isCompleted) {
+    getBehavior(element).release(execution, element);
+    if (element.isRoot()) {
+      execution.getLifecycle().endInstance(element, isCompleted);
+    } else if (isCompleted) {
+      schedule(element.getParent());
+    } else {
+      agenda.addFirst(element.getParent());
+    }
+    element.remove();
+  }
+
+  private void releaseWaits(Element element) {
+    execution.getEvents().unsubscribe(element, _ -> true);
+    execution.getJobs().deleteJob(element);
+    execution.getIncidents().delete(element);
+  }
+
+  private Behavior getBehavior(Element element) {
+    return execution.getServices().behaviors().apply(element.getNode());
+  }
+}

@@ -1,0 +1,255 @@
+package io.tierflow.engine.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.JobDefinition;
+import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.bpmn.model.ThrowEvent;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.background.JobConsumer;
+import io.tierflow.engine.background.JobDispatcher;
+import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.JobRecord;
+import io.tierflow.engine.schema.LeaseRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.JobSubscription;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The states of a job. Each state has one index entry: the backlog, the lease index, a backoff task
+ * or an incident. A job that becomes activatable gets its entry at the end of the transaction,
+ * which is a lease if a gateway has credit.
+ */
+public final class Jobs {
+  /** Leaves room for the other fields of a job within a client's limit for one gRPC message. */
+  private static final int MAX_JOB_BYTES = Limits.MAX_PAYLOAD_BYTES - 4_096;
+
+  private static final int MAX_DIRECT_LEASE_COUNT = 64;
+
+  private final Execution execution;
+  private final Set<Element> activatable = new LinkedHashSet<>();
+  private int pushedBytes;
+
+  Jobs(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Creates the element's job. An empty {@code headersJson} selects the headers of the model. */
+  public void createJob(Element element, JobDefinition definition, String headersJson)
+      throws StepFailure {
+    String type = execution.getEvents().evaluateName(element, "job type", definition.type());
+    long nowMillis = execution.getTimeMillis();
+    int retries =
+        StepFailure.evaluate(
+            () -> definition.retries().evaluateInteger(element.getVariables(), nowMillis));
+    element.indexKey();
+    element
+        .getRecord()
+        .getJobBuilder()
+        .setType(type)
+        .setRetries(retries)
+        .setHeadersJson(headersJson);
+    activatable.add(element);
+  }
+
+  /** Ends the job's lease, backoff or failure, and offers the job to workers again. */
+  public void activateJob(Element element) {
+    changeState(element, JobRecord.State.ACTIVATABLE);
+    activatable.add(element);
+  }
+
+  public void delayJob(Element element, long backoffMillis) {
+    long dueMillis = addDuration(backoffMillis);
+    changeState(element, JobRecord.State.BACKING_OFF).setDeadlineMillis(dueMillis);
+    execution.getDueTasks().scheduleJobBackoff(element, dueMillis);
+  }
+
+  public void failJob(Element element, ErrorType type, String message) {
+    changeState(element, JobRecord.State.FAILED);
+    execution.getIncidents().raise(element, type, message);
+  }
+
+  /** Moves the deadline of the job's lease, which is then no longer offered to its gateway. */
+  public void extendLease(Element element, long timeoutMillis) {
+    long leaseId = element.getRecord().getJob().getSequence();
+    putLease(element, LeaseRecord.newBuilder().setLeaseId(leaseId), timeoutMillis);
+  }
+
+  /** Leases the job of a backlog entry, unless it has left the backlog since the entry was read. */
+  public void leaseFromBacklog(KeyValue entry, JobConsumer consumer) {
+    Element element =
+        execution.getState().findElement(Records.parse(ElementRef.parser(), entry.value()));
+    if (isInState(element, JobRecord.State.ACTIVATABLE, KeyBuilder.readLastLong(entry.key()))) {
+      leaseJob(requireNonNull(element), consumer);
+    }
+  }
+
+  /** Makes the job of a due lease entry activatable, unless that lease has ended or changed. */
+  public void expireLease(KeyValue entry) {
+    LeaseRecord lease = Records.parse(LeaseRecord.parser(), entry.value());
+    Element element = execution.getState().findElement(lease.getJob());
+    if (element != null
+        && isInState(element, JobRecord.State.LEASED, lease.getLeaseId())
+        && element.getRecord().getJob().getDeadlineMillis() == DueIndex.getDueMillis(entry.key())) {
+      activateJob(element);
+    }
+  }
+
+  /** Returns whether {@code element} is live and its job has this state and sequence. */
+  public static boolean isInState(@Nullable Element element, JobRecord.State state, long sequence) {
+    return element != null
+        && element.getRecord().hasJob()
+        && element.getRecord().getJob().getState() == state
+        && element.getRecord().getJob().getSequence() == sequence
+        && element.isLive();
+  }
+
+  void deleteJob(Element element) {
+    if (element.getRecord().hasJob()) {
+      deleteIndexEntry(element);
+      element.getRecord().clearJob();
+    }
+  }
+
+  void dispatchActivatableJobs() {
+    JobDispatcher dispatcher = execution.getServices().jobDispatcher();
+    Map<String, List<JobConsumer>> reservedByType = new HashMap<>();
+    int leaseCount = 0;
+    for (Element element : List.copyOf(activatable)) {
+      JobRecord.Builder job = element.getRecord().getJobBuilder();
+      List<JobConsumer> reserved =
+          reservedByType.computeIfAbsent(job.getType(), _ -> new ArrayList<>());
+      boolean mayLease = leaseCount < MAX_DIRECT_LEASE_COUNT && pushedBytes < Limits.BATCH_BYTES;
+      JobConsumer consumer =
+          mayLease && element.isLive() ? dispatcher.selectConsumer(job.getType(), reserved) : null;
+      if (consumer == null) {
+        Transaction transaction = execution.getTransaction();
+        job.setSequence(transaction.generateKey());
+        dispatcher.addToBacklog(transaction, job.getType(), job.getSequence(), element.getRef());
+      } else {
+        leaseCount++;
+        reserved.add(consumer);
+        leaseJob(element, consumer);
+      }
+    }
+  }
+
+  private void leaseJob(Element element, JobConsumer consumer) {
+    JobSubscription subscription = consumer.getSubscription();
+    List<JsonVariable> variables =
+        element.getVariables().collectVisible(subscription.getFetchVariablesList());
+    LeasedJob.Builder job =
+        LeasedJob.newBuilder()
+            .setInstanceKey(element.getProcess().getKey())
+            .setDefinition(element.getDefinition().metadata())
+            .setElementId(element.getNode().getId())
+            .setElementInstanceKey(element.getKey())
+            .setCustomHeaders(ByteString.copyFromUtf8(getHeadersJson(element)))
+            .setRetries(element.getRecord().getJob().getRetries())
+            .setVariables(Records.joinVariables(variables))
+            .addAllTags(element.getInstance().getRecord().getTagsList());
+    int byteCount = job.getVariables().size() + job.getCustomHeaders().size();
+    pushedBytes += byteCount;
+    if (byteCount > MAX_JOB_BYTES) {
+      failJob(
+          element,
+          ErrorType.MESSAGE_SIZE_EXCEEDED,
+          ("The job with key '%d' cannot be activated: its variables and headers have %d bytes, and"
+                  + " the limit is %d. Remove or shrink variables, or make the worker fetch fewer.")
+              .formatted(element.getKey(), byteCount, MAX_JOB_BYTES));
+      return;
+    }
+    LeaseRecord.Builder lease =
+        LeaseRecord.newBuilder()
+            .setLeaseId(execution.getTransaction().generateKey())
+            .setGatewayNodeId(consumer.getGateway().nodeId())
+            .setGatewayIncarnation(consumer.getGateway().incarnation());
+    putLease(element, lease, subscription.getTimeoutMillis());
+    job.getLeaseBuilder()
+        .setJobKey(element.getKey())
+        .setLeaseId(lease.getLeaseId())
+        .setDeadlineMillis(element.getRecord().getJob().getDeadlineMillis());
+    execution.getServices().jobDispatcher().pushJob(execution.getTransaction(), consumer, job);
+  }
+
+  private void putLease(Element element, LeaseRecord.Builder lease, long timeoutMillis) {
+    changeState(element, JobRecord.State.LEASED)
+        .setSequence(lease.getLeaseId())
+        .setDeadlineMillis(addDuration(timeoutMillis));
+    lease.setJob(element.getRef());
+    DueIndex leases = execution.getServices().leases();
+    leases.put(execution.getTransaction(), createLeaseKey(element), lease.build());
+  }
+
+  private JobRecord.Builder changeState(Element element, JobRecord.State state) {
+    deleteIndexEntry(element);
+    return element
+        .getRecord()
+        .getJobBuilder()
+        .setState(state)
+        .clearSequence()
+        .clearDeadlineMillis();
+  }
+
+  private void deleteIndexEntry(Element element) {
+    Transaction transaction = execution.getTransaction();
+    JobRecord job = element.getRecord().getJob();
+    switch (job.getState()) {
+      case ACTIVATABLE -> {
+        if (!activatable.remove(element)) {
+          transaction.delete(
+              JobDispatcher.createBacklogKey(
+                  transaction.getSlot(), job.getType(), job.getSequence()));
+        }
+      }
+      case LEASED -> transaction.delete(createLeaseKey(element));
+      case BACKING_OFF ->
+          execution.getDueTasks().cancelJobBackoff(element, job.getDeadlineMillis());
+      default -> {}
+    }
+  }
+
+  private ByteString createLeaseKey(Element element) {
+    long deadlineMillis = element.getRecord().getJob().getDeadlineMillis();
+    int slot = execution.getTransaction().getSlot();
+    return execution
+        .getServices()
+        .leases()
+        .startKey(slot, deadlineMillis)
+        .addLong(element.getKey())
+        .build();
+  }
+
+  private long addDuration(long durationMillis) {
+    return execution.getTimeMillis() + Durations.clampMillis(durationMillis);
+  }
+
+  private static String getHeadersJson(Element element) {
+    String evaluated = element.getRecord().getJob().getHeadersJson();
+    if (!evaluated.isEmpty()) {
+      return evaluated;
+    }
+    return switch (element.getNode()) {
+      case JobTask task -> task.getJob().headersJson();
+      case ThrowEvent event
+          when event.getDefinition() instanceof EventDefinition.MessageJob message ->
+          message.job().headersJson();
+      default -> throw new IllegalStateException(element + " has no job definition");
+    };
+  }
+}

@@ -1,0 +1,83 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.bpmn.model.BpmnElement;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.InclusiveGateway;
+import io.tierflow.bpmn.model.ParallelGateway;
+import io.tierflow.bpmn.model.SequenceFlow;
+import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.IndexCount;
+import io.tierflow.engine.state.Element;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The tokens that wait at a scope's parallel and inclusive gateways. */
+public final class Joins {
+  private Joins() {}
+
+  /** Returns whether the flow's target is to be activated now; otherwise the token waits. */
+  static boolean acceptToken(Element scope, SequenceFlow flow) {
+    FlowNode target = flow.getTarget();
+    boolean isJoin = target instanceof ParallelGateway || target instanceof InclusiveGateway;
+    if (!isJoin || target.getIncoming().size() == 1) {
+      return true;
+    }
+    addTokens(scope, flow, 1);
+    if (!target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {
+      return false;
+    }
+    consumeTokens(scope, target);
+    return true;
+  }
+
+  /** Consumes the tokens of an inclusive gateway that expects no more, and returns it, or null. */
+  public static @Nullable InclusiveGateway takeReadyInclusiveGateway(Element scope) {
+    for (IndexCount tokens : scope.getRecord().getJoinTokensList()) {
+      if (getFlow(scope, tokens).getTarget() instanceof InclusiveGateway gateway
+          && !expectsToken(scope, gateway)) {
+        consumeTokens(scope, gateway);
+        return gateway;
+      }
+    }
+    return null;
+  }
+
+  private static boolean expectsToken(Element scope, InclusiveGateway gateway) {
+    for (IndexCount tokens : scope.getRecord().getJoinTokensList()) {
+      if (isAwaited(scope, gateway, getFlow(scope, tokens))) {
+        return true;
+      }
+    }
+    for (Element child = scope.findFirstChild(); child != null; child = child.findNextSibling()) {
+      if (isAwaited(scope, gateway, child.getNode())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A token is awaited if it can reach an incoming flow without a token, and none with one. */
+  private static boolean isAwaited(Element scope, InclusiveGateway gateway, BpmnElement position) {
+    List<SequenceFlow> reachable =
+        gateway.getIncoming().stream().filter(flow -> gateway.canReach(position, flow)).toList();
+    return !reachable.isEmpty() && reachable.stream().noneMatch(flow -> hasToken(scope, flow));
+  }
+
+  private static void consumeTokens(Element scope, FlowNode gateway) {
+    gateway.getIncoming().forEach(incoming -> addTokens(scope, incoming, -1));
+  }
+
+  private static boolean hasToken(Element scope, SequenceFlow flow) {
+    return IndexCounts.contains(scope.getRecord().getJoinTokensList(), flow.getIndex());
+  }
+
+  private static void addTokens(Element scope, SequenceFlow flow, int delta) {
+    ElementRecord.Builder record = scope.getRecord();
+    List<IndexCount> tokens = IndexCounts.add(record.getJoinTokensList(), flow.getIndex(), delta);
+    record.clearJoinTokens().addAllJoinTokens(tokens);
+  }
+
+  private static SequenceFlow getFlow(Element scope, IndexCount tokens) {
+    return (SequenceFlow) scope.getDefinition().process().getElement(tokens.getIndex());
+  }
+}

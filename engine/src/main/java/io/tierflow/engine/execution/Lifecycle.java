@@ -1,0 +1,103 @@
+package io.tierflow.engine.execution;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.schema.InstanceRecord;
+import io.tierflow.engine.state.Definition;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and ends root instances. */
+public final class Lifecycle {
+  private final Execution execution;
+
+  Lifecycle(Execution execution) {
+    this.execution = execution;
+  }
+
+  /**
+   * Creates an instance and schedules its activation.
+   *
+   * @param eventIndex the start event, or 0 for the one without a trigger
+   * @param placementKey a correlation key of this slot, or the empty string
+   * @param eventVariables the variables of the start event's message or signal
+   */
+  public Instance startInstance(
+      Definition definition, int eventIndex, String placementKey, ByteString eventVariables) {
+    Instance instance = execution.getState().createInstance(definition, placementKey);
+    Element root = instance.getRoot();
+    root.getRecord().setStartEventIndex(eventIndex).setStartVariables(eventVariables);
+    execution.getState().getBudget().chargeBytes(eventVariables.size());
+    execution.getInterpreter().schedule(root);
+    return instance;
+  }
+
+  /** Returns the attributes of a root or called process, without variables and elements. */
+  public static InstanceView.Builder describeProcess(Element process) {
+    InstanceRecord.Builder instance = process.getInstance().getRecord();
+    return InstanceView.newBuilder()
+        .setInstanceKey(process.getKey())
+        .setDefinition(process.getDefinition().metadata())
+        .setStartTimeMillis(process.getRecord().getStartTimeMillis())
+        .setParentInstanceKey(process.isRoot() ? 0 : process.getParent().getProcess().getKey())
+        .setBusinessId(instance.getBusinessId())
+        .addAllTags(instance.getTagsList());
+  }
+
+  /** Returns the stored outcome of an instance that was created with {@code store_result}. */
+  public @Nullable Response findResult(long instanceKey) {
+    ByteString key = execution.getState().startKey(RecordKind.RESULT).addLong(instanceKey).build();
+    return execution.getState().read(key, Response.parser());
+  }
+
+  /** Called just before {@code root} is removed. */
+  void endInstance(Element root, boolean isCompleted) {
+    Instance instance = root.getInstance();
+    if (instance.getRecord().getHoldsStartLock()) {
+      Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
+      execution.getCorrelator().releaseStartLock(mailbox, root.getDefinition().getProcessId());
+    }
+    if (!instance.getRecord().getStoreResult()) {
+      return;
+    }
+    long key = root.getKey();
+    Response result = isCompleted ? createResult(root) : createCancellation(key);
+    execution
+        .getDueTasks()
+        .putExpiring(RecordKind.RESULT.createKey(key), result, Limits.REQUEST_RETENTION_MILLIS);
+    ResultWaiters waiters = execution.getServices().resultWaiters();
+    execution.getTransaction().afterSuccess(() -> waiters.answerWaiters(key, result));
+  }
+
+  private static Response createResult(Element root) {
+    List<String> names = root.getInstance().getRecord().getResultVariablesList();
+    ByteString variables = Records.joinVariables(root.getVariables().collectVisible(names));
+    if (variables.size() > Limits.MAX_PAYLOAD_BYTES) {
+      return Response.newBuilder()
+          .setStatus(Response.Status.FAILED_PRECONDITION)
+          .setErrorMessage(
+              "Process instance %d completed, but its variables have %d bytes and the limit is %d"
+                  .formatted(root.getKey(), variables.size(), Limits.MAX_PAYLOAD_BYTES))
+          .build();
+    }
+    return Response.newBuilder()
+        .setKey(root.getKey())
+        .setInstance(describeProcess(root).setCompleted(true).setVariables(variables))
+        .build();
+  }
+
+  private static Response createCancellation(long instanceKey) {
+    return Response.newBuilder()
+        .setStatus(Response.Status.NOT_FOUND)
+        .setErrorMessage("Process instance " + instanceKey + " was cancelled before it completed")
+        .build();
+  }
+}

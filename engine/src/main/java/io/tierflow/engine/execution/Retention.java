@@ -1,0 +1,92 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.engine.schema.ChannelRecord;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.MessageLog;
+
+/**
+ * Purges expired messages. A channel with a subscriber is purged by its next publish, at no extra
+ * mutation. Only a channel without one, or with much data, gets a cleanup task.
+ */
+final class Retention {
+  /** Covers the usual lag of the purge watermark, so that most tasks succeed at once. */
+  private static final long TASK_DELAY_MILLIS = 10_000;
+
+  private static final long MAX_LINGERING_KIBIBYTES = 32;
+
+  private final Execution execution;
+
+  Retention(Execution execution) {
+    this.execution = execution;
+  }
+
+  /**
+   * Must precede any matching in the transaction, whose deliveries the limit does not yet cover.
+   */
+  void purge(Channel channel) {
+    channel.getLog().purge(getPurgeLimitMillis(channel));
+    if (channel.getRecord().getRequestRecordsUntilMillis() <= execution.getTimeMillis()) {
+      channel.getRecord().clearRequestRecordsUntilMillis();
+    }
+  }
+
+  void cleanUp(Channel channel, long dueMillis) {
+    if (channel.getRecord().getCleanupDueMillis() == dueMillis) {
+      channel.getRecord().clearCleanupDueMillis();
+      purge(channel);
+    }
+  }
+
+  void expirePage(Channel channel, long page) {
+    long purgeTimeMillis = channel.getLog().expireIndexedPage(page, getPurgeLimitMillis(channel));
+    if (purgeTimeMillis != 0) {
+      schedulePageExpiry(channel, page, purgeTimeMillis);
+    }
+  }
+
+  /** Seals a full tail and schedules the tasks that the channel needs. */
+  void prepareForSave(Channel channel) {
+    MessageLog log = channel.getLog();
+    MessageLog.IndexedPage page = log.sealFullTail();
+    if (page != null) {
+      schedulePageExpiry(channel, page.number(), page.purgeTimeMillis());
+    }
+    ChannelRecord.Builder record = channel.getRecord();
+    if (record.getCleanupDueMillis() != 0
+        || (channel.hasSubscribers() && log.getSummarizedKibibytes() <= MAX_LINGERING_KIBIBYTES)) {
+      return;
+    }
+    long purgeTimeMillis =
+        Math.max(log.getPurgeTimeMillis(), record.getRequestRecordsUntilMillis());
+    if (purgeTimeMillis != 0) {
+      record.setCleanupDueMillis(computeDueMillis(purgeTimeMillis));
+      DueTask.Builder task = DueTask.newBuilder().setCleanup(channel.getRef());
+      execution.getDueTasks().schedule(record.getCleanupDueMillis(), task);
+    }
+  }
+
+  private void schedulePageExpiry(Channel channel, long page, long purgeTimeMillis) {
+    DueTask.Builder task = DueTask.newBuilder().setPageExpiry(channel.getRef()).setIndex(page);
+    execution.getDueTasks().schedule(computeDueMillis(purgeTimeMillis), task);
+  }
+
+  /** While the watermark stands still, each attempt doubles the time since the purge was due. */
+  private long computeDueMillis(long purgeTimeMillis) {
+    long nowMillis = execution.getTimeMillis();
+    return Math.max(purgeTimeMillis, 2 * nowMillis - purgeTimeMillis) + TASK_DELAY_MILLIS;
+  }
+
+  /**
+   * The partition's own bound applies as well, because the watermark may not yet reflect a delivery
+   * that has just become pending.
+   */
+  private long getPurgeLimitMillis(Channel channel) {
+    if (channel.getRecord().getMatchScheduled()) {
+      return 0;
+    }
+    EngineServices services = execution.getServices();
+    long boundMillis = Math.min(execution.getTimeMillis(), services.outbox().getPurgeBoundMillis());
+    return Math.min(boundMillis, services.host().getPurgeWatermarkMillis());
+  }
+}

@@ -1,0 +1,97 @@
+package io.tierflow.engine.execution;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.StartEvent;
+import io.tierflow.bpmn.timer.TimerSchedule;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.StartTimersRecord;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.Definition;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Slots;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The timer start events of a process id, which live in the slot of that id. */
+public final class StartTimers {
+  private static final Logger LOG = LoggerFactory.getLogger(StartTimers.class);
+
+  private final Execution execution;
+  private final String processId;
+  private final ByteString storageKey;
+  private final StartTimersRecord.Builder record;
+
+  public StartTimers(Execution execution, String processId) {
+    this.execution = execution;
+    this.processId = processId;
+    this.storageKey =
+        execution.getState().startKey(RecordKind.START_TIMERS).addString(processId).build();
+    StartTimersRecord stored = execution.getState().read(storageKey, StartTimersRecord.parser());
+    this.record = stored == null ? StartTimersRecord.newBuilder() : stored.toBuilder();
+  }
+
+  public static int getSlot(String processId) {
+    return Slots.getSlotOfCorrelationKey(processId);
+  }
+
+  /** Replaces the timers if they belong to an older version than the latest. */
+  public void reconcile() {
+    Definition latest = execution.getState().getDefinitions().findLatest(processId);
+    if (latest == null || latest.getKey() == record.getDefinitionKey()) {
+      return;
+    }
+    for (TimerRecord timer : record.getTimersList()) {
+      execution.getDueTasks().cancelTimer(record.getOwnerKey(), timer);
+    }
+    record.clearTimers().setDefinitionKey(latest.getKey());
+    record.setOwnerKey(execution.getTransaction().generateKey());
+    long nowMillis = execution.getTimeMillis();
+    for (StartEvent event : latest.process().getStartEvents()) {
+      if (event.getDefinition() instanceof EventDefinition.Timer timer) {
+        try {
+          TimerSchedule schedule = timer.timer().evaluate(VariableLookup.EMPTY, nowMillis);
+          addTimer(Timers.createTimer(event, schedule, nowMillis));
+        } catch (EvaluationException e) {
+          LOG.error("{} of definition {} has no valid timer", event, latest.getKey(), e);
+        }
+      }
+    }
+    save();
+  }
+
+  void fireTimer(int eventIndex) {
+    long definitionKey = record.getDefinitionKey();
+    reconcile();
+    if (definitionKey != record.getDefinitionKey()) {
+      return;
+    }
+    List<TimerRecord> timers = List.copyOf(record.getTimersList());
+    record.clearTimers();
+    for (TimerRecord timer : timers) {
+      if (timer.getEventIndex() == eventIndex) {
+        addTimer(Timers.advanceTimer(timer, execution.getTimeMillis()));
+      } else {
+        record.addTimers(timer);
+      }
+    }
+    save();
+    Definition definition = execution.getState().getDefinitions().getDefinition(definitionKey);
+    execution.getLifecycle().startInstance(definition, eventIndex, "", ByteString.EMPTY);
+  }
+
+  private void addTimer(TimerRecord timer) {
+    if (timer.getDueMillis() != TimerSchedule.NEVER) {
+      record.addTimers(timer);
+      DueTask.Builder task = DueTask.newBuilder().setStartTimerProcessId(processId);
+      execution.getDueTasks().scheduleTimer(record.getOwnerKey(), timer, task);
+    }
+  }
+
+  private void save() {
+    execution.getTransaction().put(storageKey, record.build().toByteString());
+  }
+}

@@ -1,0 +1,189 @@
+package io.tierflow.engine.request;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Lifecycle;
+import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.schema.InstanceRef;
+import io.tierflow.engine.state.Definition;
+import io.tierflow.engine.state.Definitions;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.schema.AwaitResult;
+import io.tierflow.protocol.schema.CancelInstance;
+import io.tierflow.protocol.schema.CompleteUserTask;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.ResolveIncident;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SetVariables;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that create or change a process instance, other than those of job workers. */
+final class InstanceCommands {
+  private static final String INSTANCE = "process instance";
+
+  private final Execution execution;
+
+  InstanceCommands(Execution execution) {
+    this.execution = execution;
+  }
+
+  Response createInstance(CreateInstance command) throws Rejection {
+    Definition definition = getDefinition(command);
+    if (definition.process().getNoneStartEvent() == null) {
+      throw Rejection.createInvalidState(
+          "create an instance of",
+          "process definition",
+          definition.getKey(),
+          "it has no none start event");
+    }
+    String placementKey = command.getPlacementKey();
+    boolean isPlaced = execution.getState().ownsCorrelationKey(placementKey);
+    Instance instance =
+        execution
+            .getLifecycle()
+            .startInstance(definition, 0, isPlaced ? placementKey : "", ByteString.EMPTY);
+    instance
+        .getRecord()
+        .setStoreResult(command.getStoreResult())
+        .addAllResultVariables(command.getFetchVariablesList())
+        .setBusinessId(command.getBusinessId())
+        .addAllTags(command.getTagsList());
+    Element root = instance.getRoot();
+    root.getVariables().setLocal(Records.splitVariables(command.getVariables()));
+    execution.runUntilIdle();
+    if (command.getStoreResult() && root.isRemoved()) {
+      return requireNonNull(execution.getLifecycle().findResult(root.getKey()));
+    }
+    return Response.newBuilder()
+        .setKey(root.getKey())
+        .setInstance(Lifecycle.describeProcess(root))
+        .build();
+  }
+
+  /** Returns null if the call now waits for the instance to end. */
+  @Nullable Response awaitResult(GatewayId gateway, long callId, AwaitResult command)
+      throws Rejection {
+    long key = command.getInstanceKey();
+    Instance instance =
+        Keys.getSlot(key) == execution.getTransaction().getSlot()
+            ? execution
+                .getState()
+                .findInstance(InstanceRef.newBuilder().setInstanceKey(key).build())
+            : null;
+    if (instance == null || instance.getKey() != key || !instance.getRecord().getStoreResult()) {
+      Response result = execution.getLifecycle().findResult(key);
+      if (result == null) {
+        throw Rejection.createNotFound("await the result of", INSTANCE, key);
+      }
+      return result;
+    }
+    ResultWaiters waiters = execution.getServices().resultWaiters();
+    if (waiters.isFull()) {
+      throw new Rejection(Response.Status.OVERLOADED, "Too many calls wait for a result");
+    }
+    execution.getTransaction().afterSuccess(() -> waiters.addWaiter(gateway, callId, command));
+    return null;
+  }
+
+  Response cancelInstance(CancelInstance command) throws Rejection {
+    long key = command.getInstanceKey();
+    Element process = execution.getState().findLiveElement(key);
+    if (process == null || !process.isProcess()) {
+      throw Rejection.createNotFound("cancel", INSTANCE, key);
+    }
+    if (!process.isRoot()) {
+      throw Rejection.createInvalidState(
+          "cancel",
+          INSTANCE,
+          key,
+          "a call activity created it. Cancel the root instance '"
+              + process.getInstance().getKey()
+              + "' instead");
+    }
+    execution.getInterpreter().terminate(process);
+    return Response.getDefaultInstance();
+  }
+
+  Response setVariables(SetVariables command) throws Rejection {
+    Element element = execution.getState().findLiveElement(command.getElementInstanceKey());
+    if (element == null) {
+      throw Rejection.createNotFound(
+          "update the variables of", "element instance", command.getElementInstanceKey());
+    }
+    List<JsonVariable> variables = Records.splitVariables(command.getVariables());
+    if (command.getLocal()) {
+      element.getVariables().setLocal(variables);
+    } else {
+      element.getVariables().merge(variables);
+    }
+    return Response.newBuilder().setKey(execution.getTransaction().generateKey()).build();
+  }
+
+  Response resolveIncident(ResolveIncident command) throws Rejection {
+    long key = command.getIncidentKey();
+    IncidentRecord incident = execution.getIncidents().find(key);
+    Element element =
+        incident == null
+            ? null
+            : execution.getState().findLiveElement(incident.getView().getElementInstanceKey());
+    if (element == null) {
+      throw Rejection.createNotFound("resolve", "incident", key);
+    }
+    if (element.getRecord().hasJob() && element.getRecord().getJob().getRetries() <= 0) {
+      throw Rejection.createInvalidState(
+          "resolve",
+          "incident",
+          key,
+          "the job with key '"
+              + element.getKey()
+              + "' has no retries left. Update its retries first");
+    }
+    execution.getIncidents().resolve(element);
+    return Response.getDefaultInstance();
+  }
+
+  Response completeUserTask(CompleteUserTask command) throws Rejection {
+    Element element = execution.getState().findLiveElement(command.getUserTaskKey());
+    if (element == null
+        || !element.getRecord().getUserTask()
+        || element.getRecord().getState() != ElementRecord.State.ACTIVE) {
+      throw Rejection.createNotFound("complete", "user task", command.getUserTaskKey());
+    }
+    execution.getTransaction().delete(RecordKind.USER_TASK.createKey(element.getKey()));
+    element.getRecord().clearUserTask();
+    execution.getInterpreter().complete(element, Records.splitVariables(command.getVariables()));
+    return Response.getDefaultInstance();
+  }
+
+  private Definition getDefinition(CreateInstance command) throws Rejection {
+    Definitions definitions = execution.getState().getDefinitions();
+    Definition definition;
+    String selector = "process ID '" + command.getProcessId() + "'";
+    if (command.getDefinitionKey() != 0) {
+      definition = definitions.findByKey(command.getDefinitionKey());
+      selector = "key '" + command.getDefinitionKey() + "'";
+    } else if (command.getVersion() > 0) {
+      definition = definitions.findByVersion(command.getProcessId(), command.getVersion());
+      selector += " and version '" + command.getVersion() + "'";
+    } else {
+      definition = definitions.findLatest(command.getProcessId());
+    }
+    if (definition == null) {
+      throw new Rejection(
+          Response.Status.NOT_FOUND,
+          "Expected to find process definition with " + selector + ", but none found");
+    }
+    return definition;
+  }
+}

@@ -1,0 +1,74 @@
+package io.tierflow.engine.request;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Lifecycle;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.GetInstance;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.Response;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes a running instance with its variables, and a bounded number of its elements. */
+final class InstanceQuery {
+  private static final int MAX_ELEMENT_COUNT = 200;
+
+  private final Execution execution;
+  private int variableBytes;
+
+  InstanceQuery(Execution execution) {
+    this.execution = execution;
+  }
+
+  Response getInstance(GetInstance query) throws Rejection {
+    Element process = execution.getState().findLiveElement(query.getInstanceKey());
+    if (process == null || !process.isProcess()) {
+      throw Rejection.createNotFound("get", "process instance", query.getInstanceKey());
+    }
+    InstanceView.Builder view =
+        Lifecycle.describeProcess(process).setVariables(joinLocalVariables(process));
+    addChildren(view, process);
+    return Response.newBuilder().setKey(process.getKey()).setInstance(view).build();
+  }
+
+  /** A called instance is listed as an element, and its own elements are not. */
+  private void addChildren(InstanceView.Builder view, Element scope) {
+    Element child = scope.findFirstChild();
+    while (child != null && view.getActiveElementsCount() < MAX_ELEMENT_COUNT) {
+      child.indexKey();
+      view.addActiveElementsBuilder()
+          .setElementInstanceKey(child.getKey())
+          .setElementId(child.getNode().getId())
+          .setElementType(child.getNode().getTypeName())
+          .setLocalVariables(child.isProcess() ? ByteString.EMPTY : joinLocalVariables(child))
+          .setJobKey(child.getRecord().hasJob() ? child.getKey() : 0);
+      long incidentKey = child.getRecord().getIncidentKey();
+      if (incidentKey != 0) {
+        view.addIncidents(requireNonNull(execution.getIncidents().find(incidentKey)).getView());
+      }
+      if (!child.isProcess()) {
+        addChildren(view, child);
+      }
+      child = child.findNextSibling();
+    }
+  }
+
+  /** Omits the variables that would make the response exceed the payload limit. */
+  private ByteString joinLocalVariables(Element element) {
+    List<JsonVariable> included = new ArrayList<>();
+    for (JsonVariable variable : element.getVariables().collectLocal()) {
+      int byteCount = variable.name().length() + variable.value().length;
+      if (variableBytes + byteCount <= Limits.MAX_PAYLOAD_BYTES) {
+        variableBytes += byteCount;
+        included.add(variable);
+      }
+    }
+    return Records.joinVariables(included);
+  }
+}

@@ -1,0 +1,123 @@
+package io.tierflow.engine.request;
+
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.engine.execution.ErrorType;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Jobs;
+import io.tierflow.engine.schema.JobRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ReturnJob;
+import io.tierflow.protocol.schema.ThrowError;
+import io.tierflow.protocol.schema.UpdateJob;
+import java.util.List;
+
+/** The commands of job workers. A command names only the job, so any worker may send it. */
+final class JobCommands {
+  private static final String ENTITY = "job";
+  private static final Response OK = Response.getDefaultInstance();
+
+  private final Execution execution;
+
+  JobCommands(Execution execution) {
+    this.execution = execution;
+  }
+
+  Response completeJob(CompleteJob command) throws Rejection {
+    Element element = getJob("complete", command.getJobKey());
+    if (element.getRecord().getJob().getState() == JobRecord.State.FAILED) {
+      throw createStateRejection("complete", element);
+    }
+    execution.getInterpreter().complete(element, Records.splitVariables(command.getVariables()));
+    return OK;
+  }
+
+  Response failJob(FailJob command) throws Rejection {
+    Element element = getLeasedJob("fail", command.getJobKey());
+    element.getVariables().setLocal(Records.splitVariables(command.getVariables()));
+    element.getRecord().getJobBuilder().setRetries(command.getRetries());
+    if (command.getRetries() <= 0) {
+      String message =
+          command.getErrorMessage().isEmpty() ? "No more retries left." : command.getErrorMessage();
+      execution.getJobs().failJob(element, ErrorType.JOB_NO_RETRIES, message);
+    } else if (command.getRetryBackoffMillis() > 0) {
+      execution.getJobs().delayJob(element, command.getRetryBackoffMillis());
+    } else {
+      execution.getJobs().activateJob(element);
+    }
+    return OK;
+  }
+
+  Response throwError(ThrowError command) throws Rejection {
+    Element element = getLeasedJob("throw an error for", command.getJobKey());
+    List<JsonVariable> variables = Records.splitVariables(command.getVariables());
+    if (!execution.getEvents().throwError(element, command.getErrorCode(), variables)) {
+      String message =
+          "Expected to throw an error event with the code '%s' with message '%s', but it was not caught"
+              .formatted(command.getErrorCode(), command.getErrorMessage());
+      execution.getJobs().failJob(element, ErrorType.UNHANDLED_ERROR_EVENT, message);
+    }
+    return OK;
+  }
+
+  /** Without a change, this only tells whether the job is leased. */
+  Response updateJob(UpdateJob command) throws Rejection {
+    if (command.hasRetries() && command.getRetries() < 1) {
+      throw new Rejection(
+          Response.Status.INVALID_ARGUMENT,
+          "Expected to update job with key '%d' to a positive number of retries, but got %d"
+              .formatted(command.getJobKey(), command.getRetries()));
+    }
+    Element element =
+        command.hasRetries() && !command.hasTimeoutMillis()
+            ? getJob("update", command.getJobKey())
+            : getLeasedJob("update", command.getJobKey());
+    if (command.hasRetries()) {
+      element.getRecord().getJobBuilder().setRetries(command.getRetries());
+    }
+    if (command.hasTimeoutMillis()) {
+      execution.getJobs().extendLease(element, command.getTimeoutMillis());
+    }
+    return OK;
+  }
+
+  Response returnJob(ReturnJob command) {
+    Element element = execution.getState().findLiveElement(command.getJobKey());
+    if (element != null && Jobs.isInState(element, JobRecord.State.LEASED, command.getLeaseId())) {
+      execution.getJobs().activateJob(element);
+    }
+    return OK;
+  }
+
+  private Element getJob(String intent, long jobKey) throws Rejection {
+    Element element = execution.getState().findLiveElement(jobKey);
+    if (element == null || !element.getRecord().hasJob()) {
+      throw Rejection.createNotFound(intent, ENTITY, jobKey);
+    }
+    return element;
+  }
+
+  private Element getLeasedJob(String intent, long jobKey) throws Rejection {
+    Element element = getJob(intent, jobKey);
+    if (element.getRecord().getJob().getState() != JobRecord.State.LEASED) {
+      throw createStateRejection(intent, element);
+    }
+    return element;
+  }
+
+  private static Rejection createStateRejection(String intent, Element element) {
+    String cause =
+        switch (element.getRecord().getJob().getState()) {
+          case FAILED ->
+              "it has failed and has the incident with key '"
+                  + element.getRecord().getIncidentKey()
+                  + "'";
+          case BACKING_OFF -> "it has failed and waits for its retry backoff";
+          default -> "it is not activated";
+        };
+    return Rejection.createInvalidState(intent, ENTITY, element.getKey(), cause);
+  }
+}

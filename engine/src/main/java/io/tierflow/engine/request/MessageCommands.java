@@ -1,0 +1,132 @@
+package io.tierflow.engine.request;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.execution.Correlator;
+import io.tierflow.engine.execution.Durations;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.schema.ChannelRecord;
+import io.tierflow.engine.schema.MessageRecord;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Messages;
+import io.tierflow.protocol.schema.BroadcastSignal;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+
+/** Publishes messages and signals. An ordinary publish uses its log entry as request record. */
+final class MessageCommands {
+  private final Execution execution;
+  private final Request request;
+
+  MessageCommands(Execution execution, Request request) {
+    this.execution = execution;
+    this.request = request;
+  }
+
+  /** Returns whether the request's success is recorded in the message log and nowhere else. */
+  boolean isRecordedInLog() {
+    return request.hasPublishMessage()
+        && request.hasRequestId()
+        && !request.getRequestId().getClientSupplied()
+        && !request.getPublishMessage().getRequireCorrelation();
+  }
+
+  /** Returns whether a rejected retry on this publish's channel may have left a request record. */
+  boolean mayHaveRequestRecord() {
+    return getChannel().getRecord().getRequestRecordsUntilMillis() > execution.getTimeMillis();
+  }
+
+  void noteRequestRecord() {
+    ChannelRecord.Builder channel = getChannel().getRecord();
+    channel.setRequestRecordsUntilMillis(
+        Math.max(channel.getRequestRecordsUntilMillis(), RequestRecords.getExpiryMillis(request)));
+  }
+
+  Response publishMessage() throws Rejection {
+    PublishMessage command = request.getPublishMessage();
+    if (command.getName().isEmpty()) {
+      throw new Rejection(
+          Response.Status.INVALID_ARGUMENT, "Expected a message name, but it is empty");
+    }
+    Channel channel = getChannel();
+    MessageRecord.Builder message = createMessage(command);
+    List<MessageRecord> candidates = channel.getLog().findDuplicateCandidates(message.build());
+    for (MessageRecord candidate : candidates) {
+      if (isRecordedInLog() && candidate.getRequestId().equals(message.getRequestId())) {
+        return Response.newBuilder().setKey(candidate.getKey()).build();
+      }
+    }
+    for (MessageRecord candidate : candidates) {
+      if (!command.getMessageId().isEmpty()
+          && candidate.getMessageId().equals(command.getMessageId())
+          && Messages.getExpiryMillis(candidate) > execution.getTimeMillis()) {
+        throw new Rejection(
+            Response.Status.ALREADY_EXISTS,
+            "Expected to publish a new message with id '%s', but a message with that id was already published"
+                .formatted(command.getMessageId()));
+      }
+    }
+    return command.getRequireCorrelation()
+        ? correlateMessage(channel, message)
+        : Response.newBuilder().setKey(execution.getCorrelator().publish(channel, message)).build();
+  }
+
+  Response broadcastSignal() {
+    BroadcastSignal command = request.getBroadcastSignal();
+    Channel channel =
+        execution.getState().getMailbox(command.getName()).getChannel(Channel.SIGNAL_NAME);
+    MessageRecord.Builder signal =
+        MessageRecord.newBuilder()
+            .setPublishTimeMillis(execution.getTimeMillis())
+            .setVariables(command.getVariables());
+    return Response.newBuilder().setKey(execution.getCorrelator().publish(channel, signal)).build();
+  }
+
+  private Response correlateMessage(Channel channel, MessageRecord.Builder message)
+      throws Rejection {
+    Correlator correlator = execution.getCorrelator();
+    long subscribedKey =
+        channel.getGroups().stream()
+            .filter(group -> group.getFirstSubscriberKey() != 0)
+            .mapToLong(group ->
+                PageQuery.getInstanceKey(channel.getSubscriber(group.getFirstSubscriberKey())))
+            .findFirst()
+            .orElse(0);
+    if (subscribedKey == 0 && !correlator.canStartInstance(channel)) {
+      throw new Rejection(
+          Response.Status.NOT_FOUND,
+          "Expected to find a subscription for the message with name '%s' and correlation key '%s', but none was found"
+              .formatted(channel.getName(), channel.getMailbox().getCorrelationKey()));
+    }
+    Response.Builder response = Response.newBuilder().setKey(correlator.publish(channel, message));
+    execution.runUntilIdle();
+    long startedKey = correlator.getStartedInstanceKey();
+    response.getInstanceBuilder().setInstanceKey(startedKey == 0 ? subscribedKey : startedKey);
+    return response.build();
+  }
+
+  private MessageRecord.Builder createMessage(PublishMessage command) {
+    long nowMillis = execution.getTimeMillis();
+    long timeToLiveMillis = command.getRequireCorrelation() ? 0 : command.getTimeToLiveMillis();
+    MessageRecord.Builder message =
+        MessageRecord.newBuilder()
+            .setPublishTimeMillis(nowMillis)
+            .setTimeToLiveMillis(Durations.clampMillis(timeToLiveMillis))
+            .setMessageId(command.getMessageId())
+            .setVariables(command.getVariables());
+    if (isRecordedInLog()) {
+      message.setRequestId(ByteString.copyFrom(RequestRecords.encodeId(request.getRequestId())));
+      message.setRequestRetentionMillis(RequestRecords.getExpiryMillis(request) - nowMillis);
+    }
+    return message;
+  }
+
+  private Channel getChannel() {
+    PublishMessage command = request.getPublishMessage();
+    return execution
+        .getState()
+        .getMailbox(command.getCorrelationKey())
+        .getChannel(command.getName());
+  }
+}

@@ -1,0 +1,119 @@
+package io.tierflow.engine.request;
+
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches a request, unless an earlier attempt's response is stored, and answers it. */
+public final class RequestExecutor {
+  private final Execution execution;
+  private final RequestRecords records;
+  private final GatewayId gateway;
+  private final Request request;
+
+  public RequestExecutor(
+      Execution execution, RequestRecords records, GatewayId gateway, Request request) {
+    this.execution = execution;
+    this.records = records;
+    this.gateway = gateway;
+    this.request = request;
+  }
+
+  public void execute() {
+    Response response = request.hasRequestId() ? executeOnce() : executeCommand();
+    execution.finish();
+    if (response != null) {
+      execution.getTransaction().afterSuccess(() -> sendResponse(response));
+    }
+  }
+
+  private @Nullable Response executeOnce() {
+    if (RequestRecords.getExpiryMillis(request) <= execution.getTimeMillis()) {
+      return new Rejection(
+              Response.Status.REQUEST_EXPIRED,
+              "The request was issued at %d, more than %d ms ago"
+                  .formatted(request.getIssuedAtMillis(), Limits.REQUEST_RETENTION_MILLIS))
+          .toResponse();
+    }
+    prefetchTarget();
+    MessageCommands messages = new MessageCommands(execution, request);
+    boolean isLogged = messages.isRecordedInLog();
+    if (!isLogged || messages.mayHaveRequestRecord()) {
+      Response stored = records.find(execution.getTransaction(), request);
+      if (stored != null) {
+        return stored;
+      }
+    }
+    Response response = executeCommand();
+    if (response == null) {
+      return null;
+    }
+    // A rejected retry is recorded, or else a delayed first attempt could still succeed.
+    if (response.getStatus() == Response.Status.OK ? !isLogged : request.getIsRetry()) {
+      records.put(execution, request, response);
+      if (isLogged) {
+        messages.noteRequestRecord();
+      }
+    }
+    return response;
+  }
+
+  /** Returns null if the response follows later. */
+  private @Nullable Response executeCommand() {
+    JobCommands jobs = new JobCommands(execution);
+    InstanceCommands instances = new InstanceCommands(execution);
+    try {
+      return switch (request.getCommandCase()) {
+        case PUBLISH_MESSAGE -> new MessageCommands(execution, request).publishMessage();
+        case BROADCAST_SIGNAL -> new MessageCommands(execution, request).broadcastSignal();
+        case COMPLETE_JOB -> jobs.completeJob(request.getCompleteJob());
+        case FAIL_JOB -> jobs.failJob(request.getFailJob());
+        case THROW_ERROR -> jobs.throwError(request.getThrowError());
+        case UPDATE_JOB -> jobs.updateJob(request.getUpdateJob());
+        case RETURN_JOB -> jobs.returnJob(request.getReturnJob());
+        case CREATE_INSTANCE -> instances.createInstance(request.getCreateInstance());
+        case AWAIT_RESULT ->
+            instances.awaitResult(gateway, request.getCallId(), request.getAwaitResult());
+        case CANCEL_INSTANCE -> instances.cancelInstance(request.getCancelInstance());
+        case SET_VARIABLES -> instances.setVariables(request.getSetVariables());
+        case RESOLVE_INCIDENT -> instances.resolveIncident(request.getResolveIncident());
+        case COMPLETE_USER_TASK -> instances.completeUserTask(request.getCompleteUserTask());
+        case GET_INSTANCE -> new InstanceQuery(execution).getInstance(request.getGetInstance());
+        case FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS -> {
+          new PageQuery(execution.getServices().host(), request, this::sendResponse)
+              .start(execution);
+          yield null;
+        }
+        case COMMAND_NOT_SET ->
+            throw new Rejection(
+                Response.Status.INVALID_ARGUMENT, "The request's command is unknown");
+      };
+    } catch (Rejection rejection) {
+      return rejection.toResponse();
+    }
+  }
+
+  /** Loads the command's first record in the same round of reads as its request record. */
+  private void prefetchTarget() {
+    Transaction transaction = execution.getTransaction();
+    if (request.hasCompleteJob()) {
+      KeyBuilder key = execution.getState().startKey(RecordKind.PUBLIC_KEY);
+      transaction.prefetch(key.addLong(request.getCompleteJob().getJobKey()).build());
+    } else if (request.getCreateInstance().hasPlacementKey()) {
+      String placementKey = request.getCreateInstance().getPlacementKey();
+      transaction.prefetch(Mailbox.createStorageKey(transaction.getSlot(), placementKey));
+    }
+  }
+
+  private void sendResponse(Response response) {
+    Response addressed = response.toBuilder().setCallId(request.getCallId()).build();
+    execution.getServices().host().sendResponse(gateway, addressed);
+  }
+}

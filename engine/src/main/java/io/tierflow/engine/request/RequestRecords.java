@@ -1,0 +1,79 @@
+package io.tierflow.engine.request;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestId;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.KeyValue;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored responses that make a retry harmless. A gateway's request is stored under its expiry
+ * time, so that old records form a key range. A request with a client-supplied id has no stable
+ * issue time, and is stored under its id with an expiry task.
+ */
+public final class RequestRecords {
+  /** Lets enough records expire in a busy slot to be worth one range deletion. */
+  private static final long DELETION_DELAY_MILLIS = 600_000;
+
+  private final DueIndex index;
+
+  public RequestRecords(EngineHost host) {
+    DueIndex.Settings settings =
+        new DueIndex.Settings(RecordKind.REQUEST, DELETION_DELAY_MILLIS, Integer.MAX_VALUE);
+    this.index = new DueIndex(host, settings, RequestRecords::deleteExpired);
+  }
+
+  public DueIndex getIndex() {
+    return index;
+  }
+
+  static long getExpiryMillis(Request request) {
+    return request.getIssuedAtMillis() + Limits.REQUEST_RETENTION_MILLIS;
+  }
+
+  static byte[] encodeId(RequestId id) {
+    return ByteBuffer.allocate(2 * Long.BYTES).putLong(id.getHigh()).putLong(id.getLow()).array();
+  }
+
+  @Nullable Response find(Transaction transaction, Request request) {
+    return Records.read(transaction, createKey(transaction, request), Response.parser());
+  }
+
+  void put(Execution execution, Request request, Response response) {
+    ByteString key = createKey(execution.getTransaction(), request);
+    if (request.getRequestId().getClientSupplied()) {
+      execution.getDueTasks().putExpiring(key, response, Limits.IDEMPOTENCY_RETENTION_MILLIS);
+    } else {
+      index.put(execution.getTransaction(), key, response);
+    }
+  }
+
+  private ByteString createKey(Transaction transaction, Request request) {
+    KeyBuilder key =
+        request.getRequestId().getClientSupplied()
+            ? RecordKind.CLIENT_REQUEST.startKey(transaction.getSlot())
+            : index.startKey(transaction.getSlot(), getExpiryMillis(request));
+    return key.addBytes(encodeId(request.getRequestId())).build();
+  }
+
+  private static void deleteExpired(Transaction transaction, List<KeyValue> entries) {
+    if (entries.size() < DueIndex.MIN_PAGE_SIZE) {
+      entries.forEach(entry -> transaction.delete(entry.key()));
+    } else {
+      KeyBuilder end = RecordKind.REQUEST.startKey(transaction.getSlot());
+      transaction.deleteRange(
+          entries.getFirst().key(), end.addLong(transaction.getTimeMillis() + 1).build());
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Executes client requests, each at most once. */
+@NullMarked
+package io.tierflow.engine.request;
+
+import org.jspecify.annotations.NullMarked;

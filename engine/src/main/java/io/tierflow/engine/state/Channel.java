@@ -1,0 +1,174 @@
+package io.tierflow.engine.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.engine.schema.ChannelRecord;
+import io.tierflow.engine.schema.ChannelRef;
+import io.tierflow.engine.schema.ConsumerCursor;
+import io.tierflow.engine.schema.GroupRecord;
+import io.tierflow.engine.schema.SubscriberRecord;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of one name and correlation key, and the queues of their subscribers. */
+public final class Channel {
+  /** The name of a signal channel, whose correlation key is the signal's name. */
+  public static final String SIGNAL_NAME = "";
+
+  private static final int MAX_INLINE_SUBSCRIBERS = 4;
+
+  /** Opens arrive nearly in order, so a subscriber's position is close to the end of its queue. */
+  private static final int MAX_INSERTION_STEPS = 16;
+
+  private final Mailbox mailbox;
+  private final ChannelRecord.Builder record;
+  private final MessageLog log;
+  private final Map<String, GroupRecord.Builder> groups = new LinkedHashMap<>();
+  private final SpillMap<Long, SubscriberRecord, SubscriberRecord.Builder> subscribers;
+
+  Channel(WorkflowState state, Mailbox mailbox, ChannelRecord stored) {
+    this.mailbox = mailbox;
+    this.record = stored.toBuilder().clearGroups().clearSubscribers().clearLog();
+    this.log =
+        new MessageLog(
+            state, kind -> mailbox.startKey(kind).addString(stored.getName()), stored.getLog());
+    stored.getGroupsList().forEach(group -> groups.put(group.getProcessId(), group.toBuilder()));
+    this.subscribers =
+        new SpillMap<>(
+            state,
+            new SpillMap.Layout<>(
+                MAX_INLINE_SUBSCRIBERS,
+                SubscriberRecord.parser(),
+                SubscriberRecord::getKey,
+                key -> mailbox.startKey(RecordKind.SUBSCRIBER).addLong(key).build(),
+                SubscriberRecord::toBuilder,
+                SubscriberRecord.Builder::build),
+            stored.getSubscribersList(),
+            stored.getSpilledSubscriberCount());
+  }
+
+  public Mailbox getMailbox() {
+    return mailbox;
+  }
+
+  public String getName() {
+    return record.getName();
+  }
+
+  public boolean isSignal() {
+    return getName().equals(SIGNAL_NAME);
+  }
+
+  public ChannelRef getRef() {
+    return ChannelRef.newBuilder()
+        .setCorrelationKey(mailbox.getCorrelationKey())
+        .setName(getName())
+        .build();
+  }
+
+  /** Returns the channel's attributes, without its log, groups and subscribers. */
+  public ChannelRecord.Builder getRecord() {
+    return record;
+  }
+
+  public MessageLog getLog() {
+    return log;
+  }
+
+  public Collection<GroupRecord.Builder> getGroups() {
+    return groups.values();
+  }
+
+  /** Returns the group of a process, which is empty if the process has not used the channel. */
+  public GroupRecord.Builder getGroup(String processId) {
+    return groups.computeIfAbsent(processId, id -> GroupRecord.newBuilder().setProcessId(id));
+  }
+
+  public boolean hasSubscribers() {
+    return subscribers.getSize() > 0;
+  }
+
+  public Collection<SubscriberRecord.Builder> getLoadedSubscribers() {
+    return subscribers.getLoadedEntries();
+  }
+
+  public SubscriberRecord.@Nullable Builder findSubscriber(long key) {
+    return subscribers.find(key);
+  }
+
+  public SubscriberRecord.Builder getSubscriber(long key) {
+    return requireNonNull(findSubscriber(key), () -> "No subscriber " + key);
+  }
+
+  /** Returns the cursor from which {@code subscriber} consumes. */
+  public ConsumerCursor.Builder getCursor(
+      GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
+    return isSignal() ? subscriber.getCursorBuilder() : group.getCursorBuilder();
+  }
+
+  /** Inserts a new subscriber behind those of its group that began to wait no later. */
+  public void addSubscriber(GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
+    long previousKey = group.getLastSubscriberKey();
+    long nextKey = 0;
+    for (int step = 0; previousKey != 0 && step < MAX_INSERTION_STEPS && !isSignal(); step++) {
+      SubscriberRecord.Builder previous = getSubscriber(previousKey);
+      if (previous.getWaitStartMillis() <= subscriber.getWaitStartMillis()) {
+        break;
+      }
+      nextKey = previousKey;
+      previousKey = previous.getPreviousKey();
+    }
+    subscribers.add(subscriber.getKey(), subscriber.setOpenPosition(log.getEndPosition()));
+    linkSubscribers(group, previousKey, subscriber.getKey());
+    linkSubscribers(group, subscriber.getKey(), nextKey);
+  }
+
+  public void removeSubscriber(GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
+    linkSubscribers(group, subscriber.getPreviousKey(), subscriber.getNextKey());
+    if (group.getFanOutKey() == subscriber.getKey()) {
+      group.setFanOutKey(subscriber.getNextKey());
+    }
+    subscribers.remove(subscriber.getKey());
+  }
+
+  /** Drops the groups that carry no information, and returns whether the channel is then empty. */
+  boolean removeUnusedState() {
+    long firstPosition = log.getFirstPosition();
+    groups
+        .values()
+        .removeIf(group ->
+            group.getFirstSubscriberKey() == 0
+                && (log.isEmpty() || isAtOrBefore(group, firstPosition)));
+    return groups.isEmpty() && log.isEmpty() && record.getRequestRecordsUntilMillis() == 0;
+  }
+
+  ChannelRecord save() {
+    groups.values().forEach(record::addGroups);
+    return record
+        .setLog(log.save())
+        .addAllSubscribers(subscribers.save())
+        .setSpilledSubscriberCount(subscribers.getSpilledCount())
+        .build();
+  }
+
+  private static boolean isAtOrBefore(GroupRecord.Builder group, long position) {
+    ConsumerCursor cursor = group.getCursor();
+    return group.getStartPosition() == 0
+        && Math.max(cursor.getPosition(), cursor.getSkipPosition()) <= position;
+  }
+
+  private void linkSubscribers(GroupRecord.Builder group, long previousKey, long nextKey) {
+    if (previousKey == 0) {
+      group.setFirstSubscriberKey(nextKey);
+    } else {
+      getSubscriber(previousKey).setNextKey(nextKey);
+    }
+    if (nextKey == 0) {
+      group.setLastSubscriberKey(previousKey);
+    } else {
+      getSubscriber(nextKey).setPreviousKey(previousKey);
+    }
+  }
+}

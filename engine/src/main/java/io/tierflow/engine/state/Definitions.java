@@ -1,0 +1,117 @@
+package io.tierflow.engine.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.DefinitionRecord;
+import io.tierflow.engine.schema.LatestDefinition;
+import io.tierflow.engine.schema.StartSubscription;
+import io.tierflow.engine.schema.StartSubscriptions;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import io.tierflow.protocol.schema.Resource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the definition namespace. */
+public final class Definitions {
+  private final Transaction transaction;
+  private final ProcessCache processes;
+  private final Map<Long, Definition> loaded = new HashMap<>();
+
+  private record CompiledResource(List<ExecutableProcess> processes) {}
+
+  public Definitions(Transaction transaction, ProcessCache processes) {
+    this.transaction = transaction;
+    this.processes = processes;
+  }
+
+  public Definition getDefinition(long definitionKey) {
+    return requireNonNull(findByKey(definitionKey), () -> "No definition " + definitionKey);
+  }
+
+  public @Nullable Definition findByKey(long definitionKey) {
+    return loaded.computeIfAbsent(definitionKey, this::load);
+  }
+
+  public @Nullable Definition findByVersion(String processId, int version) {
+    ProcessDefinition metadata =
+        Records.read(transaction, createVersionKey(processId, version), ProcessDefinition.parser());
+    return metadata == null ? null : getDefinition(metadata.getDefinitionKey());
+  }
+
+  public @Nullable Definition findLatest(String processId) {
+    LatestDefinition latest = readLatest(processId);
+    return latest.hasDefinition() ? getDefinition(latest.getDefinition().getDefinitionKey()) : null;
+  }
+
+  /** Returns the default instance if the process is not deployed. */
+  public LatestDefinition readLatest(String processId) {
+    ByteString key = createNameKey(RecordKind.LATEST_VERSION, processId);
+    return Objects.requireNonNullElse(
+        Records.read(transaction, key, LatestDefinition.parser()),
+        LatestDefinition.getDefaultInstance());
+  }
+
+  /**
+   * Returns the start events that wait for {@code name}; {@code kind} tells message from signal.
+   */
+  public List<StartSubscription> readStartSubscriptions(RecordKind kind, String name) {
+    StartSubscriptions record =
+        Records.read(transaction, createNameKey(kind, name), StartSubscriptions.parser());
+    return record == null ? List.of() : record.getSubscriptionsList();
+  }
+
+  static ByteString createNameKey(RecordKind kind, String name) {
+    return kind.startDefinitionKey().addString(name).build();
+  }
+
+  static ByteString createNumberKey(RecordKind kind, long number) {
+    return kind.startDefinitionKey().addLong(number).build();
+  }
+
+  static ByteString createVersionKey(String processId, int version) {
+    return RecordKind.VERSION.startDefinitionKey().addString(processId).addLong(version).build();
+  }
+
+  /** Compiles a resource that the gateway has accepted. */
+  private static List<ExecutableProcess> compile(ProcessCache processes, Resource resource) {
+    try {
+      return processes.getOrCompileDeployed(
+          resource.getName(), resource.getContent().toByteArray());
+    } catch (InvalidModelException e) {
+      throw new IllegalStateException("A deployed resource does not compile", e);
+    }
+  }
+
+  private static Definition selectProcess(
+      List<ExecutableProcess> compiled, ProcessDefinition metadata) {
+    for (ExecutableProcess process : compiled) {
+      if (process.getId().equals(metadata.getProcessId())) {
+        return new Definition(metadata, process);
+      }
+    }
+    throw new IllegalStateException("The resource lacks process " + metadata.getProcessId());
+  }
+
+  private @Nullable Definition load(long definitionKey) {
+    ByteString key = createNumberKey(RecordKind.DEFINITION, definitionKey);
+    DefinitionRecord record = Records.read(transaction, key, DefinitionRecord.parser());
+    if (record == null) {
+      return null;
+    }
+    ProcessCache cache = processes;
+    CompiledResource resource =
+        transaction.getDecoded(
+            createNumberKey(RecordKind.RESOURCE, record.getResourceKey()),
+            CompiledResource.class,
+            bytes -> new CompiledResource(compile(cache, Records.parse(Resource.parser(), bytes))));
+    return selectProcess(requireNonNull(resource).processes(), record.getDefinition());
+  }
+}

@@ -1,0 +1,92 @@
+package io.tierflow.engine.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.runtime.KeyRange;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/** Builds a storage key from prefix-free parts. Non-negative numbers sort numerically. */
+public final class KeyBuilder {
+  /** The length of the slot and the kind, which start every key. */
+  public static final int HEADER_BYTES = 3;
+
+  private static final int MAX_LITERAL_BYTES = 64;
+  private static final int HASHED_MARKER = 0xFE;
+
+  private byte[] bytes = new byte[48];
+  private int length;
+
+  KeyBuilder(int slotOrNamespace, int kindCode) {
+    addByte(slotOrNamespace >>> Byte.SIZE);
+    addByte(slotOrNamespace);
+    addByte(kindCode);
+  }
+
+  public KeyBuilder addLong(long value) {
+    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      addByte((int) (value >>> shift));
+    }
+    return this;
+  }
+
+  public KeyBuilder addString(String text) {
+    return addBytes(text.getBytes(UTF_8));
+  }
+
+  /** Adds a short value with its length, and a long one as its SHA-256 digest. */
+  public KeyBuilder addBytes(byte[] value) {
+    boolean isLiteral = value.length <= MAX_LITERAL_BYTES;
+    addByte(isLiteral ? value.length : HASHED_MARKER);
+    for (byte part : isLiteral ? value : computeDigest(value)) {
+      addByte(part);
+    }
+    return this;
+  }
+
+  public ByteString build() {
+    return ByteString.copyFrom(bytes, 0, length);
+  }
+
+  /** Returns the range of all keys that start with the parts added so far. */
+  public KeyRange buildRange() {
+    int last = length - 1;
+    while (bytes[last] == (byte) 0xFF) {
+      last--;
+    }
+    byte[] end = Arrays.copyOf(bytes, last + 1);
+    end[last]++;
+    return new KeyRange(build(), ByteString.copyFrom(end));
+  }
+
+  /** Reads the number that {@link #addLong} wrote at {@code offset}. */
+  public static long readLong(ByteString key, int offset) {
+    long value = 0;
+    for (int index = offset; index < offset + Long.BYTES; index++) {
+      value = value << Byte.SIZE | (key.byteAt(index) & 0xFF);
+    }
+    return value;
+  }
+
+  /** Reads the number that ends {@code key}. */
+  public static long readLastLong(ByteString key) {
+    return readLong(key, key.size() - Long.BYTES);
+  }
+
+  private void addByte(int value) {
+    if (length == bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * length);
+    }
+    bytes[length++] = (byte) value;
+  }
+
+  private static byte[] computeDigest(byte[] value) {
+    try {
+      return MessageDigest.getInstance("SHA-256").digest(value);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tierflow.engine.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.engine.schema.LoopChunk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A multi-instance input or output collection, stored in chunks so that one item is cheap. */
+public final class LoopCollection {
+  private static final int CHUNK_ITEM_COUNT = 64;
+
+  private final WorkflowState state;
+  private final RecordKind kind;
+  private final long bodyKey;
+  private final int itemCount;
+
+  public LoopCollection(Element body, RecordKind kind) {
+    this.state = body.getInstance().getState();
+    this.kind = kind;
+    this.bodyKey = body.getKey();
+    this.itemCount = body.getRecord().getLoop().getItemCount();
+  }
+
+  public void writeAll(List<byte[]> items) {
+    for (int start = 0; start < itemCount; start += CHUNK_ITEM_COUNT) {
+      LoopChunk.Builder chunk = LoopChunk.newBuilder();
+      for (byte[] item : items.subList(start, Math.min(itemCount, start + CHUNK_ITEM_COUNT))) {
+        chunk.addItems(UnsafeByteOperations.unsafeWrap(item));
+      }
+      writeChunk(start, chunk);
+    }
+  }
+
+  /** Returns the item, or JSON null if it was never set. */
+  public byte[] readItem(int index) {
+    return getItem(readChunk(index), index);
+  }
+
+  public List<byte[]> readAll() {
+    forEachChunkKey(state.getTransaction()::prefetch);
+    List<byte[]> items = new ArrayList<>(itemCount);
+    while (items.size() < itemCount) {
+      LoopChunk chunk = readChunk(items.size());
+      int end = Math.min(itemCount, items.size() + CHUNK_ITEM_COUNT);
+      while (items.size() < end) {
+        items.add(getItem(chunk, items.size()));
+      }
+    }
+    return items;
+  }
+
+  public void writeItem(int index, byte[] item) {
+    LoopChunk.Builder chunk = readChunk(index).toBuilder();
+    while (chunk.getItemsCount() <= index % CHUNK_ITEM_COUNT) {
+      chunk.addItems(ByteString.EMPTY);
+    }
+    writeChunk(index, chunk.setItems(index % CHUNK_ITEM_COUNT, ByteString.copyFrom(item)));
+  }
+
+  public void deleteAll() {
+    forEachChunkKey(state.getTransaction()::delete);
+  }
+
+  private void forEachChunkKey(Consumer<ByteString> action) {
+    for (int start = 0; start < itemCount; start += CHUNK_ITEM_COUNT) {
+      action.accept(createChunkKey(start));
+    }
+  }
+
+  private static byte[] getItem(LoopChunk chunk, int index) {
+    int offset = index % CHUNK_ITEM_COUNT;
+    return offset < chunk.getItemsCount() && !chunk.getItems(offset).isEmpty()
+        ? chunk.getItems(offset).toByteArray()
+        : JsonDocuments.encodeNull();
+  }
+
+  private LoopChunk readChunk(int index) {
+    ByteString bytes = state.getTransaction().get(createChunkKey(index));
+    if (bytes == null) {
+      return LoopChunk.getDefaultInstance();
+    }
+    state.getBudget().chargeBytes(bytes.size());
+    return Records.parse(LoopChunk.parser(), bytes);
+  }
+
+  private void writeChunk(int index, LoopChunk.Builder chunk) {
+    ByteString bytes = chunk.build().toByteString();
+    state.getBudget().chargeStep();
+    state.getBudget().chargeBytes(bytes.size());
+    state.getTransaction().put(createChunkKey(index), bytes);
+  }
+
+  private ByteString createChunkKey(int index) {
+    return state.startKey(kind).addLong(bodyKey).addLong(index / CHUNK_ITEM_COUNT).build();
+  }
+}

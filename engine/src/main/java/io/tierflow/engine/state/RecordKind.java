@@ -1,0 +1,72 @@
+package io.tierflow.engine.state;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.StorageKeys;
+import java.util.Arrays;
+
+/**
+ * The third byte of every storage key of the engine. A code also versions its record's format: an
+ * incompatible change takes a new code.
+ */
+public enum RecordKind {
+  MAILBOX(0x01),
+  CHANNEL(0x02),
+  SUBSCRIBER(0x03),
+  MESSAGE_PAGE(0x04),
+  MESSAGE_DEDUP(0x05),
+  PLACED_INSTANCE(0x06),
+  PUBLIC_KEY(0x10),
+  ELEMENT(0x11),
+  SUBSCRIPTION(0x12),
+  COLD_VARIABLES(0x13),
+  LARGE_VARIABLE(0x14),
+  LOOP_INPUT(0x15),
+  LOOP_OUTPUT(0x16),
+  INCIDENT(0x17),
+  USER_TASK(0x18),
+  RESULT(0x19),
+  START_TIMERS(0x1A),
+  DUE_TASK(0x20),
+  LEASE(0x21),
+  BACKLOG(0x22),
+  OUTBOX(0x23),
+  REQUEST(0x24),
+  CLIENT_REQUEST(0x25),
+  RESOURCE(0x30),
+  DEFINITION(0x31),
+  VERSION(0x32),
+  LATEST_VERSION(0x33),
+  MESSAGE_START(0x34),
+  SIGNAL_START(0x35),
+  TIMER_START(0x36);
+
+  private final int code;
+
+  RecordKind(int code) {
+    this.code = code;
+  }
+
+  /** Starts a key of this kind in {@code slot}. */
+  public KeyBuilder startKey(int slot) {
+    return new KeyBuilder(slot, code);
+  }
+
+  /** Starts a key of this kind in the definition namespace. */
+  public KeyBuilder startDefinitionKey() {
+    return startKey(StorageKeys.DEFINITION_NAMESPACE);
+  }
+
+  /** Returns the key of this kind that consists of the public key {@code key}, in its slot. */
+  public ByteString createKey(long key) {
+    return startKey(Keys.getSlot(key)).addLong(key).build();
+  }
+
+  /** Returns the kind of a key that the engine wrote. */
+  public static RecordKind getKind(ByteString key) {
+    return Arrays.stream(values())
+        .filter(kind -> kind.code == key.byteAt(2))
+        .findFirst()
+        .orElseThrow();
+  }
+}

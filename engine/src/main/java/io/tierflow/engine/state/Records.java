@@ -1,0 +1,44 @@
+package io.tierflow.engine.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.bpmn.json.InvalidJsonException;
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.engine.Transaction;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes stored records and validated JSON, where a failure is a defect. */
+public final class Records {
+  private Records() {}
+
+  public static <R> R parse(Parser<R> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("A record of " + bytes.size() + " bytes is malformed", e);
+    }
+  }
+
+  public static <R> @Nullable R read(Transaction transaction, ByteString key, Parser<R> parser) {
+    ByteString bytes = transaction.get(key);
+    return bytes == null ? null : parse(parser, bytes);
+  }
+
+  /** Splits a variable document that the gateway has validated. */
+  public static List<JsonVariable> splitVariables(ByteString document) {
+    try {
+      return document.isEmpty() ? List.of() : JsonDocuments.splitObject(document.toByteArray());
+    } catch (InvalidJsonException e) {
+      throw new IllegalArgumentException("The variable document is not a JSON object", e);
+    }
+  }
+
+  public static ByteString joinVariables(Collection<JsonVariable> variables) {
+    return UnsafeByteOperations.unsafeWrap(JsonDocuments.joinObject(variables));
+  }
+}

@@ -1,0 +1,141 @@
+package io.tierflow.engine.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Parser;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.InstanceRecord;
+import io.tierflow.engine.schema.InstanceRef;
+import io.tierflow.engine.schema.KeyRecord;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instances and mailboxes that one transaction has loaded. Callers change them in memory, and
+ * {@link #save} writes each changed record once.
+ */
+public final class WorkflowState {
+  private final Transaction transaction;
+  private final Definitions definitions;
+  private final WorkBudget budget = new WorkBudget();
+  private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>();
+  private final Map<Long, Instance> instances = new LinkedHashMap<>();
+
+  public WorkflowState(Transaction transaction, ProcessCache processes) {
+    this.transaction = transaction;
+    this.definitions = new Definitions(transaction, processes);
+  }
+
+  public Transaction getTransaction() {
+    return transaction;
+  }
+
+  public Definitions getDefinitions() {
+    return definitions;
+  }
+
+  public WorkBudget getBudget() {
+    return budget;
+  }
+
+  public <R> @Nullable R read(ByteString key, Parser<R> parser) {
+    return Records.read(transaction, key, parser);
+  }
+
+  /** Starts a key in the transaction's slot. */
+  public KeyBuilder startKey(RecordKind kind) {
+    return kind.startKey(transaction.getSlot());
+  }
+
+  public boolean ownsCorrelationKey(String correlationKey) {
+    return Slots.getSlotOfCorrelationKey(correlationKey) == transaction.getSlot();
+  }
+
+  /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
+  public Mailbox getMailbox(String correlationKey) {
+    return mailboxes.computeIfAbsent(correlationKey, key -> new Mailbox(this, key));
+  }
+
+  /** Returns the channels that are in memory. */
+  public List<Channel> getLoadedChannels() {
+    List<Channel> channels = new ArrayList<>();
+    mailboxes.values().forEach(mailbox -> channels.addAll(mailbox.getLoadedChannels()));
+    return channels;
+  }
+
+  /**
+   * Creates an instance with an activating root element.
+   *
+   * @param placementKey a correlation key of this slot, or the empty string
+   */
+  public Instance createInstance(Definition definition, String placementKey) {
+    long key = transaction.generateKey();
+    Mailbox mailbox = placementKey.isEmpty() ? null : getMailbox(placementKey);
+    Instance instance = Instance.create(this, key, definition, mailbox);
+    instances.put(key, instance);
+    return instance;
+  }
+
+  /** Returns the instance, which may have ended in this transaction, or null. */
+  public @Nullable Instance findInstance(InstanceRef ref) {
+    long key = ref.getInstanceKey();
+    Instance instance = instances.get(key);
+    if (instance != null) {
+      return instance;
+    }
+    if (!ref.getMailboxKey().isEmpty()) {
+      return loadEmbedded(key, getMailbox(ref.getMailboxKey()));
+    }
+    for (Mailbox mailbox : mailboxes.values()) {
+      if (mailbox.getInstanceKey() == key) {
+        return loadEmbedded(key, mailbox);
+      }
+    }
+    return findInstanceOfKey(key);
+  }
+
+  public @Nullable Element findElement(ElementRef ref) {
+    Instance instance = findInstance(ref.getInstance());
+    return instance == null ? null : instance.findElement(ref.getElementKey());
+  }
+
+  /** Returns the element that a client names by {@code key}, or null unless it is live. */
+  public @Nullable Element findLiveElement(long key) {
+    Instance instance = Keys.getSlot(key) == transaction.getSlot() ? findInstanceOfKey(key) : null;
+    Element element = instance == null ? null : instance.findElement(key);
+    return element != null && element.isLive() ? element : null;
+  }
+
+  /** Writes all changes. No object of this transaction may change afterwards. */
+  public void save() {
+    instances.values().forEach(Instance::save);
+    mailboxes.values().forEach(Mailbox::save);
+  }
+
+  private @Nullable Instance findInstanceOfKey(long key) {
+    budget.chargeRead();
+    KeyRecord record = read(RecordKind.PUBLIC_KEY.createKey(key), KeyRecord.parser());
+    if (record == null) {
+      return null;
+    }
+    return record.hasRef()
+        ? findInstance(record.getRef())
+        : instances.computeIfAbsent(key, _ -> new Instance(this, key, record.getInstance(), null));
+  }
+
+  private @Nullable Instance loadEmbedded(long key, Mailbox mailbox) {
+    if (mailbox.getInstanceKey() != key) {
+      return null;
+    }
+    InstanceRecord record = Records.parse(InstanceRecord.parser(), mailbox.getInstanceBytes());
+    Instance instance = new Instance(this, key, record, mailbox);
+    instances.put(key, instance);
+    return instance;
+  }
+}
