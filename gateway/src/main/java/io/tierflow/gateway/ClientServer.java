@@ -138,6 +138,9 @@ public final class ClientServer {
    * timeoutMillis} for the calls in flight. Blocks; the core's loop must still be running.
    */
   public void shutdown(long timeoutMillis) {
+    if (ioThreads.isShuttingDown()) {
+      return;
+    }
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
     grpcServer.shutdown();
     httpServer.stopAccepting();

@@ -21,7 +21,6 @@ import io.tierflow.gateway.api.InvalidRequestException;
 import io.tierflow.gateway.http.HttpCall;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 
 /** Reads the multipart form of a deployment. */
 final class DeploymentForms {
@@ -33,8 +32,8 @@ final class DeploymentForms {
   static DeployResourceRequest parseForm(HttpCall call) {
     String contentType = String.valueOf(call.getHeader("content-type"));
     Checks.require(
-        contentType.toLowerCase(Locale.ROOT).startsWith("multipart/form-data"),
-        "The content type must be multipart/form-data");
+        contentType.matches("(?i)multipart/form-data\\s*;.*boundary=.+"),
+        "The content type must be multipart/form-data, with a boundary");
     FullHttpRequest request =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1, HttpMethod.POST, "/", Unpooled.wrappedBuffer(call.getBody()));

@@ -66,6 +66,12 @@ final class JsonBody {
     return child;
   }
 
+  /** Returns the value of a search condition, which is a string or <code>{"$eq": string}</code>. */
+  String takeCondition(String name) {
+    byte[] value = unreadFields.get(name);
+    return value != null && value[0] == '{' ? takeObject(name).takeString("$eq") : takeString(name);
+  }
+
   /** Also accepts a number, as correlation keys and entity keys may be written as one. */
   String takeString(String name) {
     JsonNode value = takeNode(name);

@@ -75,7 +75,7 @@ final class RestQueries {
 
   private void searchInstances(HttpCall call) {
     JsonBody body = new JsonBody(call.getBody());
-    String correlationKey = body.takeObject("filter").takeString("correlationKey");
+    String correlationKey = body.takeObject("filter").takeCondition("correlationKey");
     int limit = takeLimit(body.takeObject("page"));
     body.rejectUnreadFields();
     submitQuery(
@@ -90,16 +90,16 @@ final class RestQueries {
     JsonBody body = new JsonBody(call.getBody());
     JsonBody filter = body.takeObject("filter");
     JsonBody page = body.takeObject("page");
-    boolean hasInstanceKey = filter.hasField("processInstanceKey");
-    long instanceKey = filter.takeLong("processInstanceKey");
-    String state = filter.takeString("state");
+    String instanceKeyText = filter.takeCondition("processInstanceKey");
+    String state = filter.takeCondition("state");
     Checks.require(
         state.isEmpty() || state.equals(kind.state), "filter.state can only be " + kind.state);
     long startKey = page.takeLong("after");
     Checks.require(startKey >= 0, "page.after must be the endCursor of an earlier page");
     int limit = takeLimit(page);
     body.rejectUnreadFields();
-    if (hasInstanceKey) {
+    if (!instanceKeyText.isEmpty()) {
+      long instanceKey = JsonBody.parseLong("filter.processInstanceKey", instanceKeyText);
       // An instance's records are in its slot and have higher keys.
       submitQuery(
           call,

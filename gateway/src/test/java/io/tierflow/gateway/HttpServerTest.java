@@ -1,0 +1,191 @@
+package io.tierflow.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.http.HttpFilter;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Response;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class HttpServerTest {
+  private static final String HOST = "Host: localhost:8080\r\n";
+  private static final String PUBLISH = "POST /v2/messages/publication";
+
+  private ServerFixture fixture;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    HttpRoute echo =
+        new HttpRoute(
+            "GET",
+            "/echo/{}/*",
+            call ->
+                Thread.startVirtualThread(() ->
+                    call.respond(
+                        new HttpReply(
+                            200,
+                            "text/plain",
+                            (call.getPathParameter(0) + "|" + call.getPathParameter(1))
+                                .getBytes(UTF_8),
+                            Map.of()))));
+    HttpFilter filter =
+        call ->
+            call.getHeader("x-deny") == null
+                ? null
+                : HttpReply.createProblem(401, "UNAUTHENTICATED", "denied", call.getPath());
+    fixture =
+        new ServerFixture(
+            new ClientServerSettings(
+                "127.0.0.1", 0, 0, 2, null, null, List.of(), List.of(), List.of(echo), filter));
+  }
+
+  @AfterEach
+  void stopServer() {
+    fixture.close();
+  }
+
+  private static String formatRequest(String target, String headers, String body) {
+    return target
+        + " HTTP/1.1\r\n"
+        + headers
+        + "Content-Length: "
+        + body.length()
+        + "\r\n\r\n"
+        + body;
+  }
+
+  private Socket writeRequests(String text) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), fixture.server.getHttpPort());
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  private String exchangeText(String text) throws IOException {
+    try (Socket socket = writeRequests(text)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private String sendRequest(String target, String headers, String body) throws IOException {
+    return exchangeText(formatRequest(target, headers + "Connection: close\r\n", body));
+  }
+
+  @Test
+  void refusesForeignOriginsAndHosts() throws IOException {
+    String body = "{\"name\":\"m\"}";
+    for (String headers :
+        List.of(
+            HOST + "Origin: http://example.test\r\n",
+            HOST + "Origin: null\r\n",
+            HOST + "Origin: http://localhost:3000\r\n",
+            "Host: localhost.example.test\r\n",
+            "Host: 127.0.0.1.example.test\r\n")) {
+      assertThat(sendRequest(PUBLISH, headers, body)).startsWith("HTTP/1.1 403");
+    }
+    assertThat(sendRequest(PUBLISH, HOST + "x-deny: 1\r\n", body)).startsWith("HTTP/1.1 401");
+    assertThat(fixture.cluster.appliedRequests).isEmpty();
+    assertThat(sendRequest(PUBLISH, HOST + "Origin: http://localhost:8080\r\n", body))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{",
+        "[]",
+        "{}",
+        "{\"name\":[]}",
+        "{\"name\":\"m\",\"timeToLive\":1.5}",
+        "{\"name\":\"m\",\"variables\":3}",
+        "{\"name\":\"m\",\"other\":1}"
+      })
+  void refusesBadBodies(String body) throws IOException {
+    assertThat(sendRequest(PUBLISH, HOST, body))
+        .startsWith("HTTP/1.1 400")
+        .contains("application/problem+json");
+  }
+
+  @Test
+  void refusesMalformedRequests() throws IOException {
+    assertThat(sendRequest("GET /%zz", HOST, "")).startsWith("HTTP/1.1 400");
+    assertThat(sendRequest("POST /v2/jobs/x/completion", HOST, "")).startsWith("HTTP/1.1 400");
+    assertThat(
+            sendRequest(
+                "POST /v2/deployments", HOST + "Content-Type: multipart/form-data\r\n", "x"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(
+            sendRequest(
+                "POST /v2/deployments",
+                HOST + "Content-Type: multipart/form-data; boundary=b\r\n",
+                "x"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(sendRequest("GET /v2/decisions", HOST, "")).startsWith("HTTP/1.1 404");
+  }
+
+  @Test
+  void keepsTheTextOfVariablesAndHonoursTheIdempotencyKey() throws IOException {
+    String variables = "{\"n\":123456789012345678901234567890.10}";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      sendRequest(
+          PUBLISH,
+          HOST + "Idempotency-Key: a\r\n",
+          "{\"name\":\"m\",\"correlationKey\":42,\"variables\":" + variables + "}");
+    }
+    assertThat(fixture.cluster.appliedRequests).hasSize(1);
+    PublishMessage message = fixture.cluster.appliedRequests.getFirst().getPublishMessage();
+    assertThat(message.getVariables().toStringUtf8()).isEqualTo(variables);
+    assertThat(message.getCorrelationKey()).isEqualTo("42");
+  }
+
+  @Test
+  void findsInstancesByCorrelationKey() throws IOException {
+    fixture.cluster.responder =
+        request ->
+            Response.newBuilder().setPage(Page.newBuilder().addInstanceKeys(request.getSlot()));
+    assertThat(
+            sendRequest(
+                "POST /v2/process-instances/search",
+                HOST,
+                "{\"filter\":{\"correlationKey\":\"s\"}}"))
+        .contains("\"processInstanceKey\":\"" + Slots.getSlotOfCorrelationKey("s") + "\"");
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws IOException {
+    assertThat(
+            exchangeText(
+                formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}")
+                    + formatRequest("GET /echo/a/b/c?d", HOST + "Connection: close\r\n", "")))
+        .containsSubsequence("messageKey", "a|b/c");
+  }
+
+  @Test
+  void aPollEndsWhenItsClientDisconnects() throws Exception {
+    Socket socket =
+        writeRequests(
+            formatRequest(
+                "POST /v2/jobs/activation",
+                HOST,
+                "{\"type\":\"t\",\"timeout\":1000,\"maxJobsToActivate\":1,\"requestTimeout\":600000}"));
+    fixture.waitForWorkers(1);
+    socket.close();
+    fixture.waitForWorkers(0);
+    assertThat(fixture.callOnLoop(fixture.core::getStats).deliveredJobCount()).isZero();
+  }
+}

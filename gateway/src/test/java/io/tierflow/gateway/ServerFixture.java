@@ -1,0 +1,150 @@
+package io.tierflow.gateway;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.camunda.client.CamundaClient;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.GatewaySettings;
+import io.tierflow.gateway.testing.FakeCluster;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.Network;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/** A real server and core on loopback ports, in front of a fake cluster on the core's thread. */
+final class ServerFixture implements AutoCloseable, EventLoop, Network {
+  final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(1);
+  final FakeCluster cluster = new FakeCluster(4, System::currentTimeMillis, this::sendToGateway);
+  final LoopContext context =
+      new LoopContext(
+          9, this, new SplittableRandom(1), this, thread, thread, Thread::startVirtualThread);
+  final GatewayCore core = new GatewayCore(context, GatewaySettings.createDefault());
+  final ClientServer server;
+  final ManagedChannel channel;
+
+  private final Queue<Throwable> loopFailures = new ConcurrentLinkedQueue<>();
+  private final long startNanos = System.nanoTime();
+
+  ServerFixture() throws Exception {
+    this(ClientServerSettings.createPlaintext("127.0.0.1", 0, 0));
+  }
+
+  ServerFixture(ClientServerSettings settings) throws Exception {
+    execute(() -> core.onMetadata(cluster.getMetadata()));
+    server = startServer(settings);
+    channel =
+        ManagedChannelBuilder.forAddress("127.0.0.1", server.getGrpcPort()).usePlaintext().build();
+  }
+
+  ClientServer startServer(ClientServerSettings settings) throws IOException {
+    return ClientServer.start(
+        settings,
+        core,
+        context,
+        (request, timeoutMillis, callback) ->
+            execute(() -> callback.accept(deploy(request.getDeploy()))),
+        new ProcessCache());
+  }
+
+  private ControlResponse deploy(Deployment request) {
+    Deployment.Builder deployment = request.toBuilder().setDeploymentKey(6);
+    deployment.getResourcesBuilder(0).getProcessesBuilder(0).setVersion(1).setDefinitionKey(7);
+    core.onMetadata(core.getMetadata().toBuilder().addDeployments(deployment).build());
+    return ControlResponse.newBuilder().setDeployment(deployment).build();
+  }
+
+  CamundaClient createClient(boolean prefersRest) {
+    return CamundaClient.newClientBuilder()
+        .applyEnvironmentVariableOverrides(false)
+        .grpcAddress(URI.create("http://127.0.0.1:" + server.getGrpcPort()))
+        .restAddress(URI.create("http://127.0.0.1:" + server.getHttpPort()))
+        .preferRestOverGrpc(prefersRest)
+        .build();
+  }
+
+  <T> T callOnLoop(Callable<T> task) throws Exception {
+    return thread.submit(task).get();
+  }
+
+  /** Evaluates {@code condition} on the loop. The test's timeout bounds the wait. */
+  void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!callOnLoop(condition)) {
+      Thread.sleep(5);
+    }
+  }
+
+  void waitForWorkers(int count) throws Exception {
+    waitUntil(() -> core.getStats().workerCount() == count);
+  }
+
+  private void sendToGateway(int fromNodeId, int toNodeId, Envelope envelope) {
+    execute(() -> core.onResponses(fromNodeId, envelope.getResponses()));
+  }
+
+  @Override
+  public void send(int nodeId, Envelope envelope) {
+    execute(() -> cluster.receiveBatch(nodeId, context.nodeId(), envelope.getRequests()));
+  }
+
+  @Override
+  public void setPeerAddress(int nodeId, String address) {}
+
+  @Override
+  public void setClusterId(long clusterId) {}
+
+  @Override
+  public void execute(Runnable task) {
+    schedule(0, task);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Future<?> future =
+        thread.schedule(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException | AssertionError e) {
+                loopFailures.add(e);
+              }
+            },
+            delayNanos,
+            NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void close() {
+    channel.shutdownNow();
+    server.shutdown(100);
+    List<Throwable> failures = List.copyOf(loopFailures);
+    thread.shutdownNow();
+    assertThat(failures).isEmpty();
+  }
+}

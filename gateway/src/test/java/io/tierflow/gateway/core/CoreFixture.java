@@ -1,0 +1,163 @@
+package io.tierflow.gateway.core;
+
+import io.tierflow.gateway.testing.FakeCluster;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestBatch;
+import io.tierflow.runtime.Network;
+import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.runtime.testing.SimulatedClock;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Gateway cores and a fake cluster on a simulated network. */
+final class CoreFixture {
+  static final int FIRST_GATEWAY_NODE_ID = 10;
+
+  final Scheduler scheduler;
+  final SimulatedNetwork network;
+  final FakeCluster cluster;
+  final List<GatewayCore> gateways = new ArrayList<>();
+  final List<SimulatedProcess> gatewayProcesses = new ArrayList<>();
+
+  /** If positive, the cluster takes this long per request, one at a time. */
+  long serviceNanos;
+
+  private final List<Network> endpoints = new ArrayList<>();
+  private long busyUntilNanos;
+
+  CoreFixture(long seed, int partitionCount) {
+    scheduler = new Scheduler(seed);
+    network = new SimulatedNetwork(scheduler);
+    cluster =
+        new FakeCluster(
+            partitionCount,
+            this::getTimeMillis,
+            (from, to, envelope) -> endpoints.get(from).send(to, envelope));
+    for (int nodeId = 0; nodeId < FakeCluster.NODE_COUNT; nodeId++) {
+      int receiverId = nodeId;
+      endpoints.add(
+          attach(
+              new SimulatedProcess(scheduler, nodeId),
+              (from, envelope) -> serveBatch(receiverId, from, envelope.getRequests()),
+              peer -> {}));
+    }
+  }
+
+  private void serveBatch(int nodeId, int gatewayNodeId, RequestBatch batch) {
+    // Small parts, so that answers flow steadily as they do from a real leader.
+    for (int start = 0; serviceNanos > 0 && start < batch.getRequestsCount(); start += 50) {
+      List<Request> requests =
+          batch.getRequestsList().subList(start, Math.min(start + 50, batch.getRequestsCount()));
+      RequestBatch part = batch.toBuilder().clearRequests().addAllRequests(requests).build();
+      busyUntilNanos =
+          Math.max(busyUntilNanos, scheduler.getNowNanos()) + serviceNanos * requests.size();
+      scheduler.schedule(
+          busyUntilNanos - scheduler.getNowNanos(),
+          () -> cluster.receiveBatch(nodeId, gatewayNodeId, part));
+    }
+    if (serviceNanos == 0) {
+      cluster.receiveBatch(nodeId, gatewayNodeId, batch);
+    }
+  }
+
+  GatewayCore addGateway() {
+    GatewayCore core = addGatewayWithoutMetadata(GatewaySettings.createDefault());
+    core.onMetadata(cluster.getMetadata());
+    return core;
+  }
+
+  GatewayCore addGatewayWithoutMetadata(GatewaySettings settings) {
+    int index = gateways.size();
+    SimulatedProcess process = new SimulatedProcess(scheduler, FIRST_GATEWAY_NODE_ID + index);
+    Network endpoint =
+        attach(
+            process,
+            (from, envelope) -> gateways.get(index).onResponses(from, envelope.getResponses()),
+            peer -> gateways.get(index).onConnectionReset(peer));
+    gatewayProcesses.add(process);
+    gateways.add(new GatewayCore(process.createLoopContext(endpoint), settings));
+    return gateways.getLast();
+  }
+
+  private Network attach(
+      SimulatedProcess process,
+      BiConsumer<Integer, Envelope> onMessage,
+      Consumer<Integer> onReset) {
+    SimulatedNetwork.Endpoint endpoint = network.attach(process);
+    endpoint.setListener(
+        new Network.Listener() {
+          @Override
+          public void onMessage(int fromNodeId, Envelope envelope) {
+            onMessage.accept(fromNodeId, envelope);
+          }
+
+          @Override
+          public void onConnectionReset(int nodeId) {
+            onReset.accept(nodeId);
+          }
+        });
+    return endpoint;
+  }
+
+  long getTimeMillis() {
+    return SimulatedClock.getTrueWallClockMillis(scheduler);
+  }
+
+  void runMillis(long millis) {
+    scheduler.runFor(Duration.ofMillis(millis));
+  }
+
+  /** Drops what one node sends to the first gateway. */
+  void setResponsesCut(int nodeId, boolean isCut) {
+    network.setLinkCut(nodeId, FIRST_GATEWAY_NODE_ID, isCut);
+  }
+
+  /** Injects one fault that ends by itself. */
+  void injectFault(int partitionCount, int slotCount) {
+    RandomGenerator random = scheduler.getRandom();
+    int partitionId = 1 + random.nextInt(partitionCount);
+    int nodeId = random.nextInt(FakeCluster.NODE_COUNT);
+    int gatewayIndex = random.nextInt(gateways.size());
+    Duration duration = Duration.ofMillis(random.nextInt(1500));
+    switch (random.nextInt(5)) {
+      case 0 -> {
+        cluster.deposeLeader(partitionId);
+        scheduler.schedule(duration, () -> cluster.electLeader(partitionId));
+      }
+      case 1 -> gateways.get(gatewayIndex).onLeaderHint(cluster.electLeader(partitionId));
+      case 2 -> network.resetConnection(nodeId, FIRST_GATEWAY_NODE_ID + gatewayIndex);
+      case 3 -> cluster.moveSlot(random.nextInt(slotCount), partitionId);
+      default -> {
+        setResponsesCut(nodeId, true);
+        scheduler.schedule(duration, () -> setResponsesCut(nodeId, false));
+      }
+    }
+  }
+
+  static Request createPublication(int slot, String messageId) {
+    return Request.newBuilder()
+        .setSlot(slot)
+        .setPublishMessage(PublishMessage.newBuilder().setMessageId(messageId))
+        .build();
+  }
+
+  static Request createCompletion(long jobKey) {
+    return Requests.addressToSlot(
+        Request.newBuilder().setCompleteJob(CompleteJob.newBuilder().setJobKey(jobKey)));
+  }
+
+  List<String> getAppliedMessageIds() {
+    return cluster.appliedRequests.stream()
+        .map(request -> request.getPublishMessage().getMessageId())
+        .toList();
+  }
+}

@@ -1,0 +1,304 @@
+package io.tierflow.gateway.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.testing.FakeJobs;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.Latency;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobDeliveryTest {
+  private static final long JOB_TIMEOUT_MILLIS = 7_200_000;
+  private static final JobSelection SELECTION =
+      new JobSelection(FakeJobs.TYPE, JOB_TIMEOUT_MILLIS, List.of());
+
+  private final List<LeasedJob> delivered = new ArrayList<>();
+  private CoreFixture fixture;
+  private FakeJobs jobs;
+  private GatewayCore core;
+
+  private void startCluster(long seed, int partitionCount) {
+    fixture = new CoreFixture(seed, partitionCount);
+    jobs = fixture.cluster.jobs;
+    core = fixture.addGateway();
+    delivered.clear();
+  }
+
+  private void createJobs(int partitionId, int count) {
+    for (int index = 0; index < count; index++) {
+      jobs.createJob(fixture.cluster.getFirstSlot(partitionId), "");
+    }
+  }
+
+  private void completeJob(GatewayCore gateway, LeasedJob job) {
+    gateway.submit(
+        CoreFixture.createCompletion(job.getLease().getJobKey()), 60_000, null, result -> {});
+  }
+
+  private void pollForever(GatewayCore gateway, int maxJobs, Consumer<LeasedJob> handler) {
+    gateway.pollJobs(
+        SELECTION,
+        maxJobs,
+        10_000,
+        batch -> {
+          assertThat(batch).hasSizeLessThanOrEqualTo(maxJobs);
+          delivered.addAll(batch);
+          batch.forEach(handler);
+          fixture.scheduler.schedule(
+              Duration.ofMillis(1), () -> pollForever(gateway, maxJobs, handler));
+        });
+  }
+
+  private void openStream(GatewayCore gateway, Consumer<LeasedJob> handler) {
+    gateway.openJobStream(
+        SELECTION,
+        batch -> {
+          delivered.addAll(batch);
+          batch.forEach(handler);
+        });
+  }
+
+  @Test
+  void standingCreditIsSplitAndLeasesAJobWhenItIsCreated() {
+    startCluster(1, 4);
+    core.pollJobs(SELECTION, 32, 10_000, delivered::addAll);
+    fixture.runMillis(5);
+    assertThat(jobs.getUnusedCredit()).isEqualTo(32);
+    createJobs(3, 1);
+    assertThat(jobs.getLeasedCount()).isEqualTo(1);
+    fixture.runMillis(1);
+    assertThat(delivered).hasSize(1);
+    fixture.runMillis(20);
+    assertThat(jobs.getUnusedCredit()).isZero();
+  }
+
+  @Test
+  void oneCreditReachesEachOf64PartitionsInTurn() {
+    startCluster(1, 64);
+    createJobs(1, 500);
+    IntStream.rangeClosed(2, 64).forEach(partitionId -> createJobs(partitionId, 1));
+    pollForever(core, 1, job -> {});
+    fixture.scheduler.waitUntil("70 jobs", () -> delivered.size() >= 70, Duration.ofSeconds(1));
+    assertThat(delivered.stream().map(job -> Keys.getSlot(job.getLease().getJobKey())).distinct())
+        .hasSize(64);
+  }
+
+  @Test
+  void aSilentPartitionWithABacklogDoesNotKeepTheCredit() {
+    startCluster(1, 2);
+    createJobs(1, 5);
+    core.pollJobs(SELECTION, 1, 10_000, delivered::addAll);
+    fixture.runMillis(50);
+    fixture.setResponsesCut(0, true);
+    core.pollJobs(SELECTION, 1, 10_000, delivered::addAll);
+    fixture.runMillis(5);
+    createJobs(2, 1);
+    fixture.runMillis(320);
+    assertThat(delivered).hasSize(2);
+  }
+
+  @Test
+  void anImmediatePollGathersTheBacklogOfAllPartitions() {
+    startCluster(1, 16);
+    List<List<LeasedJob>> responses = new ArrayList<>();
+    core.pollJobs(SELECTION, 10, -1, responses::add);
+    fixture.runMillis(5);
+    IntStream.rangeClosed(10, 16).forEach(partitionId -> createJobs(partitionId, 1));
+    fixture.runMillis(100);
+    createJobs(16, 2);
+    core.pollJobs(SELECTION, 10, -1, responses::add);
+    fixture.runMillis(10);
+    assertThat(responses).extracting(List::size).containsExactly(0, 9);
+  }
+
+  @Test
+  void aLongPollEndsEmptyAndThenTheGatewayFallsSilent() {
+    startCluster(1, 4);
+    List<List<LeasedJob>> responses = new ArrayList<>();
+    core.pollJobs(SELECTION, 10, 3_000, responses::add);
+    fixture.runMillis(2_999);
+    assertThat(responses).isEmpty();
+    fixture.runMillis(5_000);
+    assertThat(responses).containsExactly(List.of());
+    long eventCount = fixture.scheduler.getEventCount();
+    fixture.runMillis(60_000);
+    assertThat(fixture.scheduler.getEventCount()).isEqualTo(eventCount);
+  }
+
+  @Test
+  void aJobLeasedForAClosedPollIsReturned() {
+    startCluster(1, 1);
+    JobHandle poll = core.pollJobs(SELECTION, 1, 10_000, delivered::addAll);
+    fixture.runMillis(5);
+    poll.close();
+    createJobs(1, 1);
+    fixture.runMillis(40);
+    assertThat(delivered).isEmpty();
+    assertThat(jobs.returnedLeaseIds).hasSize(1);
+    assertThat(jobs.getLeasedCount()).isZero();
+  }
+
+  @Test
+  void aNewLeaderReturnsALostPushButNotADeliveredOne() {
+    startCluster(1, 1);
+    openStream(core, job -> {});
+    createJobs(1, 1);
+    fixture.runMillis(5);
+    fixture.setResponsesCut(0, true);
+    createJobs(1, 1);
+    core.onLeaderHint(fixture.cluster.electLeader(1));
+    fixture.runMillis(10);
+    assertThat(delivered)
+        .extracting(job -> job.getLease().getJobKey())
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+    assertThat(jobs.returnedLeaseIds).hasSize(1);
+  }
+
+  @Test
+  void aForgottenLeaseIsNotReturned() {
+    fixture = new CoreFixture(1, 1);
+    jobs = fixture.cluster.jobs;
+    core =
+        fixture.addGatewayWithoutMetadata(
+            new GatewaySettings(1_000_000, 1_000, 1_000, 1 << 20, 100, 64, 10, 4));
+    core.onMetadata(fixture.cluster.getMetadata());
+    pollForever(core, 32, job -> {});
+    createJobs(1, 20);
+    fixture.runMillis(100);
+    core.onLeaderHint(fixture.cluster.electLeader(1));
+    fixture.runMillis(100);
+    assertThat(delivered).hasSize(20);
+    assertThat(jobs.returnedLeaseIds).isEmpty();
+  }
+
+  @Test
+  void aJobWhoseDeadlinePassedDuringAPauseIsNotDelivered() {
+    startCluster(1, 1);
+    core.openJobStream(
+        new JobSelection(FakeJobs.TYPE, 500, List.of()),
+        batch -> {
+          batch.forEach(job ->
+              assertThat(job.getLease().getDeadlineMillis())
+                  .isGreaterThan(fixture.getTimeMillis()));
+          delivered.addAll(batch);
+        });
+    fixture.runMillis(5);
+    fixture.gatewayProcesses.getFirst().setPaused(true);
+    createJobs(1, 1);
+    fixture.runMillis(1_500);
+    fixture.gatewayProcesses.getFirst().setPaused(false);
+    fixture.runMillis(20);
+    assertThat(delivered).hasSize(1);
+    assertThat(jobs.returnedLeaseIds).hasSize(1);
+  }
+
+  @Test
+  void aStreamRespectsFlowControlAndItsCap() {
+    startCluster(1, 4);
+    int cap = core.getSettings().maxJobsPerStream();
+    JobHandle stream = core.openJobStream(SELECTION, delivered::addAll);
+    stream.setReady(false);
+    createJobs(1, 3 * cap);
+    fixture.runMillis(100);
+    assertThat(delivered).isEmpty();
+    stream.setReady(true);
+    fixture.runMillis(10_000);
+    assertThat(delivered).hasSize(cap);
+    assertThat(jobs.getLeasedCount()).isEqualTo(cap);
+    completeJob(core, delivered.getFirst());
+    fixture.runMillis(10);
+    assertThat(delivered).hasSize(cap + 1);
+  }
+
+  @Test
+  void completionsThroughAnotherGatewayDoNotThrottleAStream() {
+    startCluster(1, 4);
+    GatewayCore other = fixture.addGateway();
+    createJobs(2, 2_000);
+    openStream(
+        core,
+        job -> fixture.scheduler.schedule(Duration.ofMillis(100), () -> completeJob(other, job)));
+    fixture.scheduler.waitUntil(
+        "all jobs are complete", () -> jobs.getJobCount() == 0, Duration.ofSeconds(10));
+    assertThat(delivered).hasSize(2_000);
+  }
+
+  @Test
+  void aPollResponseStaysBelowTheInboundLimitAndAnOversizedJobFails() {
+    startCluster(1, 1);
+    jobs.createJob(0, "x".repeat(6 << 20));
+    IntStream.range(0, 4).forEach(index -> jobs.createJob(0, "x".repeat(1 << 20)));
+    core.pollJobs(SELECTION, 32, 1_000, delivered::addAll);
+    fixture.runMillis(100);
+    assertThat(delivered).hasSize(2);
+    assertThat(jobs.returnedLeaseIds).hasSize(2);
+    assertThat(fixture.cluster.appliedRequests).singleElement().matches(Request::hasFailJob);
+  }
+
+  @Test
+  void twoThousandWorkersThatConnectAtOnceShareAFewDemands() {
+    startCluster(1, 64);
+    IntStream.range(0, 2_000).forEach(index -> createJobs(1 + index % 64, 1));
+    for (int index = 0; index < 2_000; index++) {
+      core.pollJobs(SELECTION, 1, 10_000, delivered::addAll);
+    }
+    fixture.runMillis(20);
+    assertThat(delivered).hasSize(2_000);
+    assertThat(fixture.cluster.demandCount).isLessThan(64 * 8);
+  }
+
+  @Test
+  void everyJobIsDeliveredOnceAndWithoutItsTimeoutUnderRandomFaults() {
+    int returnedCount = 0;
+    for (long seed = 0; seed < 100; seed++) {
+      startCluster(seed, 4);
+      runRandomFaults();
+      assertThat(jobs.getJobCount()).as("seed %d: jobs left", seed).isZero();
+      assertThat(delivered)
+          .as("seed %d", seed)
+          .extracting(job -> job.getLease().getJobKey())
+          .doesNotHaveDuplicates();
+      assertThat(delivered)
+          .as("seed %d", seed)
+          .noneMatch(job -> jobs.returnedLeaseIds.contains(job.getLease().getLeaseId()));
+      returnedCount += jobs.returnedLeaseIds.size();
+    }
+    assertThat(returnedCount).isPositive();
+  }
+
+  private void runRandomFaults() {
+    RandomGenerator random = fixture.scheduler.getRandom();
+    GatewayCore other = fixture.addGateway();
+    Consumer<LeasedJob> handler =
+        job ->
+            fixture.scheduler.schedule(
+                Duration.ofMillis(random.nextInt(500)),
+                () -> completeJob(random.nextBoolean() ? core : other, job));
+    pollForever(core, 1 + random.nextInt(8), handler);
+    if (random.nextBoolean()) {
+      openStream(random.nextBoolean() ? core : other, handler);
+    }
+    fixture.network.setLossProbability(0.03);
+    fixture.network.setDuplicateProbability(0.03);
+    fixture.network.setReordering(0.05, Latency.ofMillis(1, 500));
+    for (int index = 0; index < 300; index++) {
+      jobs.createJob(random.nextInt(6), "");
+      if (random.nextInt(10) == 0) {
+        fixture.injectFault(4, 6);
+      }
+      fixture.runMillis(random.nextInt(30));
+    }
+    fixture.network.setLossProbability(0);
+    fixture.network.setReordering(0, Latency.ofMillis(0, 0));
+    fixture.scheduler.runUntil(() -> jobs.getJobCount() == 0, Duration.ofSeconds(20));
+  }
+}

@@ -1,0 +1,110 @@
+package io.tierflow.gateway.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Request;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+  private final CoreFixture fixture = new CoreFixture(1, 2);
+  private final GatewayCore core = fixture.addGateway();
+  private final Map<Outcome, Integer> counts = new TreeMap<>();
+  private long maxLatencyMillis;
+
+  @BeforeEach
+  void skipRequestRecords() {
+    fixture.cluster.isRecordingRequests = false;
+  }
+
+  private void offerLoad(int callsPerMillisecond, int durationMillis) {
+    Request request = CoreFixture.createPublication(0, "m");
+    for (int millis = 0; millis < durationMillis; millis++) {
+      long startMillis = fixture.getTimeMillis();
+      for (int index = 0; index < callsPerMillisecond; index++) {
+        core.submit(
+            request,
+            10_000,
+            null,
+            result -> {
+              counts.merge(result.outcome(), 1, Integer::sum);
+              maxLatencyMillis = Math.max(maxLatencyMillis, fixture.getTimeMillis() - startMillis);
+            });
+      }
+      fixture.runMillis(1);
+    }
+  }
+
+  private List<Outcome> submitAndWait(Request... requests) {
+    Outcome[] outcomes = new Outcome[requests.length];
+    for (int index = 0; index < requests.length; index++) {
+      int resultIndex = index;
+      core.submit(
+          requests[index], 10_000, null, result -> outcomes[resultIndex] = result.outcome());
+    }
+    fixture.runMillis(5);
+    return Arrays.asList(outcomes);
+  }
+
+  @Test
+  void aOneSecondFailoverAtFullLoadRefusesNothing() {
+    fixture.serviceNanos = 1_000_000_000 / 36_000;
+    offerLoad(30, 500);
+    fixture.cluster.deposeLeader(1);
+    offerLoad(30, 1_000);
+    core.onLeaderHint(fixture.cluster.electLeader(1));
+    offerLoad(30, 7_000);
+    fixture.runMillis(100);
+    assertThat(counts).isEqualTo(Map.of(Outcome.OK, 30 * 8_500));
+  }
+
+  @Test
+  void twiceTheCapacityKeepsThroughputAndBoundsLatency() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    offerLoad(10, 5_000);
+    counts.clear();
+    maxLatencyMillis = 0;
+    offerLoad(10, 5_000);
+    assertThat(counts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
+    assertThat(counts.get(Outcome.OK)).isGreaterThan(5 * 5_000 * 95 / 100);
+    assertThat(maxLatencyMillis).isLessThan(200);
+    offerLoad(4, 1_000);
+    counts.clear();
+    offerLoad(4, 1_000);
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
+  void aLeaderlessPartitionLeavesRoomForOthersAndForCompletions() {
+    fixture.cluster.deposeLeader(1);
+    offerLoad(100, 1_000);
+    assertThat(counts).containsOnlyKeys(Outcome.OVERLOADED);
+    Request.Builder creation =
+        Request.newBuilder().setCreateInstance(CreateInstance.getDefaultInstance());
+    assertThat(
+            submitAndWait(
+                creation.build(),
+                CoreFixture.createCompletion(1),
+                creation.setSlot(fixture.cluster.getFirstSlot(2)).build()))
+        .containsExactly(Outcome.OVERLOADED, null, Outcome.OK);
+  }
+
+  @Test
+  void boundsHeldBytes() {
+    fixture.cluster.deposeLeader(1);
+    Request.Builder large = CoreFixture.createPublication(0, "m").toBuilder();
+    large.getPublishMessageBuilder().setVariables(ByteString.copyFrom(new byte[4 << 20]));
+    assertThat(submitAndWait(Collections.nCopies(100, large.build()).toArray(Request[]::new)))
+        .endsWith(Outcome.OVERLOADED);
+    assertThat(core.getStats().pendingCallCount() * (4L << 20))
+        .isLessThan(core.getSettings().maxPendingBytes());
+  }
+}
