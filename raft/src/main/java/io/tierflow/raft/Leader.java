@@ -139,7 +139,7 @@ final class Leader {
 
   void flushOutput() {
     peers.forEach(PeerReplicator::flushOutput);
-    if (session != null && peers.size() < 2) {
+    if (session != null) {
       // A sole voter confirms a round without any response.
       session.runConfirmations();
     }

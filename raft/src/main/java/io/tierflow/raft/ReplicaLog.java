@@ -35,6 +35,8 @@ final class ReplicaLog {
     durableIndex = log.getLastIndex();
     alignWithStore(applied);
     advanceCommitIndex(Math.min(hardState.getCommitIndex(), log.getLastIndex()));
+    // If the log was discarded, the saved index must not apply to the entries that replace it.
+    saveCommitIndex();
     if (hardState.getTerm() < getLastPosition().term()) {
       saveTerm(getLastPosition().term());
     }

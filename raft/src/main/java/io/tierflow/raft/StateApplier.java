@@ -162,8 +162,10 @@ final class StateApplier {
   void onTick(long retainedIndex) {
     requestApply();
     long index = getAppliedIndex();
+    // While the log is retained for a follower, another flush would free nothing.
     if (!flushing
         && !suspended
+        && flushedIndex <= retainedIndex
         && flushedIndex < Math.min(index, requestedFlushIndex)
         && index >= Math.min(requestedFlushIndex, log.getCommitIndex())) {
       flushing = true;
