@@ -1,49 +1,215 @@
 package io.tierflow.control;
 
+import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.LeaderSession;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.LoopContext;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One node's part of the control tier. Only the signatures exist so far. */
+/**
+ * One node's part of the control tier: its copy of the metadata, its reports and requests, and the
+ * control leader while the local replica of group 0 leads. Confined to the context's event loop.
+ */
 public final class ControlPlane {
+  private static final long TICK_MILLIS = 100;
+
+  private final ControlSettings settings;
+  private final Consumer<Metadata> listener;
+  private final ControlChannel channel;
+  private final MetadataCopy copy;
+  private final ClusterBootstrap bootstrap;
+  private final HeartbeatSender heartbeats;
+  private final CallClient calls;
+  private @Nullable LeaderLifecycle lifecycle;
+
+  /**
+   * @param listener receives the metadata in index order, each version after it is durable. It may
+   *     skip versions.
+   */
   public ControlPlane(
       LoopContext context,
       ControlSettings settings,
       FileStore metadataFiles,
       long diskId,
-      Consumer<Metadata> listener) {}
-
-  public void start() {}
-
-  public void onMessage(int fromNodeId, ControlMessage message) {}
-
-  public void onLeaderHint(LeaderHint hint) {}
-
-  public void onConnectionReset(int nodeId) {}
-
-  public LeaderSession.Listener onSessionStarted(LeaderSession session) {
-    return new LeaderSession.Listener() {
-      @Override
-      public void onProgress() {}
-
-      @Override
-      public void onSessionEnded(String reason) {}
-    };
+      Consumer<Metadata> listener) {
+    this.settings = settings;
+    this.listener = listener;
+    Member localMember =
+        settings.localMember().toBuilder().setNodeId(context.nodeId()).setDiskId(diskId).build();
+    channel = new ControlChannel(context, settings);
+    copy = new MetadataCopy(channel, metadataFiles, this::onMetadataPublished);
+    bootstrap = new ClusterBootstrap(channel, copy, settings, localMember);
+    heartbeats = new HeartbeatSender(channel, copy, localMember);
+    calls = new CallClient(channel, copy, heartbeats);
   }
 
-  public void reportGroup(GroupReport report) {}
+  /** Publishes the stored metadata, which needs no other node, or creates or joins a cluster. */
+  public void start() {
+    settings.initialMembers().forEach(channel::setPeerAddress);
+    copy.loadFiles(this::onTick);
+  }
 
-  public void withdrawReport(int groupId) {}
+  public void onMessage(int fromNodeId, ControlMessage message) {
+    if (!copy.isLoaded()) {
+      return;
+    }
+    long clusterId = channel.getClusterId();
+    if (message.hasProbe()
+        && (clusterId == 0 || message.getClusterId() == 0 || message.getClusterId() == clusterId)) {
+      bootstrap.onProbe(fromNodeId, message.getProbe());
+    } else if (clusterId == 0 && message.hasProbeReply()) {
+      bootstrap.onProbeReply(fromNodeId, message.getProbeReply());
+    } else if (clusterId != 0 && message.getClusterId() == clusterId) {
+      dispatchMessage(fromNodeId, message);
+    }
+  }
 
+  /** Ignores hints for other groups than the control group. */
+  public void onLeaderHint(LeaderHint hint) {
+    // A node that belongs to no cluster cannot tell which cluster a term belongs to.
+    if ((copy.isInitialized() || !copy.isLoaded()) && channel.mergeLeader(hint)) {
+      heartbeats.requestHeartbeat();
+    }
+  }
+
+  public void onConnectionReset(int nodeId) {
+    if (nodeId == channel.getLeader().getNodeId()) {
+      heartbeats.requestHeartbeat();
+    }
+    ControlLeader leader = getLeader();
+    if (leader != null) {
+      leader.onConnectionReset(nodeId);
+    }
+  }
+
+  /** Starts the control leader. {@code session} belongs to group 0. */
+  public LeaderSession.Listener onSessionStarted(LeaderSession session) {
+    channel.mergeLeader(
+        LeaderHint.newBuilder()
+            .setTerm(session.getTerm())
+            .setNodeId(channel.context.nodeId())
+            .build());
+    LeaderLifecycle started = new LeaderLifecycle(session, channel, copy, settings);
+    lifecycle = started;
+    channel.context.loop().execute(started::loadState);
+    return started;
+  }
+
+  /** The report replaces the group's earlier ones, and is repeated until it is withdrawn. */
+  public void reportGroup(GroupReport report) {
+    heartbeats.putReport(report);
+  }
+
+  public void withdrawReport(int groupId) {
+    heartbeats.removeReport(groupId);
+  }
+
+  /** Applies the request at most once. {@code callback} runs once, on the loop, after this call. */
   public void submit(
-      ControlRequest request, long timeoutMillis, Consumer<ControlResponse> callback) {}
+      ControlRequest request, long timeoutMillis, Consumer<ControlResponse> callback) {
+    calls.submitRequest(request, timeoutMillis, callback);
+  }
 
-  public void setDiskUsage(long usableBytes, long totalBytes) {}
+  public void setDiskUsage(long usableBytes, long totalBytes) {
+    heartbeats.setDiskUsage(usableBytes, totalBytes);
+  }
+
+  private @Nullable ControlLeader getLeader() {
+    return lifecycle == null ? null : lifecycle.getLeader();
+  }
+
+  private void onTick() {
+    channel.context.loop().schedule(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
+    if (channel.getClusterId() == 0) {
+      bootstrap.onTick();
+      return;
+    }
+    onLeaderHint(Groups.getLeader(copy.getNewest().getGroups(CONTROL_GROUP_ID)));
+    if (heartbeats.onTick()) {
+      bootstrap.sendProbe(channel.selectPeer());
+    }
+    copy.onTick();
+    calls.onTick();
+  }
+
+  private void onMetadataPublished(Metadata metadata) {
+    listener.accept(metadata);
+    calls.onMetadataPublished();
+  }
+
+  private void dispatchMessage(int fromNodeId, ControlMessage message) {
+    switch (message.getBodyCase()) {
+      case PROBE_REPLY -> {
+        onLeaderHint(message.getProbeReply().getLeader());
+        copy.acceptSnapshot(message.getProbeReply().getSnapshot());
+      }
+      case HEARTBEAT, CALL -> forwardToLeader(fromNodeId, message);
+      case UPDATE -> onUpdate(fromNodeId, message.getUpdate());
+      case REDIRECT -> onLeaderHint(message.getRedirect());
+      case FETCH_DEPLOYMENTS -> sendDeployments(fromNodeId, message.getFetchDeployments());
+      case DEPLOYMENT_CHUNK ->
+          copy.acceptDeployments(fromNodeId, message.getDeploymentChunk().getDeploymentsList());
+      case CALL_REPLY -> calls.onReply(message.getCallReply());
+      case PROBE, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void forwardToLeader(int fromNodeId, ControlMessage message) {
+    ControlLeader leader = getLeader();
+    if (leader == null) {
+      channel.sendMessage(fromNodeId, ControlMessage.newBuilder().setRedirect(channel.getLeader()));
+    } else if (message.hasHeartbeat()) {
+      leader.onHeartbeat(fromNodeId, message.getHeartbeat());
+    } else {
+      leader.onCall(fromNodeId, message.getCall());
+    }
+  }
+
+  /** An update holds committed metadata only, so that of a deposed leader is valid too. */
+  private void onUpdate(int fromNodeId, ControlMessage.Update update) {
+    onLeaderHint(LeaderHint.newBuilder().setTerm(update.getTerm()).setNodeId(fromNodeId).build());
+    copy.acceptSnapshot(update.getSnapshot());
+    boolean contiguous = copy.acceptDeltas(update.getDeltasList());
+    if (update.getChallenge() == 0) {
+      if (!contiguous || heartbeats.isAwaitingAnswer()) {
+        heartbeats.requestHeartbeat();
+      }
+    } else if (update.getTerm() == channel.getLeader().getTerm()) {
+      boolean challengeChanged = update.getChallenge() != heartbeats.getChallenge();
+      heartbeats.onAnswer(update);
+      if (challengeChanged) {
+        calls.resendAllCalls();
+      }
+    }
+  }
+
+  private void sendDeployments(int nodeId, long firstSequence) {
+    ControlLeader leader = getLeader();
+    List<Deployment> deployments =
+        leader == null ? copy.getDeployments() : leader.getCommittedDeployments();
+    ControlMessage.DeploymentChunk.Builder chunk = ControlMessage.DeploymentChunk.newBuilder();
+    long bytes = 0;
+    for (long sequence = Math.max(1, firstSequence);
+        sequence <= deployments.size() && bytes < Limits.BATCH_BYTES;
+        sequence++) {
+      Deployment deployment = deployments.get((int) sequence - 1);
+      chunk.addDeployments(deployment);
+      bytes += deployment.getSerializedSize();
+    }
+    channel.sendMessage(nodeId, ControlMessage.newBuilder().setDeploymentChunk(chunk));
+  }
 }

@@ -1,5 +1,6 @@
 package io.tierflow.control;
 
+import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.protocol.schema.Member;
 import java.util.Collections;
 import java.util.Map;
@@ -25,7 +26,7 @@ public record ControlSettings(
     long replacementDelayMillis,
     long moveBytesPerSecond,
     long hotPartitionDelayMillis) {
-  public static final int MAX_PARTITION_COUNT = 2_048;
+  public static final int MAX_PARTITION_COUNT = ResizeCoordinator.MAX_PARTITION_COUNT;
 
   public ControlSettings {
     requirePositive("initialMembers.size", initialMembers.size());

@@ -1,0 +1,283 @@
+package io.tierflow.control;
+
+import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tierflow.control.placement.HotPartitionBalancer;
+import io.tierflow.control.placement.ReplicaPlanner;
+import io.tierflow.control.placement.ResizeCoordinator;
+import io.tierflow.control.placement.SlotMover;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.schema.ControlCallLog;
+import io.tierflow.protocol.schema.ControlMessage;
+import io.tierflow.protocol.schema.ControlStatus;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MetadataDelta;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.LeaderSession;
+import io.tierflow.runtime.BatchTrigger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's state machine for one term. It executes against memory and proposes the
+ * difference; no metadata and no response leaves it before the commit.
+ */
+final class ControlLeader {
+  private static final long TICK_MILLIS = 250;
+  private static final long PLAN_INTERVAL_MILLIS = 500;
+
+  /** Each entry goes to every node, so a larger cluster collects changes for longer. */
+  private static final long PROPOSAL_INTERVAL_NANOS_PER_NODE = 100_000;
+
+  private static final long MIN_PROPOSAL_INTERVAL_NANOS = 20_000_000;
+
+  private final LeaderSession session;
+  private final ControlChannel channel;
+  private final ClusterState state;
+  private final ClusterStatistics statistics = new ClusterStatistics();
+  private final DeploymentRegistry deployments;
+  private final MetadataPublisher publisher;
+  private final MemberMonitor members;
+  private final PurgeWatermark watermark;
+  private final SlotMover mover;
+  private final ResizeCoordinator resizes;
+  private final HotPartitionBalancer hotPartitions;
+  private final StatusReporter status;
+  private final RequestExecutor executor;
+  private final BatchTrigger proposalTrigger;
+  private final Map<Integer, ControlCallLog> callLogByNode = new HashMap<>();
+
+  /** What the store holds once all proposals have committed. */
+  private Metadata proposed;
+
+  private long elapsedMillis;
+  private boolean stopped;
+
+  /** {@code committed} is the stored metadata, or the genesis if the store is empty. */
+  ControlLeader(
+      LeaderSession session,
+      ControlChannel channel,
+      ControlSettings settings,
+      ControlStore.Contents stored,
+      Metadata committed) {
+    this.session = session;
+    this.channel = channel;
+    proposed = stored.metadata();
+    state = new ClusterState(committed);
+    deployments = new DeploymentRegistry(stored.deployments());
+    stored.callLogs().forEach(log -> callLogByNode.put(log.getNodeId(), log));
+    publisher = new MetadataPublisher(channel, session.getTerm(), committed);
+    members = new MemberMonitor(state, channel, settings.replacementDelayMillis());
+    watermark = new PurgeWatermark(state, channel);
+    mover = new SlotMover(state, statistics, settings.moveBytesPerSecond());
+    resizes = new ResizeCoordinator(mover);
+    hotPartitions = new HotPartitionBalancer(mover, settings.hotPartitionDelayMillis());
+    status = new StatusReporter(state, statistics, resizes);
+    executor = new RequestExecutor(state, statistics, deployments, resizes, status);
+    long intervalNanos =
+        Math.max(
+            MIN_PROPOSAL_INTERVAL_NANOS,
+            committed.getMembersCount() * PROPOSAL_INTERVAL_NANOS_PER_NODE);
+    proposalTrigger =
+        new BatchTrigger(channel.context.loop(), intervalNanos, this::proposeIfAccepted);
+  }
+
+  /** The first entry records this leader. Its delta makes every node send its reports. */
+  void start() {
+    recordControlGroup();
+    proposeChanges(MutationBatch.newBuilder());
+    scheduleTick();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  List<Deployment> getCommittedDeployments() {
+    return deployments.getDeployments().subList(0, publisher.getCommitted().getDeploymentCount());
+  }
+
+  void onSessionProgress() {
+    recordControlGroup();
+    requestProposal();
+  }
+
+  void onConnectionReset(int nodeId) {
+    members.onConnectionReset(nodeId);
+  }
+
+  void onHeartbeat(int nodeId, ControlMessage.Heartbeat heartbeat) {
+    if (members.onHeartbeat(nodeId, heartbeat)) {
+      planReplicas();
+    }
+    statistics.putDisk(
+        ControlStatus.Disk.newBuilder()
+            .setNodeId(nodeId)
+            .setUsableBytes(heartbeat.getUsableBytes())
+            .setTotalBytes(heartbeat.getTotalBytes())
+            .build());
+    heartbeat.getReportsList().forEach(report -> applyReport(nodeId, report));
+    requestProposal();
+    publisher.answerHeartbeat(
+        nodeId,
+        heartbeat.getMetadataIndex(),
+        ControlMessage.Update.newBuilder()
+            .setChallenge(members.getChallenge(nodeId))
+            .setPurgeRound(watermark.getRound()));
+  }
+
+  /** The caller repeats a call that is dropped here. */
+  void onCall(int nodeId, ControlMessage.Call call) {
+    if (!session.isAcceptingProposals()) {
+      return;
+    }
+    MutationBatch.Builder batch = MutationBatch.newBuilder();
+    ControlMessage.CallReply reply =
+        RequestExecutor.isReadOnly(call.getRequest())
+            ? executeCall(call)
+            : executeOnce(nodeId, call, batch);
+    if (reply != null) {
+      proposeChanges(batch);
+      session.confirmLeadership(
+          () -> channel.sendMessage(nodeId, ControlMessage.newBuilder().setCallReply(reply)));
+    }
+  }
+
+  /** Records refusals too: otherwise a delayed repeat could succeed after the caller's refusal. */
+  private ControlMessage.@Nullable CallReply executeOnce(
+      int nodeId, ControlMessage.Call call, MutationBatch.Builder batch) {
+    ControlCallLog log = callLogByNode.getOrDefault(nodeId, ControlCallLog.getDefaultInstance());
+    if (log.getIncarnation() != call.getIncarnation()) {
+      if (!members.consumeChallenge(nodeId, call.getChallenge())) {
+        return null;
+      }
+      log =
+          ControlCallLog.newBuilder()
+              .setNodeId(nodeId)
+              .setIncarnation(call.getIncarnation())
+              .build();
+    }
+    long lowestPendingId = Math.max(log.getLowestPendingId(), call.getLowestPendingId());
+    if (call.getCallId() < lowestPendingId) {
+      return null;
+    }
+    ControlCallLog.Builder updated =
+        log.toBuilder().setLowestPendingId(lowestPendingId).clearReplies();
+    for (ControlMessage.CallReply stored : log.getRepliesList()) {
+      if (stored.getCallId() == call.getCallId()) {
+        return stored;
+      } else if (stored.getCallId() >= lowestPendingId) {
+        updated.addReplies(stored);
+      }
+    }
+    ControlMessage.CallReply reply = executeCall(call);
+    log = updated.addReplies(reply).build();
+    callLogByNode.put(nodeId, log);
+    ControlStore.putCallLog(batch, log);
+    return reply;
+  }
+
+  private ControlMessage.CallReply executeCall(ControlMessage.Call call) {
+    return ControlMessage.CallReply.newBuilder()
+        .setIncarnation(call.getIncarnation())
+        .setCallId(call.getCallId())
+        .setResponse(executor.executeRequest(call.getRequest()))
+        .build();
+  }
+
+  private void applyReport(int nodeId, ControlMessage.Report tagged) {
+    GroupReport report = tagged.getReport();
+    Group group = state.findGroup(report.getGroupId());
+    if (group != null
+        && Groups.isLivePartition(group)
+        && report.getTerm() >= group.getLeaderTerm()
+        && statistics.offerReport(report)) {
+      state.putGroup(LeaderRecord.mergeReport(group, nodeId, report));
+      mover.applyReport(report);
+      watermark.addReport(report, tagged.getPurgeRound());
+    }
+  }
+
+  private void recordControlGroup() {
+    GroupReport report =
+        GroupReport.newBuilder()
+            .setTerm(session.getTerm())
+            .setCommitted(session.getCommittedAssignment())
+            .build();
+    state.putGroup(
+        LeaderRecord.mergeReport(
+            state.getGroup(CONTROL_GROUP_ID), channel.context.nodeId(), report));
+  }
+
+  private void scheduleTick() {
+    channel.context.loop().schedule(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
+  }
+
+  private void onTick() {
+    if (stopped) {
+      return;
+    }
+    scheduleTick();
+    elapsedMillis += TICK_MILLIS;
+    members.onTick(TICK_MILLIS);
+    watermark.onTick(TICK_MILLIS);
+    status.onTick(TICK_MILLIS);
+    if (elapsedMillis % PLAN_INTERVAL_MILLIS == 0) {
+      planReplicas();
+      resizes.advanceResize();
+    }
+    if (elapsedMillis % HotPartitionBalancer.SAMPLE_INTERVAL_MILLIS == 0) {
+      hotPartitions.sampleLoad();
+    }
+    requestProposal();
+  }
+
+  private void planReplicas() {
+    ReplicaPlanner.planReplicas(state, statistics, members::isNodeDead);
+  }
+
+  private void requestProposal() {
+    if (state.hasChanges()) {
+      proposalTrigger.requestRun();
+    }
+  }
+
+  private void proposeIfAccepted() {
+    if (!stopped && session.isAcceptingProposals()) {
+      proposeChanges(MutationBatch.newBuilder());
+    }
+  }
+
+  /** Proposes {@code batch} and the changes of the state as one entry. */
+  private void proposeChanges(MutationBatch.Builder batch) {
+    if (!state.hasChanges()) {
+      if (batch.getMutationsCount() > 0) {
+        session.propose(batch.build());
+      }
+      return;
+    }
+    // The entry that completes a move also starts the next. A new leader first waits for sizes.
+    if (elapsedMillis > 0) {
+      resizes.advanceResize();
+    }
+    Metadata result = state.sealChanges();
+    MetadataDelta delta = MetadataTable.computeDelta(proposed, result);
+    ControlStore.putDelta(batch, delta);
+    deployments
+        .getDeployments()
+        .subList(proposed.getDeploymentCount(), result.getDeploymentCount())
+        .forEach(deployment -> ControlStore.putDeployment(batch, deployment));
+    proposed = result;
+    session.propose(batch.build());
+    session.confirmLeadership(() -> publisher.publishDelta(result, delta));
+  }
+}

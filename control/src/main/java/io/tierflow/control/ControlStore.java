@@ -1,0 +1,121 @@
+package io.tierflow.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.ControlCallLog;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MetadataDelta;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.KeyValueReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The layout of the control group's key-value store. A key is a two-byte table id and an eight-byte
+ * row key; a value is a protobuf message.
+ */
+final class ControlStore {
+  /** The metadata has no deployments, and its index is 0 if the store is empty. */
+  record Contents(Metadata metadata, List<Deployment> deployments, List<ControlCallLog> callLogs) {}
+
+  private static final int HEADER_TABLE = 0;
+  private static final int DEPLOYMENT_TABLE = 16;
+  private static final int CALL_LOG_TABLE = 17;
+  private static final int SCAN_COUNT = 4_096;
+
+  private ControlStore() {}
+
+  /**
+   * Blocks. {@code knownDeployments} are not read again, so that a failover does not take longer as
+   * deployments accumulate.
+   */
+  static Contents loadContents(KeyValueReader store, List<Deployment> knownDeployments) {
+    Metadata.Builder metadata = Metadata.newBuilder();
+    scanTable(store, HEADER_TABLE, 0, Metadata.parser()).forEach(metadata::mergeFrom);
+    MetadataTable.ALL.forEach(table -> loadTable(store, table, metadata));
+    List<Deployment> deployments =
+        new ArrayList<>(
+            knownDeployments.subList(
+                0, Math.min(knownDeployments.size(), metadata.getDeploymentCount())));
+    deployments.addAll(
+        scanTable(store, DEPLOYMENT_TABLE, deployments.size() + 1L, Deployment.parser()));
+    return new Contents(
+        metadata.build(),
+        deployments,
+        scanTable(store, CALL_LOG_TABLE, 0, ControlCallLog.parser()));
+  }
+
+  static void putDelta(MutationBatch.Builder batch, MetadataDelta delta) {
+    putRow(batch, HEADER_TABLE, 0, MetadataTable.copyHeader(delta.getChanged()).build());
+    MetadataTable.ALL.forEach(table -> putRows(batch, table, delta));
+  }
+
+  static void putDeployment(MutationBatch.Builder batch, Deployment deployment) {
+    putRow(batch, DEPLOYMENT_TABLE, deployment.getSequence(), deployment);
+  }
+
+  static void putCallLog(MutationBatch.Builder batch, ControlCallLog log) {
+    putRow(batch, CALL_LOG_TABLE, log.getNodeId(), log);
+  }
+
+  /** For bytes that have passed a checksum, so that a failure is a defect. */
+  static <T extends Message> T parseRecord(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(
+          "A stored control record of %d bytes is invalid".formatted(bytes.size()), e);
+    }
+  }
+
+  private static <T extends Message> void loadTable(
+      KeyValueReader store, MetadataTable<T> table, Metadata.Builder metadata) {
+    table.rowsAppender().accept(metadata, scanTable(store, table.id(), 0, table.parser()));
+  }
+
+  private static <T extends Message> List<T> scanTable(
+      KeyValueReader store, int tableId, long firstKey, Parser<T> parser) {
+    List<T> rows = new ArrayList<>();
+    KeyRange range = new KeyRange(createKey(tableId, firstKey), StorageKeys.getPrefix(tableId + 1));
+    while (true) {
+      List<KeyValue> page = store.scan(List.of(range), SCAN_COUNT, Limits.BATCH_BYTES).getFirst();
+      if (page.isEmpty()) {
+        return rows;
+      }
+      page.forEach(row -> rows.add(parseRecord(parser, row.value())));
+      range = range.getRangeAfter(page.getLast().key());
+    }
+  }
+
+  private static <T extends Message> void putRows(
+      MutationBatch.Builder batch, MetadataTable<T> table, MetadataDelta delta) {
+    table
+        .getRows(delta.getRemoved())
+        .forEach(
+            row -> batch.addMutationsBuilder().setKey(createKey(table.id(), table.getKey(row))));
+    table
+        .getRows(delta.getChanged())
+        .forEach(row -> putRow(batch, table.id(), table.getKey(row), row));
+  }
+
+  private static void putRow(MutationBatch.Builder batch, int tableId, long key, Message row) {
+    batch.addMutationsBuilder().setKey(createKey(tableId, key)).setValue(row.toByteString());
+  }
+
+  private static ByteString createKey(int tableId, long key) {
+    return ByteString.copyFrom(
+        ByteBuffer.allocate(Short.BYTES + Long.BYTES)
+            .putShort((short) tableId)
+            .putLong(key)
+            .array());
+  }
+}

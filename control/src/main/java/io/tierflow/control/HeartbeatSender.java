@@ -1,0 +1,153 @@
+package io.tierflow.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.schema.ControlMessage;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MoveReport;
+import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.runtime.BatchTrigger;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Sends the node's identity and its leaders' reports to the control leader: periodically, at once
+ * after a change, and at a short interval until the node's own copy of the metadata shows them.
+ */
+final class HeartbeatSender {
+  private static final long INTERVAL_MILLIS = 1_000;
+  private static final long RETRY_MILLIS = 200;
+  private static final long COALESCE_MILLIS = 10;
+
+  /**
+   * @param purgeRound the round that had begun when the group's previous report arrived. A report
+   *     comes from another thread, so it may be older than the round at its own arrival.
+   */
+  private record Entry(GroupReport report, long purgeRound, long purgeRoundAtArrival) {}
+
+  private final ControlChannel channel;
+  private final MetadataCopy copy;
+  private final BatchTrigger trigger;
+  private final Map<Integer, Entry> entryByGroup = new TreeMap<>();
+  private final ControlMessage.Heartbeat.Builder template = ControlMessage.Heartbeat.newBuilder();
+  private long purgeRound;
+  private long sentMillis = -INTERVAL_MILLIS;
+  private boolean awaitingAnswer;
+
+  HeartbeatSender(ControlChannel channel, MetadataCopy copy, Member localMember) {
+    this.channel = channel;
+    this.copy = copy;
+    template.setMember(localMember);
+    trigger =
+        new BatchTrigger(
+            channel.context.loop(), MILLISECONDS.toNanos(COALESCE_MILLIS), this::sendHeartbeat);
+  }
+
+  void requestHeartbeat() {
+    trigger.requestRun();
+  }
+
+  void setDiskUsage(long usableBytes, long totalBytes) {
+    template.setUsableBytes(usableBytes).setTotalBytes(totalBytes);
+  }
+
+  void putReport(GroupReport report) {
+    Entry previous = entryByGroup.get(report.getGroupId());
+    if (previous != null && ClusterStatistics.isOlder(report, previous.report())) {
+      return;
+    }
+    entryByGroup.put(
+        report.getGroupId(),
+        new Entry(report, previous == null ? 0 : previous.purgeRoundAtArrival(), purgeRound));
+    if (!isRecorded(report)
+        || (previous != null
+            && !getReleasedEpochs(report).equals(getReleasedEpochs(previous.report())))) {
+      requestHeartbeat();
+    }
+  }
+
+  void removeReport(int groupId) {
+    entryByGroup.remove(groupId);
+  }
+
+  boolean isAwaitingAnswer() {
+    return awaitingAnswer;
+  }
+
+  long getChallenge() {
+    return template.getChallenge();
+  }
+
+  /** Takes the known leader's answer to a heartbeat. */
+  void onAnswer(ControlMessage.Update update) {
+    awaitingAnswer = false;
+    purgeRound = update.getPurgeRound();
+    if (update.getChallenge() != template.getChallenge()) {
+      template.setChallenge(update.getChallenge());
+      requestHeartbeat();
+    }
+  }
+
+  /** Returns whether it sent a heartbeat although earlier ones have no answer. */
+  boolean onTick() {
+    long elapsedMillis = channel.getNowMillis() - sentMillis;
+    boolean due =
+        elapsedMillis >= INTERVAL_MILLIS
+            || (elapsedMillis >= RETRY_MILLIS
+                && (awaitingAnswer
+                    || !entryByGroup.values().stream()
+                        .map(Entry::report)
+                        .allMatch(this::isRecorded)));
+    boolean leaderSilent = due && awaitingAnswer;
+    if (due) {
+      sendHeartbeat();
+    }
+    return leaderSilent;
+  }
+
+  private void sendHeartbeat() {
+    if (channel.getClusterId() == 0) {
+      return;
+    }
+    ControlMessage.Heartbeat.Builder heartbeat =
+        template.clone().setMetadataIndex(copy.getNewest().getIndex());
+    for (Entry entry : entryByGroup.values()) {
+      heartbeat.addReportsBuilder().setReport(entry.report()).setPurgeRound(entry.purgeRound());
+    }
+    sentMillis = channel.getNowMillis();
+    awaitingAnswer = true;
+    channel.sendToLeader(ControlMessage.newBuilder().setHeartbeat(heartbeat));
+  }
+
+  /** Returns whether the report would change nothing in the node's copy. */
+  private boolean isRecorded(GroupReport report) {
+    Metadata metadata = copy.getNewest();
+    Group group = MetadataTable.GROUPS.findRow(metadata, report.getGroupId());
+    if (group == null || group.getRetired() || report.getTerm() < group.getLeaderTerm()) {
+      return true;
+    }
+    return LeaderRecord.mergeReport(group, group.getLeaderNodeId(), report).equals(group)
+        && report.getMovesList().stream()
+            .allMatch(moveReport -> {
+              SlotMove move = MetadataTable.MOVES.findRow(metadata, moveReport.getEpoch());
+              return move == null
+                  || Groups.getNextPhase(move, report.getGroupId(), moveReport.getStep())
+                      == move.getPhase();
+            });
+  }
+
+  /** A release changes no metadata, but its report has the final size of the move. */
+  private static List<Long> getReleasedEpochs(GroupReport report) {
+    return report.getMovesList().stream()
+        .filter(move -> move.getStep() == MoveReport.Step.RELEASED)
+        .map(MoveReport::getEpoch)
+        .toList();
+  }
+}

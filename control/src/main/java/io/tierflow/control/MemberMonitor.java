@@ -1,0 +1,93 @@
+package io.tierflow.control;
+
+import io.tierflow.control.placement.Membership;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.schema.ControlMessage;
+import io.tierflow.protocol.schema.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Marks members up and down, and records their disks and addresses. Silence is counted in the
+ * leader's ticks from the start of its term, so neither a failover nor a pause of the leader makes
+ * a node look silent. Nothing here touches a leader record.
+ */
+final class MemberMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberMonitor.class);
+  private static final long SILENCE_TIMEOUT_MILLIS = 3_000;
+
+  /** A live node sees the reset too, and sends a heartbeat at once. */
+  private static final long RESET_TIMEOUT_MILLIS = 1_250;
+
+  private final ClusterState state;
+  private final ControlChannel channel;
+  private final long replacementDelayMillis;
+  private final Map<Integer, Long> silentMillisByNode = new HashMap<>();
+  private final Map<Integer, Long> challengeByNode = new HashMap<>();
+
+  MemberMonitor(ClusterState state, ControlChannel channel, long replacementDelayMillis) {
+    this.state = state;
+    this.channel = channel;
+    this.replacementDelayMillis = replacementDelayMillis;
+  }
+
+  long getChallenge(int nodeId) {
+    return challengeByNode.computeIfAbsent(nodeId, _ -> channel.createNonce());
+  }
+
+  /**
+   * Returns whether the challenge is the current one, and if so replaces it. Only a live process
+   * learns the next one, so a delayed message of a node's earlier process cannot undo a change that
+   * its successor made.
+   */
+  boolean consumeChallenge(int nodeId, long challenge) {
+    return challengeByNode.remove(nodeId, challenge);
+  }
+
+  /** Returns whether the member's disk changed. */
+  boolean onHeartbeat(int nodeId, ControlMessage.Heartbeat heartbeat) {
+    Member member = state.findMember(nodeId);
+    if (member == null) {
+      return false;
+    }
+    Member reported =
+        heartbeat.getMember().toBuilder()
+            .setNodeId(nodeId)
+            .setState(member.getState())
+            .setIntent(member.getIntent())
+            .build();
+    if (!reported.equals(member) && !consumeChallenge(nodeId, heartbeat.getChallenge())) {
+      return false;
+    }
+    silentMillisByNode.remove(nodeId);
+    state.putMember(reported.toBuilder().setState(Membership.getLiveState(member)).build());
+    boolean diskChanged = reported.getDiskId() != member.getDiskId();
+    if (diskChanged || member.getState() == Member.State.DOWN) {
+      LOG.info("Node {} is up{}", nodeId, diskChanged ? " with a new disk" : "");
+    }
+    return diskChanged;
+  }
+
+  void onConnectionReset(int nodeId) {
+    silentMillisByNode.merge(nodeId, SILENCE_TIMEOUT_MILLIS - RESET_TIMEOUT_MILLIS, Math::max);
+  }
+
+  void onTick(long tickMillis) {
+    for (Member member : List.copyOf(state.getMembers())) {
+      long silentMillis = silentMillisByNode.merge(member.getNodeId(), tickMillis, Long::sum);
+      if (silentMillis > SILENCE_TIMEOUT_MILLIS && member.getState() != Member.State.DOWN) {
+        LOG.warn("Node {} is down", member.getNodeId());
+        state.putMember(member.toBuilder().setState(Member.State.DOWN).build());
+      }
+    }
+  }
+
+  boolean isNodeDead(int nodeId) {
+    return !state.isNodeUp(nodeId)
+        && silentMillisByNode.getOrDefault(nodeId, 0L) - SILENCE_TIMEOUT_MILLIS
+            >= replacementDelayMillis;
+  }
+}

@@ -1,0 +1,112 @@
+package io.tierflow.control;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.runtime.FileStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the metadata on disk: one file for each deployment, written once, and one for
+ * the rest, replaced atomically. A file holds a CRC32C of what follows it, the format version, and
+ * a protobuf message. All methods block.
+ */
+final class MetadataFiles {
+  /**
+   * @param snapshot without deployments; null if it is absent or damaged
+   * @param deployments the snapshot's deployments up to the first damaged one
+   * @param initialized whether the node has ever stored metadata
+   */
+  record Contents(@Nullable Metadata snapshot, List<Deployment> deployments, boolean initialized) {}
+
+  static final String SNAPSHOT_FILE = "metadata";
+
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
+  private static final String TEMPORARY_FILE = "metadata.tmp";
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final FileStore files;
+
+  MetadataFiles(FileStore files) {
+    this.files = files;
+  }
+
+  Contents loadContents() {
+    if (!files.listFiles().contains(SNAPSHOT_FILE)) {
+      return new Contents(null, List.of(), files.listFiles().contains(getDeploymentFile(1)));
+    }
+    Metadata snapshot = readFile(SNAPSHOT_FILE, Metadata.parser());
+    List<Deployment> deployments = new ArrayList<>();
+    while (snapshot != null && deployments.size() < snapshot.getDeploymentCount()) {
+      Deployment deployment =
+          readFile(getDeploymentFile(deployments.size() + 1), Deployment.parser());
+      if (deployment == null) {
+        break;
+      }
+      deployments.add(deployment);
+    }
+    return new Contents(snapshot, deployments, true);
+  }
+
+  /** The deployments are durable before the snapshot that counts them. */
+  void saveContents(Metadata snapshot, List<Deployment> newDeployments) {
+    if (!newDeployments.isEmpty()) {
+      newDeployments.forEach(
+          deployment -> writeFile(getDeploymentFile(deployment.getSequence()), deployment));
+      files.syncDirectory();
+    }
+    writeFile(TEMPORARY_FILE, snapshot);
+    files.renameFile(TEMPORARY_FILE, SNAPSHOT_FILE);
+    files.syncDirectory();
+  }
+
+  static String getDeploymentFile(long sequence) {
+    return "deployment-" + sequence;
+  }
+
+  private void writeFile(String name, Message message) {
+    ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + message.getSerializedSize());
+    buffer.putInt(0).putInt(FORMAT_VERSION).put(message.toByteArray());
+    buffer.putInt(0, computeChecksum(buffer)).flip();
+    try (FileStore.File file = files.openFile(name)) {
+      file.truncate(0);
+      file.write(0, buffer);
+      file.sync();
+    }
+  }
+
+  private <T extends Message> @Nullable T readFile(String name, Parser<T> parser) {
+    ByteBuffer buffer;
+    try (FileStore.File file = files.openFile(name)) {
+      buffer = ByteBuffer.allocate((int) Math.min(file.getSize(), Limits.MAX_ENVELOPE_BYTES));
+      file.read(0, buffer);
+    }
+    if (buffer.capacity() < HEADER_BYTES || buffer.getInt(0) != computeChecksum(buffer)) {
+      LOG.warn("The metadata file '{}' is damaged; fetching it from the cluster", name);
+      return null;
+    }
+    int version = buffer.getInt(Integer.BYTES);
+    if (version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "The metadata file '%s' has format version %d, but this program reads version %d"
+              .formatted(name, version, FORMAT_VERSION));
+    }
+    return ControlStore.parseRecord(parser, ByteString.copyFrom(buffer.position(HEADER_BYTES)));
+  }
+
+  private static int computeChecksum(ByteBuffer buffer) {
+    CRC32C crc = new CRC32C();
+    crc.update(buffer.slice(Integer.BYTES, buffer.capacity() - Integer.BYTES));
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,84 @@
+package io.tierflow.control;
+
+import io.tierflow.control.placement.Membership;
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.control.placement.ResizeCoordinator;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.ResizeState;
+
+/** Executes operators' requests against the leader's state. A refused request changes nothing. */
+final class RequestExecutor {
+  private final ClusterState state;
+  private final ClusterStatistics statistics;
+  private final DeploymentRegistry deployments;
+  private final ResizeCoordinator resizes;
+  private final StatusReporter status;
+
+  RequestExecutor(
+      ClusterState state,
+      ClusterStatistics statistics,
+      DeploymentRegistry deployments,
+      ResizeCoordinator resizes,
+      StatusReporter status) {
+    this.state = state;
+    this.statistics = statistics;
+    this.deployments = deployments;
+    this.resizes = resizes;
+    this.status = status;
+  }
+
+  static boolean isReadOnly(ControlRequest request) {
+    return request.hasGetStatus() || request.getResize().getDryRun();
+  }
+
+  ControlResponse executeRequest(ControlRequest request) {
+    ControlResponse.Builder response = ControlResponse.newBuilder();
+    try {
+      switch (request.getOperationCase()) {
+        case DEPLOY -> {
+          response.setDeployment(deployments.addDeployment(request.getDeploy()));
+          if (deployments.getDeployments().size() > state.getHeader().getDeploymentCount()) {
+            state.editHeader().setDeploymentCount(deployments.getDeployments().size());
+          }
+        }
+        case RESIZE -> {
+          int partitionCount = request.getResize().getPartitionCount();
+          response.setResizePlan(
+              isReadOnly(request)
+                  ? resizes.planResize(partitionCount)
+                  : resizes.startResize(partitionCount));
+        }
+        case RESIZE_ACTION -> resizes.setPhase(getPhaseAfter(request.getResizeAction()));
+        case ADD_NODE ->
+            Membership.addNode(
+                state, request.getAddNode().getNodeId(), request.getAddNode().getClusterAddress());
+        case DRAIN_NODE_ID ->
+            Membership.evacuateNode(
+                state, statistics, request.getDrainNodeId(), Member.Intent.DRAIN);
+        case REMOVE_NODE_ID ->
+            Membership.evacuateNode(
+                state, statistics, request.getRemoveNodeId(), Member.Intent.REMOVE);
+        case GET_STATUS -> response.setControlStatus(status.createStatus());
+        case OPERATION_NOT_SET ->
+            throw new RefusalException("the request names no known operation");
+      }
+    } catch (RefusalException e) {
+      return CallClient.createFailure(ControlResponse.Status.REFUSED, e.getReason());
+    }
+    return response.setMetadataIndex(state.getPendingIndex()).build();
+  }
+
+  private static ResizeState.Phase getPhaseAfter(ControlRequest.ResizeAction action)
+      throws RefusalException {
+    return switch (action) {
+      case PAUSE -> ResizeState.Phase.PAUSED;
+      case RESUME -> ResizeState.Phase.RUNNING;
+      case CANCEL -> ResizeState.Phase.CANCELLING;
+      case UNRECOGNIZED -> throw new RefusalException("the request names no known resize action");
+    };
+  }
+}

@@ -1,0 +1,150 @@
+package io.tierflow.control.placement;
+
+import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
+
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Checks and records an operator's intent for a node. {@link ReplicaPlanner} carries it out. */
+public final class Membership {
+  private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]{1,255}:[1-9]\\d{0,4}");
+  private static final int MAX_PORT = 65_535;
+
+  private Membership() {}
+
+  public static void addNode(ClusterState state, int nodeId, String clusterAddress)
+      throws RefusalException {
+    if (nodeId < 0) {
+      throw new RefusalException("node id (%d) must not be negative".formatted(nodeId));
+    }
+    if (!ADDRESS.matcher(clusterAddress).matches()
+        || Integer.parseInt(clusterAddress.substring(clusterAddress.lastIndexOf(':') + 1))
+            > MAX_PORT) {
+      throw new RefusalException(
+          "the cluster address must have the form HOST:PORT, with a port from 1 to " + MAX_PORT);
+    }
+    for (Member other : state.getMembers()) {
+      if (other.getNodeId() != nodeId && other.getClusterAddress().equals(clusterAddress)) {
+        throw new RefusalException(
+            "node %d already has the cluster address %s"
+                .formatted(other.getNodeId(), clusterAddress));
+      }
+    }
+    Member member = state.findMember(nodeId);
+    if (member == null || member.getDiskId() == 0) {
+      state.putMember(
+          Member.newBuilder()
+              .setNodeId(nodeId)
+              .setClusterAddress(clusterAddress)
+              .setState(Member.State.DOWN)
+              .build());
+    } else if (member.getClusterAddress().equals(clusterAddress)) {
+      setIntent(state, member, Member.Intent.SERVE);
+    } else {
+      throw new RefusalException(
+          "node %d is already a member, with the cluster address %s; choose another id or remove it first"
+              .formatted(nodeId, member.getClusterAddress()));
+    }
+  }
+
+  /** {@code intent} is DRAIN or REMOVE. */
+  public static void evacuateNode(
+      ClusterState state, ClusterStatistics statistics, int nodeId, Member.Intent intent)
+      throws RefusalException {
+    Member member = state.findMember(nodeId);
+    if (member == null) {
+      throw new RefusalException("node %d is not a member".formatted(nodeId));
+    }
+    if (member.getIntent() == Member.Intent.SERVE) {
+      List<Member> remaining =
+          state.getMembers().stream()
+              .filter(
+                  other -> other.getNodeId() != nodeId && other.getIntent() == Member.Intent.SERVE)
+              .toList();
+      checkNodeCount(state, nodeId, remaining);
+      checkGroups(state, statistics, nodeId, remaining);
+    }
+    setIntent(state, member, intent);
+  }
+
+  /** Returns the state of a member that sends heartbeats. */
+  public static Member.State getLiveState(Member member) {
+    if (member.getIntent() == Member.Intent.SERVE) {
+      return Member.State.UP;
+    }
+    return member.getState() == Member.State.DRAINED ? Member.State.DRAINED : Member.State.DRAINING;
+  }
+
+  public static long countReplicas(ClusterState state, int nodeId) {
+    return state.getLiveGroups().stream().filter(group -> Groups.isHostedBy(group, nodeId)).count();
+  }
+
+  private static void setIntent(ClusterState state, Member member, Member.Intent intent) {
+    Member.Builder updated = member.toBuilder().setIntent(intent);
+    if (member.getState() != Member.State.DOWN) {
+      updated.setState(getLiveState(updated.build()));
+    }
+    state.putMember(updated.build());
+  }
+
+  private static void checkNodeCount(ClusterState state, int nodeId, List<Member> remaining)
+      throws RefusalException {
+    int replicationFactor = state.getHeader().getReplicationFactor();
+    if (remaining.size() < replicationFactor) {
+      throw new RefusalException(
+          "without node %d, %d nodes would remain, fewer than the replication factor (%d); add a node first"
+              .formatted(nodeId, remaining.size(), replicationFactor));
+    }
+    long upCount = remaining.stream().filter(Membership::isUpOrJoining).count();
+    if (upCount < replicationFactor && state.isNodeUp(nodeId) && countReplicas(state, nodeId) > 0) {
+      throw new RefusalException(
+          "without node %d, %d nodes would be up, fewer than the replication factor (%d), which endangers the quorum; start the nodes that are down first"
+              .formatted(nodeId, upCount, replicationFactor));
+    }
+  }
+
+  private static void checkGroups(
+      ClusterState state, ClusterStatistics statistics, int nodeId, List<Member> remaining)
+      throws RefusalException {
+    Map<Integer, Long> spareBytesByNode = new TreeMap<>();
+    remaining.forEach(member ->
+        spareBytesByNode.put(member.getNodeId(), statistics.getSpareBytes(member.getNodeId())));
+    for (Group group : state.getLiveGroups()) {
+      if (!Groups.isHostedBy(group, nodeId)) {
+        continue;
+      }
+      if (!state.hasQuorum(group)) {
+        throw new RefusalException(
+            "group %d has no quorum among nodes %s, so its replicas cannot change; start the nodes that are down first"
+                .formatted(group.getGroupId(), Groups.getNodeIds(group.getCommitted())));
+      }
+      List<Integer> nodeIds = Groups.getNodeIds(group.getTarget());
+      if (group.getGroupId() == CONTROL_GROUP_ID || !nodeIds.contains(nodeId)) {
+        continue;
+      }
+      long bytes = statistics.getReport(group.getGroupId()).getStateBytes();
+      Map.Entry<Integer, Long> emptiest =
+          spareBytesByNode.entrySet().stream()
+              .filter(entry -> !nodeIds.contains(entry.getKey()))
+              .max(Map.Entry.comparingByValue())
+              .orElseThrow();
+      if (emptiest.getValue() < bytes) {
+        throw new RefusalException(
+            "the replica of partition %d (%d bytes) would fill the disk of node %d, which has %d bytes to spare; add a node or disk space first"
+                .formatted(group.getGroupId(), bytes, emptiest.getKey(), emptiest.getValue()));
+      }
+      emptiest.setValue(emptiest.getValue() - bytes);
+    }
+  }
+
+  private static boolean isUpOrJoining(Member member) {
+    return member.getState() != Member.State.DOWN || member.getDiskId() == 0;
+  }
+}

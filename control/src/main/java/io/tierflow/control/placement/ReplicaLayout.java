@@ -1,0 +1,223 @@
+package io.tierflow.control.placement;
+
+import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.SlotRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** An index of the target replicas by node. All changes of targets go through it. */
+final class ReplicaLayout {
+  /** One member and the partition replicas that it is meant to have. */
+  static final class Node {
+    final Member member;
+    final Set<Integer> partitionIds = new TreeSet<>();
+
+    /** The partitions whose preferred leader this node is. */
+    final Set<Integer> ledPartitionIds = new TreeSet<>();
+
+    /** The groups that are copying their state to this node. */
+    final Set<Integer> incomingGroupIds = new TreeSet<>();
+
+    Node(Member member) {
+      this.member = member;
+    }
+
+    int getId() {
+      return member.getNodeId();
+    }
+
+    int getReplicaCount() {
+      return partitionIds.size();
+    }
+
+    int getLeaderCount() {
+      return ledPartitionIds.size();
+    }
+
+    /** Returns whether the node can receive replicas and leaderships. */
+    boolean isAvailable() {
+      return member.getState() == Member.State.UP;
+    }
+  }
+
+  final ClusterState state;
+  private final ClusterStatistics statistics;
+  private final Map<Integer, Node> nodeById = new TreeMap<>();
+  private final List<Node> availableNodes;
+
+  ReplicaLayout(ClusterState state, ClusterStatistics statistics) {
+    this.state = state;
+    this.statistics = statistics;
+    state.getMembers().forEach(member -> nodeById.put(member.getNodeId(), new Node(member)));
+    availableNodes = nodeById.values().stream().filter(Node::isAvailable).toList();
+    state.getLiveGroups().forEach(this::indexGroup);
+  }
+
+  List<Node> getAvailableNodes() {
+    return availableNodes;
+  }
+
+  /** A member is deleted only when no target names it. */
+  Node getNode(ReplicaId replica) {
+    return requireNonNull(nodeById.get(replica.getNodeId()));
+  }
+
+  /** Returns whether no change of the group is in progress and all its replicas are up. */
+  boolean isHealthy(Group group) {
+    return Groups.isSettled(group) && isTargetUp(group);
+  }
+
+  /** Returns whether a change of the group is in progress and can finish. */
+  boolean isChanging(Group group) {
+    return !Groups.isSettled(group) && isTargetUp(group) && state.hasQuorum(group);
+  }
+
+  /** Returns how many of {@code replicas} are in {@code zone}. The empty zone matches nothing. */
+  int countInZone(List<ReplicaId> replicas, String zone) {
+    int count = 0;
+    if (!zone.isEmpty()) {
+      for (ReplicaId replica : replicas) {
+        count += getNode(replica).member.getZone().equals(zone) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  boolean hasDiskSpace(Node node, int groupId) {
+    long bytes = statistics.getReport(groupId).getStateBytes();
+    for (int incomingId : node.incomingGroupIds) {
+      bytes += statistics.getReport(incomingId).getStateBytes();
+    }
+    return bytes <= statistics.getSpareBytes(node.getId());
+  }
+
+  /** Returns the best node to join {@code peers}: by zone first, then by replica count. */
+  @Nullable Node selectNode(int groupId, List<ReplicaId> peers) {
+    List<Integer> peerIds = peers.stream().map(ReplicaId::getNodeId).toList();
+    return availableNodes.stream()
+        .filter(node -> !peerIds.contains(node.getId()) && hasDiskSpace(node, groupId))
+        .min(
+            Comparator.<Node>comparingInt(node -> countInZone(peers, node.member.getZone()))
+                .thenComparingInt(Node::getReplicaCount)
+                .thenComparingLong(node -> computeTieBreak(groupId, node.getId())))
+        .orElse(null);
+  }
+
+  /** Creates the group with the next id. Requires {@code replicaCount} available nodes. */
+  int createGroup(int replicaCount, List<SlotRange> initialSlots) {
+    int groupId = state.getNextGroupId();
+    List<ReplicaId> replicas = new ArrayList<>();
+    while (replicas.size() < replicaCount) {
+      replicas.add(createReplica(requireNonNull(selectNode(groupId, replicas)).member, 1));
+    }
+    replicas.sort(Comparator.comparingInt(replica -> getNode(replica).getLeaderCount()));
+    Assignment assignment = Assignment.newBuilder().setEpoch(1).addAllReplicas(replicas).build();
+    Group group =
+        Group.newBuilder()
+            .setGroupId(groupId)
+            .setInitial(assignment)
+            .setTarget(assignment)
+            .setCommitted(assignment)
+            .addAllInitialSlots(initialSlots)
+            .build();
+    state.putGroup(group);
+    indexGroup(group);
+    return groupId;
+  }
+
+  /** Returns a new identity for the group's next epoch. One that left the target never returns. */
+  static ReplicaId createNextReplica(Group group, Node node) {
+    return createReplica(node.member, group.getTarget().getEpoch() + 1);
+  }
+
+  /** The new replica gets the last rank, because it has no state yet. */
+  void replaceReplica(Group group, ReplicaId removed, Node destination) {
+    List<ReplicaId> replicas = getPeers(group, removed);
+    replicas.add(createNextReplica(group, destination));
+    setReplicas(group, replicas);
+  }
+
+  void setReplicas(Group group, List<ReplicaId> replicas) {
+    setTarget(group, group.getTarget().getEpoch() + 1, replicas);
+  }
+
+  void setPreferredLeader(Group group, ReplicaId leader) {
+    List<ReplicaId> replicas = getPeers(group, leader);
+    replicas.addFirst(leader);
+    setTarget(group, group.getTarget().getEpoch(), replicas);
+  }
+
+  /** Returns a mutable list of the target replicas other than {@code replica}. */
+  static List<ReplicaId> getPeers(Group group, ReplicaId replica) {
+    List<ReplicaId> peers = new ArrayList<>(group.getTarget().getReplicasList());
+    peers.remove(replica);
+    return peers;
+  }
+
+  private void setTarget(Group group, long epoch, List<ReplicaId> replicas) {
+    Integer groupId = group.getGroupId();
+    for (ReplicaId replica : group.getTarget().getReplicasList()) {
+      Node node = getNode(replica);
+      node.partitionIds.remove(groupId);
+      node.ledPartitionIds.remove(groupId);
+      node.incomingGroupIds.remove(groupId);
+    }
+    Group updated =
+        group.toBuilder()
+            .setTarget(Assignment.newBuilder().setEpoch(epoch).addAllReplicas(replicas))
+            .build();
+    state.putGroup(updated);
+    indexGroup(updated);
+  }
+
+  private void indexGroup(Group group) {
+    int groupId = group.getGroupId();
+    boolean changing = isChanging(group);
+    for (ReplicaId replica : group.getTarget().getReplicasList()) {
+      if (groupId != CONTROL_GROUP_ID) {
+        getNode(replica).partitionIds.add(groupId);
+      }
+      if (changing && !group.getCommitted().getReplicasList().contains(replica)) {
+        getNode(replica).incomingGroupIds.add(groupId);
+      }
+    }
+    if (groupId != CONTROL_GROUP_ID) {
+      getNode(group.getTarget().getReplicas(0)).ledPartitionIds.add(groupId);
+    }
+  }
+
+  private boolean isTargetUp(Group group) {
+    return group.getTarget().getReplicasList().stream().allMatch(state::isReplicaUp);
+  }
+
+  private static ReplicaId createReplica(Member member, long epoch) {
+    return ReplicaId.newBuilder()
+        .setNodeId(member.getNodeId())
+        .setDiskId(member.getDiskId())
+        .setEpoch(epoch)
+        .build();
+  }
+
+  /** Varies the replica sets, so that a failed node's leaderships pass to many nodes. */
+  private static long computeTieBreak(int groupId, int nodeId) {
+    return groupId == CONTROL_GROUP_ID
+        ? nodeId
+        : new SplittableRandom((long) groupId << 32 | nodeId).nextLong();
+  }
+}

@@ -1,0 +1,151 @@
+package io.tierflow.control.placement;
+
+import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
+
+import io.tierflow.control.placement.ReplicaLayout.Node;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.ReplicaId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Takes the next few steps from the current targets toward the right ones. It keeps no state, so a
+ * new control leader continues where the last one stopped.
+ */
+public final class ReplicaPlanner {
+  private static final int MAX_REPAIRS_PER_NODE = 4;
+
+  private final ClusterState state;
+  private final ReplicaLayout layout;
+  private final IntPredicate isNodeDead;
+
+  private ReplicaPlanner(
+      ClusterState state, ClusterStatistics statistics, IntPredicate isNodeDead) {
+    this.state = state;
+    this.layout = new ReplicaLayout(state, statistics);
+    this.isNodeDead = isNodeDead;
+  }
+
+  /** {@code isNodeDead} tells whether a node has been down for the replacement delay. */
+  public static void planReplicas(
+      ClusterState state, ClusterStatistics statistics, IntPredicate isNodeDead) {
+    ReplicaPlanner planner = new ReplicaPlanner(state, statistics, isNodeDead);
+    state.getLiveGroups().forEach(planner::renewIdentities);
+    state.getLiveGroups().forEach(planner::demoteDrainingLeader);
+    planner.resizeControlGroup();
+    state.getLiveGroups().forEach(planner::evacuateReplica);
+    // The partitions of a resize have not reached their final sizes, and it uses the same disks.
+    if (!state.getHeader().hasResize()) {
+      new ReplicaBalancer(planner.layout).balanceCluster();
+    }
+    planner.advanceDrains();
+  }
+
+  static int getControlVoterCount(long nodeCount) {
+    return nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
+  }
+
+  /** Replaces the replicas of lost disks. */
+  private void renewIdentities(Group group) {
+    List<ReplicaId> kept = new ArrayList<>();
+    List<ReplicaId> renewed = new ArrayList<>();
+
+    for (ReplicaId replica : group.getTarget().getReplicasList()) {
+      Node node = layout.getNode(replica);
+      if (replica.getDiskId() != node.member.getDiskId()) {
+        renewed.add(ReplicaLayout.createNextReplica(group, node));
+      } else {
+        kept.add(replica);
+      }
+    }
+    if (!renewed.isEmpty()) {
+      kept.addAll(renewed);
+      layout.setReplicas(group, kept);
+    }
+  }
+
+  private void demoteDrainingLeader(Group group) {
+    List<ReplicaId> replicas = group.getTarget().getReplicasList();
+    if (layout.getNode(replicas.getFirst()).member.getIntent() != Member.Intent.SERVE) {
+      replicas.stream()
+          .filter(replica -> layout.getNode(replica).isAvailable())
+          .min(Comparator.comparingInt(replica -> layout.getNode(replica).getLeaderCount()))
+          .ifPresent(replica -> layout.setPreferredLeader(group, replica));
+    }
+  }
+
+  /**
+   * A dead voter delays the admission of every voter that restarts, so five voters shrink to three
+   * if it has no replacement. Three shrink to one only by an operator's removal.
+   */
+  private void resizeControlGroup() {
+    Group group = state.getGroup(CONTROL_GROUP_ID);
+    List<Member> serving =
+        state.getMembers().stream()
+            .filter(member -> member.getIntent() == Member.Intent.SERVE)
+            .toList();
+    long liveCount =
+        serving.stream().filter(member -> !isNodeDead.test(member.getNodeId())).count();
+    int voterCount =
+        Math.max(
+            getControlVoterCount(liveCount), Math.min(3, getControlVoterCount(serving.size())));
+    List<ReplicaId> replicas = new ArrayList<>(group.getTarget().getReplicasList());
+    if (replicas.size() == voterCount || !state.hasQuorum(group)) {
+      return;
+    }
+    while (replicas.size() < voterCount) {
+      Node node = layout.selectNode(CONTROL_GROUP_ID, replicas);
+      if (node == null || !Groups.isSettled(group)) {
+        return;
+      }
+      replicas.add(ReplicaLayout.createNextReplica(group, node));
+    }
+    replicas.sort(
+        Comparator.comparing(this::mustLeave)
+            .thenComparing(replica -> !state.isReplicaUp(replica)));
+    layout.setReplicas(group, replicas.subList(0, voterCount));
+  }
+
+  private void evacuateReplica(Group group) {
+    for (ReplicaId replica : group.getTarget().getReplicasList()) {
+      if (!mustLeave(replica) || !state.hasQuorum(group)) {
+        continue;
+      }
+      // A change that waits for a learner on a dead node never finishes, so it is superseded.
+      boolean isLearner = !group.getCommitted().getReplicasList().contains(replica);
+      Node destination =
+          layout.selectNode(group.getGroupId(), ReplicaLayout.getPeers(group, replica));
+      if ((isLearner || Groups.isSettled(group))
+          && destination != null
+          && destination.incomingGroupIds.size() < MAX_REPAIRS_PER_NODE) {
+        layout.replaceReplica(group, replica, destination);
+        return;
+      }
+    }
+  }
+
+  private boolean mustLeave(ReplicaId replica) {
+    return layout.getNode(replica).member.getIntent() != Member.Intent.SERVE
+        || isNodeDead.test(replica.getNodeId());
+  }
+
+  private void advanceDrains() {
+    for (Member member : List.copyOf(state.getMembers())) {
+      if (member.getIntent() == Member.Intent.SERVE
+          || Membership.countReplicas(state, member.getNodeId()) > 0) {
+        continue;
+      }
+      if (member.getIntent() == Member.Intent.REMOVE) {
+        state.removeMember(member.getNodeId());
+      } else if (member.getState() == Member.State.DRAINING) {
+        state.putMember(member.toBuilder().setState(Member.State.DRAINED).build());
+      }
+    }
+  }
+}

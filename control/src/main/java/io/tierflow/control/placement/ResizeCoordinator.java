@@ -1,0 +1,289 @@
+package io.tierflow.control.placement;
+
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.ClusterStatistics;
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.ResizePlan;
+import io.tierflow.protocol.schema.ResizeState;
+import io.tierflow.protocol.schema.SlotMove;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Changes the partition count. Every decision follows from the metadata alone. */
+public final class ResizeCoordinator {
+  public static final int MAX_PARTITION_COUNT = 2_048;
+
+  /** Bounds the released copies that a source has yet to delete. */
+  private static final int MAX_UNCLEARED_MOVES_PER_SOURCE = 8;
+
+  /** An allowance for the commits and reports of one move, in time estimates. */
+  private static final long MOVE_OVERHEAD_MILLIS = 200;
+
+  private final ClusterState state;
+  private final ClusterStatistics statistics;
+  private final SlotMover mover;
+
+  public ResizeCoordinator(SlotMover mover) {
+    this.mover = mover;
+    state = mover.state;
+    statistics = mover.statistics;
+  }
+
+  /** Changes nothing. */
+  public ResizePlan planResize(int partitionCount) throws RefusalException {
+    checkRequest(partitionCount);
+    ClusterState trial = state.createCopy();
+    ResizeCoordinator coordinator =
+        new ResizeCoordinator(new SlotMover(trial, statistics, mover.nodeBytesPerSecond));
+    coordinator.beginResize(partitionCount);
+    ResizePlan plan = coordinator.describePlan();
+    checkDiskSpace(plan);
+    return plan;
+  }
+
+  public ResizePlan startResize(int partitionCount) throws RefusalException {
+    ResizePlan plan = planResize(partitionCount);
+    beginResize(partitionCount);
+    return plan;
+  }
+
+  public void setPhase(ResizeState.Phase phase) throws RefusalException {
+    if (!state.getHeader().hasResize()) {
+      throw new RefusalException("no resize is in progress");
+    }
+    ResizeState resize = state.getHeader().getResize();
+    if (resize.getPhase() == ResizeState.Phase.CANCELLING
+        && phase != ResizeState.Phase.CANCELLING) {
+      throw new RefusalException(
+          "the resize is being cancelled; start a new one when it has ended");
+    }
+    state.editHeader().setResize(resize.toBuilder().setPhase(phase));
+    if (phase == ResizeState.Phase.CANCELLING) {
+      state
+          .getActiveMoves()
+          .forEach(
+              move -> state.putMove(move.toBuilder().setPhase(SlotMove.Phase.CANCELLING).build()));
+    }
+  }
+
+  /** Starts the moves that can start now, retires emptied partitions, and ends the resize. */
+  public void advanceResize() {
+    if (!state.getHeader().hasResize()) {
+      return;
+    }
+    ResizeState resize = state.getHeader().getResize();
+    boolean finished;
+    if (resize.getPhase() == ResizeState.Phase.CANCELLING) {
+      finished =
+          retireEmptyPartitions(
+              state.getLivePartitions().stream()
+                  .map(Group::getGroupId)
+                  .filter(id -> state.getSlotCount(id) == 0)
+                  .toList());
+    } else {
+      finished = retireEmptyPartitions(resize.getLeavingPartitionIdsList());
+      SlotBalance balance = computeBalance();
+      finished &= balance.getTotalExcess() == 0;
+      if (resize.getPhase() == ResizeState.Phase.RUNNING) {
+        startMoves(balance);
+      }
+    }
+    if (finished && state.getActiveMoves().isEmpty()) {
+      state.editHeader().clearResize();
+    }
+  }
+
+  /** Returns the duration of the moves that have not started, from the rate limit. */
+  public long estimateRemainingMillis() {
+    SlotBalance balance = computeBalance();
+    long slotCount = balance.getTotalExcess();
+    int pairCount = countPairs(balance);
+    long upCount =
+        state.getMembers().stream().filter(member -> member.getState() == Member.State.UP).count();
+    long parallelCount =
+        Math.max(
+            1,
+            Math.min(
+                pairCount,
+                upCount * SlotMover.MAX_MOVES_PER_NODE / state.getHeader().getReplicationFactor()));
+    long copyMillis =
+        slotCount
+            * statistics.getBytesPerSlot(state)
+            * 1000
+            / mover.getMoveBytesPerSecond(pairCount);
+    return (copyMillis + Math.ceilDiv(slotCount, mover.getMaxSlotsPerMove()) * MOVE_OVERHEAD_MILLIS)
+        / parallelCount;
+  }
+
+  private SlotBalance computeBalance() {
+    return new SlotBalance(state, state.getHeader().getResize().getLeavingPartitionIdsList());
+  }
+
+  private static int countPairs(SlotBalance balance) {
+    return Math.min(balance.getSourceIds().size(), balance.getTargetIds().size());
+  }
+
+  private void checkRequest(int partitionCount) throws RefusalException {
+    if (partitionCount < 1 || partitionCount > MAX_PARTITION_COUNT) {
+      throw new RefusalException(
+          "the partition count (%d) must be from 1 to %d"
+              .formatted(partitionCount, MAX_PARTITION_COUNT));
+    }
+    if (state.getHeader().hasResize()) {
+      throw new RefusalException(
+          "a resize to %d partitions is in progress; wait for it or cancel it"
+              .formatted(state.getHeader().getResize().getPartitionCountAfter()));
+    }
+    int availableCount = new ReplicaLayout(state, statistics).getAvailableNodes().size();
+    int replicationFactor = state.getHeader().getReplicationFactor();
+    if (partitionCount > state.getLivePartitions().size() && availableCount < replicationFactor) {
+      throw new RefusalException(
+          "a new partition needs %d nodes for its replicas, but %d are up and not draining"
+              .formatted(replicationFactor, availableCount));
+    }
+  }
+
+  private void checkDiskSpace(ResizePlan plan) throws RefusalException {
+    long bytesPerSlot = statistics.getBytesPerSlot(state);
+    Map<Integer, Long> growthByNode = new TreeMap<>();
+    for (ResizePlan.Partition partition : plan.getPartitionsList()) {
+      long growthBytes =
+          (partition.getSlotCountAfter() - partition.getSlotCountBefore()) * bytesPerSlot;
+      partition
+          .getReplicaNodeIdsList()
+          .forEach(nodeId -> growthByNode.merge(nodeId, growthBytes, Long::sum));
+    }
+    for (Map.Entry<Integer, Long> growth : growthByNode.entrySet()) {
+      long spareBytes = statistics.getSpareBytes(growth.getKey());
+      if (growth.getValue() > spareBytes) {
+        throw new RefusalException(
+            "the resize would fill the disk of node %d: it adds %d bytes, and %d are to spare"
+                .formatted(growth.getKey(), growth.getValue(), spareBytes));
+      }
+    }
+  }
+
+  private void beginResize(int partitionCount) {
+    int countBefore = state.getLivePartitions().size();
+    // An empty partition needs no disk space; checkDiskSpace covers the slots that it will take.
+    ReplicaLayout layout = new ReplicaLayout(state, new ClusterStatistics());
+    int firstNewId = state.getNextGroupId();
+    for (int count = countBefore; count < partitionCount; count++) {
+      layout.createGroup(state.getHeader().getReplicationFactor(), List.of());
+    }
+    LeaderBalancer.balanceNewPartitions(layout, firstNewId);
+    List<Integer> leavingIds = SlotBalance.selectLeavingIds(state, partitionCount);
+    state
+        .editHeader()
+        .setResize(
+            ResizeState.newBuilder()
+                .setPartitionCountBefore(countBefore)
+                .setPartitionCountAfter(partitionCount)
+                .addAllLeavingPartitionIds(leavingIds)
+                .setTotalSlotCount(new SlotBalance(state, leavingIds).getTotalExcess())
+                .setFirstMoveEpoch(state.getHeader().getLastMoveEpoch() + 1));
+  }
+
+  private ResizePlan describePlan() {
+    ResizeState resize = state.getHeader().getResize();
+    ResizePlan.Builder plan =
+        ResizePlan.newBuilder()
+            .setPartitionCountBefore(resize.getPartitionCountBefore())
+            .setPartitionCountAfter(resize.getPartitionCountAfter())
+            .setMovedSlotCount(resize.getTotalSlotCount())
+            .setEstimatedBytes(resize.getTotalSlotCount() * statistics.getBytesPerSlot(state))
+            .setEstimatedMillis(estimateRemainingMillis());
+    SlotBalance balance = computeBalance();
+    for (Group group : state.getLivePartitions()) {
+      plan.addPartitionsBuilder()
+          .setPartitionId(group.getGroupId())
+          .setSlotCountBefore(balance.getSlotCount(group.getGroupId()))
+          .setSlotCountAfter(balance.getQuota(group.getGroupId()))
+          .addAllReplicaNodeIds(Groups.getNodeIds(group.getTarget()));
+    }
+    return plan.build();
+  }
+
+  /** A partition takes part in one active move at a time. */
+  private void startMoves(SlotBalance balance) {
+    Set<Integer> busyIds = new HashSet<>();
+    Map<Integer, Integer> moveCountByNode = new HashMap<>();
+    Map<Integer, Integer> moveCountBySource = new HashMap<>();
+    state
+        .getMoves()
+        .forEach(move -> moveCountBySource.merge(move.getSourcePartitionId(), 1, Integer::sum));
+    for (SlotMove move : state.getActiveMoves()) {
+      busyIds.add(move.getSourcePartitionId());
+      busyIds.add(move.getTargetPartitionId());
+      getReplicaNodeIds(move.getTargetPartitionId())
+          .forEach(nodeId -> moveCountByNode.merge(nodeId, 1, Integer::sum));
+    }
+    Deque<Integer> sourceIds = new ArrayDeque<>(balance.getSourceIds());
+    sourceIds.removeIf(id ->
+        busyIds.contains(id)
+            || !state.hasLeader(state.getGroup(id))
+            || moveCountBySource.getOrDefault(id, 0) >= MAX_UNCLEARED_MOVES_PER_SOURCE);
+    int maxSlotCount = mover.getMaxSlotsPerMove();
+    int pairCount = countPairs(balance);
+    for (int targetId : balance.getTargetIds()) {
+      List<Integer> nodeIds = getReplicaNodeIds(targetId);
+      if (sourceIds.isEmpty()
+          || busyIds.contains(targetId)
+          || !mover.isReadyAsTarget(state.getGroup(targetId))
+          || nodeIds.stream()
+              .anyMatch(nodeId ->
+                  moveCountByNode.getOrDefault(nodeId, 0) >= SlotMover.MAX_MOVES_PER_NODE)) {
+        continue;
+      }
+      int sourceId = sourceIds.remove();
+      BitSet slots = mover.getMovableSlots(sourceId);
+      if (!slots.isEmpty()) {
+        int slotCount =
+            Math.min(
+                maxSlotCount, Math.min(balance.getExcess(sourceId), -balance.getExcess(targetId)));
+        mover.startMove(SlotMover.selectRange(slots, slotCount), sourceId, targetId, pairCount);
+        nodeIds.forEach(nodeId -> moveCountByNode.merge(nodeId, 1, Integer::sum));
+      }
+    }
+  }
+
+  private List<Integer> getReplicaNodeIds(int partitionId) {
+    return Groups.getNodeIds(state.getGroup(partitionId).getTarget());
+  }
+
+  /**
+   * Returns whether all of the partitions are retired. The target of an aborted move does not wait
+   * to clear it, because its replicas are deleted whole and may never have had a quorum.
+   */
+  private boolean retireEmptyPartitions(List<Integer> partitionIds) {
+    Set<Integer> busyIds = new HashSet<>();
+    for (SlotMove move : state.getMoves()) {
+      if (move.getPhase() != SlotMove.Phase.ABORTED) {
+        busyIds.add(move.getSourcePartitionId());
+        busyIds.add(move.getTargetPartitionId());
+      }
+    }
+    boolean allRetired = true;
+    for (int partitionId : partitionIds) {
+      Group group = state.getGroup(partitionId);
+      if (state.getSlotCount(partitionId) > 0 || busyIds.contains(partitionId)) {
+        allRetired = false;
+      } else if (!group.getRetired()) {
+        state.putGroup(group.toBuilder().setRetired(true).build());
+        state.getMoves().stream()
+            .filter(move -> move.getTargetPartitionId() == partitionId)
+            .forEach(move -> state.removeMove(move.getEpoch()));
+      }
+    }
+    return allRetired;
+  }
+}

@@ -1,0 +1,66 @@
+package io.tierflow.control.state;
+
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.ControlStatus;
+import io.tierflow.protocol.schema.GroupReport;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Sizes and loads. They are not in the log: a new control leader has them after one heartbeat. */
+public final class ClusterStatistics {
+  private static final long MAX_RESERVED_DISK_BYTES = 4L << 30;
+
+  private final Map<Integer, GroupReport> reportByGroup = new TreeMap<>();
+  private final Map<Integer, ControlStatus.Disk> diskByNode = new TreeMap<>();
+
+  /** Returns false, and keeps the stored report, if that is newer by term and sequence. */
+  public boolean offerReport(GroupReport report) {
+    GroupReport stored = getReport(report.getGroupId());
+    if (isOlder(report, stored)) {
+      return false;
+    }
+    reportByGroup.put(report.getGroupId(), report);
+    return true;
+  }
+
+  public static boolean isOlder(GroupReport report, GroupReport other) {
+    return report.getTerm() == other.getTerm()
+        ? report.getSequence() < other.getSequence()
+        : report.getTerm() < other.getTerm();
+  }
+
+  /** Returns the default instance if the group has not reported. */
+  public GroupReport getReport(int groupId) {
+    return reportByGroup.getOrDefault(groupId, GroupReport.getDefaultInstance());
+  }
+
+  public void putDisk(ControlStatus.Disk disk) {
+    diskByNode.put(disk.getNodeId(), disk);
+  }
+
+  /** Returns a disk with a total of 0 bytes if the node has not reported. */
+  public ControlStatus.Disk getDisk(int nodeId) {
+    return diskByNode.getOrDefault(nodeId, ControlStatus.Disk.getDefaultInstance());
+  }
+
+  /** Returns what new data may occupy on the node. A disk of unknown size has no limit. */
+  public long getSpareBytes(int nodeId) {
+    ControlStatus.Disk disk = getDisk(nodeId);
+    return disk.getTotalBytes() == 0
+        ? Long.MAX_VALUE
+        : Math.max(
+            0,
+            disk.getUsableBytes() - Math.min(disk.getTotalBytes() / 10, MAX_RESERVED_DISK_BYTES));
+  }
+
+  /**
+   * Returns the mean over all slots. One partition's own ratio is misleading during a resize,
+   * because its size includes slots that it has deleted and not yet compacted.
+   */
+  public long getBytesPerSlot(ClusterState state) {
+    return state.getLivePartitions().stream()
+            .mapToLong(group -> getReport(group.getGroupId()).getStateBytes())
+            .sum()
+        / Slots.COUNT;
+  }
+}
