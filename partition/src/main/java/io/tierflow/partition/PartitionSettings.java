@@ -15,4 +15,9 @@ public record PartitionSettings(
   public static PartitionSettings createDefault() {
     return new PartitionSettings(2_000_000, 8 << 20, 40_000, 128 << 10);
   }
+
+  public PartitionSettings withBatchIntervalNanos(long batchIntervalNanos) {
+    return new PartitionSettings(
+        batchIntervalNanos, cacheBytes, maxQueuedCommands, handoffChunkBytes);
+  }
 }

@@ -20,7 +20,7 @@ final class JobCalls {
   private JobCalls() {}
 
   /** A call that holds a worker open in the core. */
-  private abstract static class WorkerListener<Q, R> extends SingleRequestListener<Q, R>
+  abstract static class WorkerListener<Q, R> extends SingleRequestListener<Q, R>
       implements JobListener {
     @Nullable WorkerCall worker;
 

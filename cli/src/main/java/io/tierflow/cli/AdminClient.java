@@ -1,0 +1,97 @@
+package io.tierflow.cli;
+
+import io.grpc.CallOptions;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ClientCalls;
+import io.tierflow.node.admin.AdminService;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Calls the first reachable node of a list. */
+final class AdminClient implements AutoCloseable {
+  private static final long VIEW_TIMEOUT_MILLIS = 5000;
+
+  private final List<String> addresses;
+  private final Map<String, ManagedChannel> channelByAddress = new HashMap<>();
+
+  AdminClient(List<String> addresses) {
+    this.addresses = addresses;
+  }
+
+  ClusterView getClusterView(ClusterViewRequest request) {
+    return callAnyNode(AdminService.GET_CLUSTER_VIEW, request, VIEW_TIMEOUT_MILLIS);
+  }
+
+  ClusterView getClusterView() {
+    return getClusterView(ClusterViewRequest.getDefaultInstance());
+  }
+
+  ControlResponse submitOperation(ControlRequest.Builder request) {
+    ControlResponse response =
+        callAnyNode(
+            AdminService.SUBMIT_OPERATION,
+            request.build(),
+            AdminService.CONTROL_TIMEOUT_MILLIS + VIEW_TIMEOUT_MILLIS);
+    return switch (response.getStatus()) {
+      case OK -> response;
+      case TIMEOUT ->
+          throw new CommandException(
+              "The control group did not answer, and the outcome is unknown. Check 'tierflow status'");
+      default -> throw new CommandException(response.getErrorMessage());
+    };
+  }
+
+  /** Tries the next node only if the call was not delivered, or cannot have changed anything. */
+  <Q, R> R callAnyNode(MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+    List<String> failures = new ArrayList<>();
+    for (String address : addresses) {
+      try {
+        return ClientCalls.blockingUnaryCall(
+            channelByAddress.computeIfAbsent(address, AdminClient::openChannel),
+            method,
+            CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS),
+            request);
+      } catch (StatusRuntimeException failure) {
+        Status status = failure.getStatus();
+        if (status.getCode() != Status.Code.UNAVAILABLE
+            && !method.equals(AdminService.GET_CLUSTER_VIEW)) {
+          throw new CommandException(address + " answered " + failure.getMessage());
+        }
+        failures.add(
+            status.getCause() == null
+                ? address + ": " + failure.getMessage()
+                : status.getCause().getMessage());
+        // A failed channel waits for its reconnect backoff; a new one connects at once.
+        Objects.requireNonNull(channelByAddress.remove(address)).shutdownNow();
+      }
+    }
+    throw new CommandException(
+        "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address"
+            .formatted(String.join("; ", failures)));
+  }
+
+  @Override
+  public void close() {
+    channelByAddress.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private static ManagedChannel openChannel(String address) {
+    if (!address.matches("\\S+:\\d{1,5}")) {
+      throw new CommandException("--address must be HOST:PORT, but is '" + address + "'");
+    }
+    return Grpc.newChannelBuilder("dns:///" + address, InsecureChannelCredentials.create()).build();
+  }
+}

@@ -1,0 +1,8 @@
+package io.tierflow.cli;
+
+/** An expected failure of a command. The message names the cause and the remedy. */
+public final class CommandException extends RuntimeException {
+  public CommandException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,156 @@
+package io.tierflow.cli;
+
+import io.tierflow.loadtest.chaos.ClusterStatus;
+import io.tierflow.loadtest.chaos.ClusterUnderTest;
+import io.tierflow.node.admin.StatusDocument;
+import io.tierflow.node.config.Setting;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the faults of {@code tierflow chaos} to a local cluster. */
+final class LocalClusterUnderTest implements ClusterUnderTest {
+  private final LocalCluster cluster;
+  private final Set<Integer> failedNodeIds = new TreeSet<>();
+  private @Nullable AdminClient client;
+
+  LocalClusterUnderTest(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @Override
+  public List<String> getAddresses() {
+    return cluster.getAddresses();
+  }
+
+  @Override
+  public ClusterStatus readStatus() throws IOException {
+    try {
+      ClusterView view =
+          getClient()
+              .getClusterView(
+                  ClusterViewRequest.newBuilder().addAllSkippedNodeIds(failedNodeIds).build());
+      return ClusterStatus.parseJson(StatusDocument.renderJson(view).toString());
+    } catch (CommandException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public void killNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    stopNodes("KILL", nodeIds);
+  }
+
+  @Override
+  public void terminateNode(int nodeId) throws IOException, InterruptedException {
+    stopNodes("TERM", List.of(nodeId));
+  }
+
+  @Override
+  public void pauseNode(int nodeId) throws IOException, InterruptedException {
+    setFailed(nodeId, true);
+    LocalNode.sendSignal("STOP", List.of(cluster.getNode(nodeId)));
+  }
+
+  @Override
+  public void resumeNode(int nodeId) throws IOException, InterruptedException {
+    LocalNode.sendSignal("CONT", List.of(cluster.getNode(nodeId)));
+    setFailed(nodeId, false);
+  }
+
+  @Override
+  public void startNode(int nodeId) throws IOException {
+    cluster.startNode(cluster.getNode(nodeId));
+    setFailed(nodeId, false);
+  }
+
+  @Override
+  public void wipeDataDirectory(int nodeId) throws IOException {
+    Directories.deleteTree(cluster.getNode(nodeId).getDataDirectory());
+  }
+
+  @Override
+  public void saveDataDirectory(int nodeId) throws IOException {
+    Directories.copyTree(cluster.getNode(nodeId).getDataDirectory(), getSavedDirectory(nodeId));
+  }
+
+  @Override
+  public void restoreDataDirectory(int nodeId) throws IOException {
+    Directories.copyTree(getSavedDirectory(nodeId), cluster.getNode(nodeId).getDataDirectory());
+  }
+
+  @Override
+  public void resizePartitions(int partitionCount) {
+    getClient().submitOperation(Operations.createResize(partitionCount, false));
+  }
+
+  @Override
+  public int addNode() throws IOException {
+    LocalNode node = cluster.createNode();
+    cluster.startNode(node);
+    getClient()
+        .submitOperation(
+            Operations.createAddNode(
+                node.id(), node.readConfig().getAdvertisedAddress(Setting.CLUSTER_PORT)));
+    return node.id();
+  }
+
+  @Override
+  public void removeNode(int nodeId) throws IOException {
+    getClient().submitOperation(Operations.createRemoveNode(nodeId));
+    Files.delete(cluster.getNode(nodeId).getConfigFile());
+  }
+
+  @Override
+  public Duration getCpuTime() {
+    return cluster.getNodes().stream()
+        .flatMap(node ->
+            node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  private void stopNodes(String signal, List<Integer> nodeIds)
+      throws IOException, InterruptedException {
+    List<LocalNode> nodes = nodeIds.stream().map(cluster::getNode).toList();
+    LocalNode.sendSignal(signal, nodes);
+    for (LocalNode node : nodes) {
+      setFailed(node.id(), true);
+      node.awaitExit();
+    }
+  }
+
+  private Path getSavedDirectory(int nodeId) {
+    return cluster.getNode(nodeId).directory().resolve("saved-data");
+  }
+
+  private void setFailed(int nodeId, boolean failed) {
+    if (failed) {
+      failedNodeIds.add(nodeId);
+    } else {
+      failedNodeIds.remove(nodeId);
+    }
+    if (client != null) {
+      client.close();
+      client = null;
+    }
+  }
+
+  private AdminClient getClient() {
+    if (client == null) {
+      client =
+          new AdminClient(
+              cluster.getNodes().stream()
+                  .filter(node -> !failedNodeIds.contains(node.id()))
+                  .map(LocalNode::getGrpcAddress)
+                  .toList());
+    }
+    return client;
+  }
+}

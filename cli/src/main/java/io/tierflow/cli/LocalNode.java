@@ -1,0 +1,115 @@
+package io.tierflow.cli;
+
+import io.tierflow.loadtest.load.LoadRun;
+import io.tierflow.node.config.NodeConfig;
+import io.tierflow.node.config.Setting;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One node of a local cluster: a directory with its settings, log, pid file and data. */
+record LocalNode(int id, Path directory) {
+  private static final long EXIT_TIMEOUT_MILLIS = 30_000;
+
+  Path getConfigFile() {
+    return directory.resolve("node.yaml");
+  }
+
+  Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  Path getDataDirectory() {
+    return directory.resolve("data");
+  }
+
+  NodeConfig readConfig() {
+    return new NodeConfig(getConfigFile(), Map.of(), new EnumMap<>(Setting.class));
+  }
+
+  String getGrpcAddress() {
+    return readConfig().getAdvertisedAddress(Setting.GRPC_PORT);
+  }
+
+  /** Checks the command line as well, because the system may have reused the pid. */
+  Optional<ProcessHandle> findProcess() {
+    try {
+      Path pidFile = directory.resolve("pid");
+      return Files.exists(pidFile)
+          ? ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+              .filter(process ->
+                  process.info().commandLine().orElse("").contains(getMarkerOption() + " "))
+          : Optional.empty();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  boolean isRunning() {
+    return findProcess().isPresent();
+  }
+
+  /** {@code processorCount} sizes the JVM's and the node's thread pools. */
+  Process startProcess(int processorCount) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getMarkerOption());
+    command.add("@" + Path.of(System.getProperty("tierflow.home"), "config", "node-jvm.options"));
+    command.add("-XX:ActiveProcessorCount=" + processorCount);
+    Arrays.stream(System.getenv().getOrDefault("TIERFLOW_JAVA_OPTIONS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
+    command.addAll(
+        List.of(
+            "-cp", System.getProperty("java.class.path"), Main.class.getName(), "node", "start"));
+    command.addAll(
+        List.of(
+            "--config", getConfigFile().toString(), "--data-dir", getDataDirectory().toString()));
+    Process process =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .start();
+    Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    return process;
+  }
+
+  /**
+   * Sends a signal such as {@code KILL} or {@code STOP} to all running ones of the nodes at once.
+   */
+  static void sendSignal(String signal, List<LocalNode> nodes)
+      throws IOException, InterruptedException {
+    List<String> pids =
+        nodes.stream()
+            .flatMap(node -> node.findProcess().stream())
+            .map(process -> Long.toString(process.pid()))
+            .toList();
+    if (!pids.isEmpty()) {
+      List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "kill", signal));
+      command.addAll(pids);
+      new ProcessBuilder(command).start().waitFor();
+    }
+  }
+
+  void awaitExit() throws InterruptedException {
+    if (!LoadRun.waitUntil(() -> !isRunning(), Duration.ofMillis(EXIT_TIMEOUT_MILLIS))) {
+      throw new CommandException(
+          "Node %d did not stop within %d ms; see %s"
+              .formatted(id, EXIT_TIMEOUT_MILLIS, getLogFile()));
+    }
+  }
+
+  private String getMarkerOption() {
+    return "-Dtierflow.local-node=" + directory;
+  }
+}

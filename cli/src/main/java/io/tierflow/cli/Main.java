@@ -1,0 +1,57 @@
+package io.tierflow.cli;
+
+import io.tierflow.loadtest.BenchCommand;
+import io.tierflow.loadtest.ChaosCommand;
+import io.tierflow.node.StartupException;
+import io.tierflow.node.config.ConfigException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code tierflow}. */
+@Command(
+    name = "tierflow",
+    description = "A replicated BPMN workflow cluster for Zeebe clients.",
+    version = "Tierflow 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      DemoCommand.class,
+      NodeCommand.class,
+      LocalCommand.class,
+      StatusCommand.class,
+      ResizeCommand.class,
+      BenchCommand.class
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .addSubcommand(
+            new ChaosCommand(directory -> new LocalClusterUnderTest(LocalCluster.open(directory))))
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  private static int reportFailure(
+      Exception failure, CommandLine command, CommandLine.ParseResult parseResult)
+      throws Exception {
+    if (failure instanceof CommandException
+        || failure instanceof ConfigException
+        || failure instanceof StartupException) {
+      command.getErr().println("Error: " + failure.getMessage());
+    } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+      command.getErr().println("Error: " + failure);
+    } else {
+      throw failure;
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,115 @@
+package io.tierflow.cli;
+
+import com.google.protobuf.Empty;
+import io.tierflow.node.admin.AdminService;
+import io.tierflow.protocol.schema.ControlOperation;
+import io.tierflow.protocol.schema.ControlRequest;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "node",
+    description = "Runs a node, or changes the cluster's members.",
+    subcommands = NodeStartCommand.class)
+@SuppressWarnings("NullAway.Init") // picocli injects the spec.
+final class NodeCommand {
+  private static final long CONFIRM_TIMEOUT_MILLIS = 10_000;
+
+  /** The options of an operation on one member. */
+  static final class MemberOptions {
+    @Option(names = "--id", paramLabel = "N", required = true, description = "The node's id.")
+    int nodeId;
+
+    @Option(names = "--wait", description = "Show progress until the operation has ended.")
+    boolean waits;
+
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
+  }
+
+  @Spec CommandSpec command;
+
+  @Command(
+      name = "add",
+      description = "Admits a node that was started with the cluster's members, or ends a drain.")
+  void addNode(
+      @Mixin MemberOptions options,
+      @Option(
+              names = "--cluster-address",
+              paramLabel = "HOST:PORT",
+              required = true,
+              description = "The node's advertised host and cluster port.")
+          String clusterAddress)
+      throws InterruptedException {
+    submitOperation(
+        options,
+        Operations.createAddNode(options.nodeId, clusterAddress),
+        ControlOperation.Kind.ADD_NODE);
+  }
+
+  @Command(name = "drain", description = "Moves all replicas off a node, which stays a member.")
+  void drainNode(@Mixin MemberOptions options) throws InterruptedException {
+    submitOperation(
+        options,
+        ControlRequest.newBuilder().setDrainNodeId(options.nodeId),
+        ControlOperation.Kind.DRAIN_NODE);
+  }
+
+  @Command(
+      name = "remove",
+      description = "Drains a node, which may be down, and removes it from the cluster.")
+  void removeNode(@Mixin MemberOptions options) throws InterruptedException {
+    submitOperation(
+        options, Operations.createRemoveNode(options.nodeId), ControlOperation.Kind.REMOVE_NODE);
+  }
+
+  @Command(
+      name = "confirm-disk",
+      description =
+          "States that a restarted node's disk is not an old copy, so that its replicas vote while another voter is down. A false statement can lose acknowledged data.")
+  void confirmDisk(
+      @Option(names = "--id", paramLabel = "N", required = true, description = "The node's id.")
+          int nodeId,
+      @Mixin ConnectionOptions connection) {
+    String address;
+    try (AdminClient client = connection.openClient()) {
+      address =
+          client.getClusterView().getMetadata().getMembersList().stream()
+              .filter(member -> member.getNodeId() == nodeId)
+              .findFirst()
+              .orElseThrow(() ->
+                  new CommandException(
+                      "Node " + nodeId + " is not a member; see 'tierflow status'"))
+              .getGrpcAddress();
+    }
+    try (AdminClient client = new AdminClient(List.of(address))) {
+      client.callAnyNode(
+          AdminService.CONFIRM_DISK, Empty.getDefaultInstance(), CONFIRM_TIMEOUT_MILLIS);
+    }
+    command
+        .commandLine()
+        .getOut()
+        .println("Node " + nodeId + " trusts its disk until its next restart");
+  }
+
+  private void submitOperation(
+      MemberOptions options, ControlRequest.Builder request, ControlOperation.Kind kind)
+      throws InterruptedException {
+    try (AdminClient client = options.connection.openClient()) {
+      client.submitOperation(request);
+      if (options.waits) {
+        Operations.awaitCompletion(
+            client,
+            operation -> operation.getKind() == kind && operation.getNodeId() == options.nodeId,
+            command.commandLine().getErr());
+      }
+    }
+    command
+        .commandLine()
+        .getOut()
+        .println(options.waits ? "Done" : "Accepted. 'tierflow status' shows the progress");
+  }
+}

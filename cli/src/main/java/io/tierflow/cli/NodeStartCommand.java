@@ -1,0 +1,70 @@
+package io.tierflow.cli;
+
+import io.tierflow.node.NodeProcess;
+import io.tierflow.node.config.NodeConfig;
+import io.tierflow.node.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "start",
+    description =
+        "Runs one node in the foreground. SIGTERM hands over its leaderships and stops it.",
+    footer =
+        "%nEach setting is also a key of the file, and a variable such as TIERFLOW_NODE_DATA_DIR.",
+    sortOptions = false,
+    modelTransformer = NodeStartCommand.SettingOptions.class)
+@SuppressWarnings("NullAway.Init") // picocli injects the spec.
+final class NodeStartCommand implements Callable<Integer> {
+  /** Adds one option per setting. */
+  static final class SettingOptions implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      for (Setting setting : Setting.values()) {
+        String defaultValue = setting.getDefaultValue();
+        OptionSpec.Builder option =
+            OptionSpec.builder("--" + setting.getKey())
+                .type(String.class)
+                .paramLabel(setting.getValueLabel())
+                .description(
+                    setting.getDescription()
+                        + (defaultValue.isEmpty() ? "" : " Default: " + defaultValue + "."));
+        if (defaultValue.equals("false")) {
+          option.arity("0..1").fallbackValue("true");
+        }
+        command.addOption(option.build());
+      }
+      return command;
+    }
+  }
+
+  @Spec CommandSpec command;
+
+  @Option(names = "--config", paramLabel = "FILE", description = "A YAML file of settings.")
+  @Nullable Path configFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Map<Setting, String> flags = new EnumMap<>(Setting.class);
+    for (Setting setting : Setting.values()) {
+      String value = command.findOption("--" + setting.getKey()).getValue();
+      if (value != null) {
+        flags.put(setting, value);
+      }
+    }
+    NodeProcess node = NodeProcess.start(new NodeConfig(configFile, System.getenv(), flags));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
+    node.awaitStop();
+    return 0;
+  }
+}

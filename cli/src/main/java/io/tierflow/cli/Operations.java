@@ -1,0 +1,58 @@
+package io.tierflow.cli;
+
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ControlOperation;
+import io.tierflow.protocol.schema.ControlRequest;
+import java.io.PrintWriter;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Builds control operations and follows their progress. */
+final class Operations {
+  private static final long POLL_INTERVAL_MILLIS = 500;
+
+  private Operations() {}
+
+  static ControlRequest.Builder createResize(int partitionCount, boolean dryRun) {
+    return ControlRequest.newBuilder()
+        .setResize(
+            ControlRequest.Resize.newBuilder().setPartitionCount(partitionCount).setDryRun(dryRun));
+  }
+
+  static ControlRequest.Builder createAddNode(int nodeId, String clusterAddress) {
+    return ControlRequest.newBuilder()
+        .setAddNode(
+            ControlRequest.AddNode.newBuilder()
+                .setNodeId(nodeId)
+                .setClusterAddress(clusterAddress));
+  }
+
+  static ControlRequest.Builder createRemoveNode(int nodeId) {
+    return ControlRequest.newBuilder().setRemoveNodeId(nodeId);
+  }
+
+  /** Prints progress until the control leader lists no matching operation. */
+  static void awaitCompletion(
+      AdminClient client, Predicate<ControlOperation> filter, PrintWriter progress)
+      throws InterruptedException {
+    String lastLine = "";
+    while (true) {
+      ClusterView view = client.getClusterView();
+      String line =
+          view.hasControlStatus()
+              ? view.getControlStatus().getOperationsList().stream()
+                  .filter(filter)
+                  .map(ControlOperation::getDescription)
+                  .collect(Collectors.joining("; "))
+              : "Waiting for the control group";
+      if (line.isEmpty()) {
+        return;
+      }
+      if (!line.equals(lastLine)) {
+        progress.println(line);
+        lastLine = line;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+}

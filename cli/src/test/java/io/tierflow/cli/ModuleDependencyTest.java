@@ -1,0 +1,87 @@
+package io.tierflow.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchRule;
+import java.time.Instant;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Enforces the module table of docs/architecture.md. */
+class ModuleDependencyTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.tierflow");
+
+  @ParameterizedTest
+  @CsvSource({
+    "protocol, ''",
+    "runtime, protocol",
+    "raft, protocol runtime",
+    "storage, protocol runtime raft",
+    "transport, protocol runtime",
+    "bpmn, ''",
+    "engine, protocol runtime bpmn",
+    "control, protocol runtime raft",
+    "partition, protocol runtime raft engine",
+    "gateway, protocol runtime bpmn",
+    "loadtest, ''",
+    "node, protocol runtime raft storage transport bpmn engine control partition gateway",
+    "cli, protocol node loadtest"
+  })
+  void dependsOnlyOnAllowedModules(String module, String allowedModules) {
+    createDependencyRule(module, allowedModules).check(CLASSES);
+  }
+
+  @Test
+  void detectsAForbiddenDependency() {
+    assertThatThrownBy(
+            () -> createDependencyRule("partition", "protocol runtime engine").check(CLASSES))
+        .hasMessageContaining("LeaderSession");
+  }
+
+  @Test
+  void keepsStateMachinesDeterministic() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.tierflow.raft..",
+            "io.tierflow.engine..",
+            "io.tierflow.control..",
+            "io.tierflow.partition..",
+            "io.tierflow.gateway.core..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.lang\\.Thread|.*\\.(ThreadLocalRandom|SecureRandom|Executors)|java\\.nio\\.file\\..*|io\\.(netty|grpc)\\..*")
+        .check(CLASSES);
+  }
+
+  private static ArchRule createDependencyRule(String module, String allowedModules) {
+    String[] allowedPackages =
+        Arrays.stream((module + " " + allowedModules).strip().split(" "))
+            .map(name -> "io.tierflow." + name + "..")
+            .toArray(String[]::new);
+    return noClasses()
+        .that()
+        .resideInAPackage("io.tierflow." + module + "..")
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("io.tierflow..")
+                .and(JavaClass.Predicates.resideOutsideOfPackages(allowedPackages)));
+  }
+}

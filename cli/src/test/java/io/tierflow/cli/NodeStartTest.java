@@ -1,0 +1,71 @@
+package io.tierflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that cannot start names the cause, and leaves the running one intact. */
+class NodeStartTest {
+  @TempDir Path directory;
+
+  @Test
+  void refusesALockedDataDirectoryAndAPortInUse() throws Exception {
+    try (TestCluster running = new TestCluster(directory.resolve("cluster"), 1, 1)) {
+      int freePort = TestCluster.findFreeBasePort();
+      Path usedDirectory = running.cluster.getNode(0).getDataDirectory();
+
+      assertStartFails(usedDirectory, freePort, freePort + 2, usedDirectory.toString());
+      assertStartFails(
+          directory.resolve("a"),
+          freePort,
+          running.basePort + 2,
+          Integer.toString(running.basePort + 2));
+      assertStartFails(
+          directory.resolve("b"),
+          running.basePort,
+          freePort + 2,
+          Integer.toString(running.basePort));
+      assertThat(running.faults.readStatus().partitions().getFirst().engines()).hasSize(1);
+    }
+  }
+
+  @Test
+  void namesAMisspeltSettingInAFileWithByteOrderMarkAndCrlf() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("node.yaml"), "\uFEFFid: 3\r\nstate-memroy: 1GiB\r\n");
+
+    TestCluster.CommandResult result =
+        TestCluster.runCommand("node", "start", "--config", file.toString());
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("Unknown setting 'state-memroy'");
+  }
+
+  @Test
+  void namesAnInvalidValue() {
+    TestCluster.CommandResult result =
+        TestCluster.runCommand("node", "start", "--election-timeout", "fast");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("election-timeout", "fast");
+  }
+
+  private static void assertStartFails(
+      Path dataDirectory, int grpcPort, int clusterPort, String expectedText) {
+    TestCluster.CommandResult result =
+        TestCluster.runCommand(
+            "node",
+            "start",
+            "--data-dir=" + dataDirectory,
+            "--grpc-port=" + grpcPort,
+            "--http-port=" + (grpcPort + 1),
+            "--cluster-port=" + clusterPort);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains(expectedText);
+  }
+}

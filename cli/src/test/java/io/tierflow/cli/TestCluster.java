@@ -1,0 +1,101 @@
+package io.tierflow.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** Node processes on free loopback ports, killed when the test ends. */
+final class TestCluster implements AutoCloseable {
+  /** The outcome of one run of the command line. */
+  record CommandResult(int exitCode, String output, String errorOutput) {}
+
+  private static final int PORT_COUNT = 100;
+
+  /** Below the ephemeral range, and spread by pid so that parallel builds do not collide. */
+  private static final AtomicInteger NEXT_BASE_PORT =
+      new AtomicInteger(10_000 + (int) (ProcessHandle.current().pid() % 80) * PORT_COUNT);
+
+  final Path directory;
+  final int basePort;
+  final LocalCluster cluster;
+  final LocalClusterUnderTest faults;
+
+  TestCluster(Path directory, int nodeCount, int partitionCount)
+      throws IOException, InterruptedException {
+    this(directory, nodeCount, Map.of("partitions", Integer.toString(partitionCount)));
+  }
+
+  TestCluster(Path directory, int nodeCount, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    this.directory = directory;
+    basePort = findFreeBasePort();
+    Map<String, String> allSettings =
+        new TreeMap<>(Map.of("state-memory", "128MiB", "min-free-disk", "1MiB"));
+    allSettings.putAll(settings);
+    cluster = LocalCluster.create(directory, nodeCount, basePort, allSettings);
+    faults = new LocalClusterUnderTest(cluster);
+    boolean started = false;
+    try {
+      cluster.start();
+      started = true;
+    } finally {
+      if (!started) {
+        close();
+      }
+    }
+  }
+
+  static int findFreeBasePort() {
+    while (true) {
+      int basePort = NEXT_BASE_PORT.getAndAdd(PORT_COUNT);
+      if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(TestCluster::isPortFree)) {
+        return basePort;
+      }
+    }
+  }
+
+  static CommandResult runCommand(String... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errorOutput = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output, true))
+            .setErr(new PrintWriter(errorOutput, true))
+            .execute(arguments);
+    return new CommandResult(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  String getAddressList() {
+    return String.join(",", cluster.getAddresses());
+  }
+
+  int getGrpcPort(int nodeId) {
+    return basePort + 10 * nodeId;
+  }
+
+  @Override
+  public void close() {
+    for (LocalNode node : cluster.getNodes()) {
+      node.findProcess()
+          .ifPresent(process -> {
+            process.destroyForcibly();
+            process.onExit().join();
+          });
+    }
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

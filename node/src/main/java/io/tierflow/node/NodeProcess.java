@@ -1,0 +1,142 @@
+package io.tierflow.node;
+
+import io.tierflow.bpmn.BpmnCompiler;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.gateway.ClientServer;
+import io.tierflow.gateway.ClientServerSettings;
+import io.tierflow.gateway.ControlClient;
+import io.tierflow.node.admin.AdminService;
+import io.tierflow.node.config.NodeConfig;
+import io.tierflow.partition.PartitionObserver;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.storage.DataDirectory;
+import io.tierflow.storage.DataDirectoryException;
+import io.tierflow.transport.NettyNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link NodeCore} on real threads, sockets and files. */
+public final class NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+  private static final long CLIENT_DRAIN_TIMEOUT_MILLIS = 2000;
+
+  private final NodeThreads threads;
+  private final DataDirectory directory;
+  private final NettyNetwork network;
+  private final NodeCore core;
+  private final ClientServer clientServer;
+  private final CountDownLatch stopped = new CountDownLatch(1);
+
+  private NodeProcess(NodeSettings settings, NodeThreads threads, DataDirectory directory)
+      throws IOException {
+    this.threads = threads;
+    this.directory = directory;
+    network = new NettyNetwork(threads.loop, settings.nodeId(), null);
+    network.bind(settings.host(), settings.clusterPort());
+    network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
+    LoopContext context =
+        new LoopContext(
+            settings.nodeId(),
+            threads.loop,
+            new SplittableRandom(new SecureRandom().nextLong()),
+            network,
+            threads.readPool,
+            threads.stateWriter,
+            threads.backgroundPool);
+    ProcessCache processes = new ProcessCache();
+    NodeDisk disk =
+        new NodeDisk(
+            directory.getLogStorage(), directory.getStateStorage(), directory.getMetadataFiles());
+    core = new NodeCore(context, settings.core(), disk, processes, new PartitionObserver() {});
+    clientServer = startClientServer(settings, context, core, processes);
+    threads.loop.execute(() -> {
+      network.start(core);
+      core.start();
+      new DiskMonitor(context, disk.metadataFiles(), settings.minFreeDiskBytes(), core)
+          .measureUsage();
+    });
+  }
+
+  /** Returns once the listeners are open. The node then joins its cluster. */
+  public static NodeProcess start(NodeConfig config) {
+    NodeSettings settings = NodeSettings.create(config);
+    NodeThreads threads = new NodeThreads();
+    threads.backgroundPool.execute(BpmnCompiler::warmUp);
+    DataDirectory directory = null;
+    try {
+      directory =
+          DataDirectory.open(
+              settings.dataDirectory(),
+              settings.nodeId(),
+              settings.storage(),
+              threads.logWriter,
+              threads.readPool,
+              threads.backgroundPool);
+      NodeProcess node = new NodeProcess(settings, threads, directory);
+      LOG.info(
+          "Node {} listens on {}: gRPC {}, HTTP {}, cluster {}",
+          settings.nodeId(),
+          settings.host(),
+          settings.grpcPort(),
+          settings.httpPort(),
+          settings.clusterPort());
+      return node;
+    } catch (IOException | UncheckedIOException | DataDirectoryException failure) {
+      threads.stop();
+      if (directory != null) {
+        directory.close();
+      }
+      throw new StartupException(String.valueOf(failure.getMessage()), failure);
+    }
+  }
+
+  /** Hands over all leaderships, finishes the clients' calls, and closes the files. */
+  public void stop() {
+    LOG.info("Stopping: handing over leaderships");
+    CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
+    threads.loop.execute(
+        () -> core.getReplicaHost().handOverLeadership(() -> handedOver.complete(true)));
+    handedOver.completeOnTimeout(false, 5, TimeUnit.SECONDS).join();
+    clientServer.shutdown(CLIENT_DRAIN_TIMEOUT_MILLIS);
+    network.close();
+    threads.stop();
+    directory.close();
+    LOG.info("Stopped");
+    stopped.countDown();
+  }
+
+  public void awaitStop() throws InterruptedException {
+    stopped.await();
+  }
+
+  private static ClientServer startClientServer(
+      NodeSettings settings, LoopContext context, NodeCore core, ProcessCache processes)
+      throws IOException {
+    ClientServerSettings serverSettings =
+        new ClientServerSettings(
+            settings.host(),
+            settings.grpcPort(),
+            settings.httpPort(),
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8),
+            null,
+            null,
+            List.of(AdminService.createService(context.loop(), core)),
+            List.of(),
+            List.of(),
+            _ -> null);
+    ControlClient control =
+        (request, timeoutMillis, callback) ->
+            context
+                .loop()
+                .execute(() -> core.getControlPlane().submit(request, timeoutMillis, callback));
+    return ClientServer.start(serverSettings, core.getGateway(), context, control, processes);
+  }
+}

@@ -1,0 +1,83 @@
+package io.tierflow.node;
+
+import io.tierflow.control.ControlSettings;
+import io.tierflow.gateway.core.GatewaySettings;
+import io.tierflow.node.config.NodeConfig;
+import io.tierflow.node.config.Setting;
+import io.tierflow.partition.PartitionSettings;
+import io.tierflow.raft.RaftSettings;
+import io.tierflow.storage.StorageSettings;
+import io.tierflow.storage.log.LogSettings;
+import io.tierflow.storage.state.StateSettings;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The validated settings of all components of one node. */
+record NodeSettings(
+    int nodeId,
+    Path dataDirectory,
+    String host,
+    int grpcPort,
+    int httpPort,
+    int clusterPort,
+    long minFreeDiskBytes,
+    CoreSettings core,
+    StorageSettings storage) {
+
+  static NodeSettings create(NodeConfig config) {
+    return new NodeSettings(
+        config.getNodeId(),
+        Path.of(config.getString(Setting.DATA_DIR)),
+        config.getString(Setting.HOST),
+        config.getPort(Setting.GRPC_PORT),
+        config.getPort(Setting.HTTP_PORT),
+        config.getPort(Setting.CLUSTER_PORT),
+        config.getBytes(Setting.MIN_FREE_DISK, 0),
+        new CoreSettings(
+            createRaftSettings(config),
+            createControlSettings(config),
+            PartitionSettings.createDefault()
+                .withBatchIntervalNanos(config.getDuration(Setting.BATCH_INTERVAL, 0).toNanos()),
+            GatewaySettings.createDefault()),
+        createStorageSettings(config));
+  }
+
+  private static RaftSettings createRaftSettings(NodeConfig config) {
+    long electionTimeoutMillis = config.getDuration(Setting.ELECTION_TIMEOUT, 90).toMillis();
+    return RaftSettings.createDefault()
+        .withTimeouts(electionTimeoutMillis / 9, electionTimeoutMillis)
+        .withSnapshotBytesPerSecond(config.getBytes(Setting.SNAPSHOT_RATE, 1 << 10))
+        .withPlainRestarts(config.getBoolean(Setting.PLAIN_RESTARTS));
+  }
+
+  private static ControlSettings createControlSettings(NodeConfig config) {
+    Map<Integer, String> members = config.getMembers();
+    int replicationFactor =
+        config.isSet(Setting.REPLICAS)
+            ? config.getInt(Setting.REPLICAS, 1, members.size())
+            : Math.min(3, members.size());
+    return ControlSettings.createDefault(
+            config.getAdvertisedAddress(Setting.CLUSTER_PORT),
+            config.getAdvertisedAddress(Setting.GRPC_PORT),
+            config.getAdvertisedAddress(Setting.HTTP_PORT),
+            members)
+        .withZone(config.getString(Setting.ZONE))
+        .withInitialPartitions(
+            config.getInt(Setting.PARTITIONS, 1, ControlSettings.MAX_PARTITION_COUNT),
+            replicationFactor)
+        .withReplacementDelayMillis(config.getDuration(Setting.REPLACE_AFTER, 1000).toMillis())
+        .withMoveBytesPerSecond(config.getBytes(Setting.MOVE_RATE, 1 << 10));
+  }
+
+  private static StorageSettings createStorageSettings(NodeConfig config) {
+    LogSettings log = LogSettings.DEFAULT;
+    return new StorageSettings(
+        new LogSettings(
+            log.segmentBytes(),
+            config.getBytes(Setting.LOG_RETENTION, log.segmentBytes()),
+            log.blockBytes()),
+        new StateSettings(
+            config.getBytes(Setting.STATE_MEMORY, 16 << 20),
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)));
+  }
+}

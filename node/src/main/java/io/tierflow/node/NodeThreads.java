@@ -1,0 +1,60 @@
+package io.tierflow.node;
+
+import io.tierflow.transport.NettyEventLoop;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads of a node. An exception that escapes any of their tasks ends the process. */
+final class NodeThreads {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeThreads.class);
+  private static final int FATAL_EXIT_CODE = 70;
+
+  /** Reads that reach the disk overlap, so the count does not follow the cores. */
+  private static final int READ_THREAD_COUNT = 8;
+
+  private static final int BACKGROUND_THREAD_COUNT = 8;
+
+  final NettyEventLoop loop = new NettyEventLoop("core", NodeThreads::haltProcess);
+  final ExecutorService logWriter = createPool("log-writer", 1);
+  final ExecutorService stateWriter = createPool("state-writer", 1);
+  final ExecutorService readPool = createPool("read", READ_THREAD_COUNT);
+  final ExecutorService backgroundPool = createPool("background", BACKGROUND_THREAD_COUNT);
+
+  /** Stops the event loop, and waits for the work that the pools have accepted. */
+  void stop() {
+    loop.close();
+    List.of(logWriter, stateWriter, readPool, backgroundPool).forEach(ExecutorService::close);
+  }
+
+  private static ExecutorService createPool(String name, int threadCount) {
+    ThreadFactory factory =
+        Thread.ofPlatform()
+            .name(name + "-", 0)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> haltProcess(failure))
+            .factory();
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        factory,
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  /**
+   * Skips shutdown hooks: after a broken invariant or a failed fsync, nothing more may be written.
+   */
+  private static void haltProcess(Throwable failure) {
+    LOG.error(
+        "The node stops after a failure in thread {}", Thread.currentThread().getName(), failure);
+    Runtime.getRuntime().halt(FATAL_EXIT_CODE);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tierflow.node;
+
+import io.tierflow.control.ControlPlane;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.StatusQuery;
+import io.tierflow.runtime.LoopContext;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Asks every member for its replicas and engines, and the control leader for its operations. */
+final class StatusCollector {
+  private static final long TIMEOUT_MILLIS = 500;
+
+  private final LoopContext context;
+  private final ControlPlane control;
+  private final Map<Long, PendingView> pendingByQueryId = new HashMap<>();
+
+  StatusCollector(LoopContext context, ControlPlane control) {
+    this.context = context;
+    this.control = control;
+  }
+
+  void collectClusterView(
+      Metadata metadata, ClusterViewRequest request, Consumer<ClusterView> callback) {
+    long queryId = context.random().nextLong();
+    PendingView pending = new PendingView(queryId, callback);
+    pendingByQueryId.put(queryId, pending);
+    pending.view.setMetadata(metadata.toBuilder().clearDeployments());
+    Envelope query =
+        Envelope.newBuilder().setStatusQuery(StatusQuery.newBuilder().setQueryId(queryId)).build();
+    for (Member member : metadata.getMembersList()) {
+      if (!request.getSkippedNodeIdsList().contains(member.getNodeId())) {
+        pending.awaitedNodeIds.add(member.getNodeId());
+        context.network().send(member.getNodeId(), query);
+      }
+    }
+    context.loop().schedule(TIMEOUT_MILLIS * 1_000_000, pending::complete);
+    control.submit(
+        ControlRequest.newBuilder()
+            .setGetStatus(ControlRequest.GetStatus.getDefaultInstance())
+            .build(),
+        TIMEOUT_MILLIS,
+        response -> {
+          if (response.getStatus() == ControlResponse.Status.OK) {
+            pending.view.setControlStatus(response.getControlStatus());
+            pending.completeIfAnswered();
+          }
+        });
+  }
+
+  void onNodeStatus(NodeStatus status) {
+    PendingView pending = pendingByQueryId.get(status.getQueryId());
+    if (pending != null && pending.awaitedNodeIds.remove(status.getNodeId())) {
+      pending.view.addNodes(status);
+      pending.completeIfAnswered();
+    }
+  }
+
+  private final class PendingView {
+    final long queryId;
+    final Consumer<ClusterView> callback;
+    final ClusterView.Builder view = ClusterView.newBuilder();
+    final Set<Integer> awaitedNodeIds = new HashSet<>();
+
+    PendingView(long queryId, Consumer<ClusterView> callback) {
+      this.queryId = queryId;
+      this.callback = callback;
+    }
+
+    void completeIfAnswered() {
+      if (awaitedNodeIds.isEmpty() && view.hasControlStatus()) {
+        complete();
+      }
+    }
+
+    void complete() {
+      if (pendingByQueryId.remove(queryId) != null) {
+        callback.accept(view.build());
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tierflow.node.admin;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.tierflow.node.NodeCore;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.runtime.EventLoop;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The gRPC service behind the operator commands. */
+public final class AdminService {
+  public static final String SERVICE_NAME = "tierflow.v1.Admin";
+  public static final long CONTROL_TIMEOUT_MILLIS = 15_000;
+
+  public static final MethodDescriptor<ClusterViewRequest, ClusterView> GET_CLUSTER_VIEW =
+      describeMethod(
+          "GetClusterView",
+          ClusterViewRequest.getDefaultInstance(),
+          ClusterView.getDefaultInstance());
+  public static final MethodDescriptor<ControlRequest, ControlResponse> SUBMIT_OPERATION =
+      describeMethod(
+          "SubmitOperation",
+          ControlRequest.getDefaultInstance(),
+          ControlResponse.getDefaultInstance());
+
+  /** Applies to the node that receives the call. */
+  public static final MethodDescriptor<Empty, Empty> CONFIRM_DISK =
+      describeMethod("ConfirmDisk", Empty.getDefaultInstance(), Empty.getDefaultInstance());
+
+  private AdminService() {}
+
+  public static ServerServiceDefinition createService(EventLoop loop, NodeCore core) {
+    return ServerServiceDefinition.builder(SERVICE_NAME)
+        .addMethod(GET_CLUSTER_VIEW, createHandler(loop, core::collectClusterView))
+        .addMethod(
+            SUBMIT_OPERATION,
+            createHandler(
+                loop,
+                (ControlRequest request, Consumer<ControlResponse> callback) -> {
+                  if (request.hasDeploy()) {
+                    callback.accept(
+                        ControlResponse.newBuilder()
+                            .setStatus(ControlResponse.Status.REFUSED)
+                            .setErrorMessage("Use DeployResource, which validates the resources")
+                            .build());
+                  } else {
+                    core.getControlPlane().submit(request, CONTROL_TIMEOUT_MILLIS, callback);
+                  }
+                }))
+        .addMethod(
+            CONFIRM_DISK,
+            createHandler(
+                loop,
+                (Empty request, Consumer<Empty> callback) -> {
+                  core.getReplicaHost().confirmDisk();
+                  callback.accept(request);
+                }))
+        .build();
+  }
+
+  private static <Q, R> ServerCallHandler<Q, R> createHandler(
+      EventLoop loop, BiConsumer<Q, Consumer<R>> operation) {
+    return ServerCalls.asyncUnaryCall((request, observer) -> {
+      // With a handler set, an answer to a cancelled call is dropped instead of throwing on the
+      // loop.
+      ((ServerCallStreamObserver<R>) observer).setOnCancelHandler(() -> {});
+      loop.execute(() ->
+          operation.accept(
+              request,
+              response -> {
+                observer.onNext(response);
+                observer.onCompleted();
+              }));
+    });
+  }
+
+  private static <Q extends Message, R extends Message> MethodDescriptor<Q, R> describeMethod(
+      String name, Q request, R response) {
+    return MethodDescriptor.newBuilder(
+            ProtoUtils.marshaller(request), ProtoUtils.marshaller(response))
+        .setType(MethodDescriptor.MethodType.UNARY)
+        .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, name))
+        .build();
+  }
+}

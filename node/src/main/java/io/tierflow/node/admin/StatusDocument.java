@@ -1,0 +1,183 @@
+package io.tierflow.node.admin;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ControlOperation;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.SlotAssignment;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Renders a cluster view as the JSON of {@code tierflow status --json} and of the console. */
+public final class StatusDocument {
+  /** A replica that is further behind its leader is listed as a problem. */
+  private static final long MAX_LAG_ENTRIES = 500;
+
+  private final ClusterView view;
+  private final ObjectNode root = JsonNodeFactory.instance.objectNode();
+  private final ArrayNode problems = root.arrayNode();
+  private final Map<Integer, NodeStatus> statusByNodeId = new TreeMap<>();
+
+  private StatusDocument(ClusterView view) {
+    this.view = view;
+    view.getNodesList().forEach(status -> statusByNodeId.put(status.getNodeId(), status));
+  }
+
+  public static ObjectNode renderJson(ClusterView view) {
+    return new StatusDocument(view).renderRoot();
+  }
+
+  private ObjectNode renderRoot() {
+    Metadata metadata = view.getMetadata();
+    root.put("clusterId", "%016x".formatted(metadata.getClusterId()));
+    ObjectNode control = root.putObject("control");
+    ArrayNode nodes = root.putArray("nodes");
+    ArrayNode partitions = root.putArray("partitions");
+    if (metadata.getClusterId() == 0) {
+      problems.add(
+          "This node has not joined a cluster: it waits for all initial members, or for 'tierflow node add'");
+    } else if (!view.hasControlStatus()) {
+      problems.add("The control group did not answer; deployments and topology changes wait");
+    }
+    metadata.getMembersList().forEach(member -> renderMember(member, nodes.addObject()));
+    for (Group group : metadata.getGroupsList()) {
+      if (group.getGroupId() == 0) {
+        renderLeaderRecord(group, control, "leader", "term");
+        renderReplicas(group, control);
+      } else if (!group.getRetired()) {
+        renderPartition(group, partitions.addObject());
+      }
+    }
+    ArrayNode slotMap = root.putArray("slotMap");
+    for (SlotAssignment owner : metadata.getSlotMapList()) {
+      slotMap
+          .addObject()
+          .put("start", owner.getSlots().getStart())
+          .put("end", owner.getSlots().getEnd())
+          .put("partition", owner.getPartitionId());
+    }
+    root.set("operations", renderOperations());
+    root.set("problems", problems);
+    return root;
+  }
+
+  private ArrayNode renderOperations() {
+    ArrayNode operations = root.arrayNode();
+    for (ControlOperation operation : view.getControlStatus().getOperationsList()) {
+      ObjectNode json =
+          operations
+              .addObject()
+              .put("kind", operation.getKind().name())
+              .put("description", operation.getDescription());
+      if (operation.hasResize()) {
+        json.put("totalSlots", operation.getResize().getTotalSlotCount())
+            .put("movedSlots", operation.getResize().getMovedSlotCount())
+            .put("movedBytes", operation.getResize().getMovedBytes())
+            .put("remainingBytes", operation.getRemainingBytes())
+            .put("remainingMillis", operation.getRemainingMillis());
+      }
+    }
+    return operations;
+  }
+
+  private void renderMember(Member member, ObjectNode json) {
+    NodeStatus status = statusByNodeId.get(member.getNodeId());
+    json.put("id", member.getNodeId())
+        .put("address", member.getGrpcAddress())
+        .put(
+            "state",
+            status == null && member.getState() == Member.State.UP
+                ? "UNREACHABLE"
+                : member.getState().name())
+        .put("httpAddress", member.getHttpAddress())
+        .put("zone", member.getZone());
+    if (status != null && status.getDiskNearlyFull()) {
+      problems.add(
+          "The disk of node %d is nearly full; its leaders refuse new instances and messages"
+              .formatted(member.getNodeId()));
+    }
+  }
+
+  private void renderPartition(Group group, ObjectNode json) {
+    json.put("id", group.getGroupId());
+    renderReplicas(group, json);
+    json.put(
+        "slotCount",
+        view.getMetadata().getSlotMapList().stream()
+            .filter(owner -> owner.getPartitionId() == group.getGroupId())
+            .mapToInt(owner -> owner.getSlots().getEnd() - owner.getSlots().getStart())
+            .sum());
+    renderLeaderRecord(group, json, "recordedLeader", "recordedTerm");
+    json.put("preferredLeader", group.getTarget().getReplicas(0).getNodeId());
+    ArrayNode engines = json.putArray("engines");
+    for (NodeStatus status : statusByNodeId.values()) {
+      for (NodeStatus.Engine engine : status.getEnginesList()) {
+        if (engine.getPartitionId() == group.getGroupId()) {
+          engines.addObject().put("node", status.getNodeId()).put("term", engine.getTerm());
+        }
+      }
+    }
+    if (engines.isEmpty()) {
+      problems.add(formatGroup(group) + " has no running engine");
+    }
+  }
+
+  private static void renderLeaderRecord(
+      Group group, ObjectNode json, String leaderField, String termField) {
+    if (group.getLeaderTerm() == 0) {
+      json.putNull(leaderField);
+    } else {
+      json.put(leaderField, group.getLeaderNodeId());
+    }
+    json.put(termField, group.getLeaderTerm());
+  }
+
+  private void renderReplicas(Group group, ObjectNode json) {
+    Assignment assignment =
+        group.getCommitted().getEpoch() == 0 ? group.getInitial() : group.getCommitted();
+    Map<Integer, NodeStatus.Replica> replicaByNodeId = new TreeMap<>();
+    ArrayNode replicas = json.putArray("replicas");
+    for (int nodeId :
+        assignment.getReplicasList().stream().map(ReplicaId::getNodeId).sorted().toList()) {
+      replicas.add(nodeId);
+      statusByNodeId
+          .getOrDefault(nodeId, NodeStatus.getDefaultInstance())
+          .getReplicasList()
+          .stream()
+          .filter(replica -> replica.getGroupId() == group.getGroupId())
+          .forEach(replica -> replicaByNodeId.put(nodeId, replica));
+    }
+    if (group.getTarget().getEpoch() > assignment.getEpoch()) {
+      problems.add(formatGroup(group) + " is changing its replicas");
+    }
+    long commitIndex =
+        replicaByNodeId.values().stream()
+            .mapToLong(NodeStatus.Replica::getCommitIndex)
+            .max()
+            .orElse(0);
+    replicaByNodeId.forEach((nodeId, replica) -> checkReplica(group, nodeId, replica, commitIndex));
+  }
+
+  private void checkReplica(Group group, int nodeId, NodeStatus.Replica replica, long commitIndex) {
+    String subject = "%s: the replica on node %d".formatted(formatGroup(group), nodeId);
+    if (replica.getAwaitedNodeIdsCount() > 0 && !replica.getAdmitted()) {
+      problems.add(
+          "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
+              .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
+    } else if (!replica.getAdmitted()
+        || commitIndex - replica.getAppliedIndex() > MAX_LAG_ENTRIES) {
+      problems.add(subject + " is catching up");
+    }
+  }
+
+  private static String formatGroup(Group group) {
+    return group.getGroupId() == 0 ? "The control group" : "Partition " + group.getGroupId();
+  }
+}

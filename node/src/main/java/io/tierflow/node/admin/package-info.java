@@ -1,0 +1,5 @@
+/** The operator API. */
+@NullMarked
+package io.tierflow.node.admin;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,196 @@
+package io.tierflow.node.config;
+
+import io.tierflow.control.ControlSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.Dump;
+import org.snakeyaml.engine.v2.api.DumpSettings;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.common.FlowStyle;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+
+/** The values of all settings. A flag overrides the environment, which overrides the file. */
+public final class NodeConfig {
+  public static final int MAX_PARTITION_COUNT = ControlSettings.MAX_PARTITION_COUNT;
+
+  static final String ENVIRONMENT_PREFIX = "TIERFLOW_NODE_";
+
+  private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([A-Za-z]+)");
+  private static final Pattern MEMBER = Pattern.compile("(\\d{1,9})=(\\S+:\\d{1,5})");
+  private static final Map<String, Long> BYTES_BY_UNIT =
+      Map.of("B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30);
+  private static final Map<String, Long> MICROS_BY_UNIT =
+      Map.of("us", 1L, "ms", 1000L, "s", 1_000_000L, "m", 60_000_000L, "h", 3_600_000_000L);
+
+  private final Map<Setting, String> values = new EnumMap<>(Setting.class);
+
+  public NodeConfig(
+      @Nullable Path file, Map<String, String> environment, Map<Setting, String> flags) {
+    if (file != null) {
+      readFile(file)
+          .forEach((key, value) ->
+              values.put(
+                  findSetting(String.valueOf(key), Setting::getKey, file), formatValue(value)));
+    }
+    environment.forEach((name, value) -> {
+      if (name.startsWith(ENVIRONMENT_PREFIX)) {
+        values.put(findSetting(name, Setting::getEnvironmentVariable, "the environment"), value);
+      }
+    });
+    values.putAll(flags);
+  }
+
+  /** Writes settings by key, after checking that each key names one. */
+  public static void writeFile(Path file, Map<String, String> settings) throws IOException {
+    settings.keySet().forEach(key -> findSetting(key, Setting::getKey, "the given settings"));
+    DumpSettings style = DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build();
+    Files.writeString(file, new Dump(style).dumpToString(settings));
+  }
+
+  public String getString(Setting setting) {
+    return values.getOrDefault(setting, setting.getDefaultValue()).strip();
+  }
+
+  public boolean isSet(Setting setting) {
+    return !getString(setting).isEmpty();
+  }
+
+  public int getInt(Setting setting, int min, int max) {
+    String text = getString(setting);
+    if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < min || Integer.parseInt(text) > max) {
+      throw createInvalidValue(setting, "an integer from " + min + " to " + max);
+    }
+    return Integer.parseInt(text);
+  }
+
+  public int getNodeId() {
+    return getInt(Setting.ID, 0, 999_999);
+  }
+
+  public int getPort(Setting setting) {
+    return getInt(setting, 1, 65_535);
+  }
+
+  public boolean getBoolean(Setting setting) {
+    return switch (getString(setting)) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw createInvalidValue(setting, "true or false");
+    };
+  }
+
+  public long getBytes(Setting setting, long minBytes) {
+    return parseQuantity(
+        setting,
+        BYTES_BY_UNIT,
+        minBytes,
+        "a size of at least " + minBytes + " B, with the unit B, KiB, MiB or GiB");
+  }
+
+  public Duration getDuration(Setting setting, long minMillis) {
+    long micros =
+        parseQuantity(
+            setting,
+            MICROS_BY_UNIT,
+            minMillis * 1000,
+            "a duration of at least " + minMillis + " ms, with the unit us, ms, s, m or h");
+    return Duration.of(micros, ChronoUnit.MICROS);
+  }
+
+  /** Returns the HOST:PORT by which others reach the listener on {@code portSetting}. */
+  public String getAdvertisedAddress(Setting portSetting) {
+    String host =
+        getString(isSet(Setting.ADVERTISED_HOST) ? Setting.ADVERTISED_HOST : Setting.HOST);
+    if (host.equals("0.0.0.0") || host.equals("::")) {
+      throw createInvalidValue(
+          Setting.ADVERTISED_HOST, "this machine's name, because host is " + host);
+    }
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + getPort(portSetting);
+  }
+
+  /** Returns the cluster addresses of the initial members by node id. */
+  public SortedMap<Integer, String> getMembers() {
+    SortedMap<Integer, String> members = new TreeMap<>();
+    if (!isSet(Setting.MEMBERS)) {
+      members.put(getNodeId(), getAdvertisedAddress(Setting.CLUSTER_PORT));
+      return members;
+    }
+    for (String member : getString(Setting.MEMBERS).split(",", -1)) {
+      Matcher matcher = MEMBER.matcher(member.strip());
+      if (!matcher.matches()
+          || members.put(Integer.valueOf(matcher.group(1)), matcher.group(2)) != null) {
+        throw createInvalidValue(Setting.MEMBERS, "a list of ID=HOST:PORT with distinct ids");
+      }
+    }
+    return members;
+  }
+
+  public ConfigException createInvalidValue(Setting setting, String expected) {
+    return new ConfigException(
+        "The setting '%s' must be %s, but is '%s'"
+            .formatted(setting.getKey(), expected, getString(setting)));
+  }
+
+  private long parseQuantity(
+      Setting setting, Map<String, Long> factorByUnit, long min, String expected) {
+    Matcher matcher = QUANTITY.matcher(getString(setting));
+    Long factor = matcher.matches() ? factorByUnit.get(matcher.group(2)) : null;
+    if (factor == null || Long.parseLong(matcher.group(1)) * factor < min) {
+      throw createInvalidValue(setting, expected);
+    }
+    return Long.parseLong(matcher.group(1)) * factor;
+  }
+
+  private static Map<?, ?> readFile(Path file) {
+    Object document;
+    try (InputStream input = Files.newInputStream(file)) {
+      document =
+          new Load(LoadSettings.builder().setLabel(file.toString()).build())
+              .loadFromInputStream(input);
+    } catch (IOException | YamlEngineException failure) {
+      throw new ConfigException("Cannot read the configuration file " + file + ": " + failure);
+    }
+    return switch (document) {
+      case null -> Map.of();
+      case Map<?, ?> map -> map;
+      default -> throw new ConfigException(file + " must consist of 'setting: value' lines");
+    };
+  }
+
+  private static String formatValue(@Nullable Object value) {
+    return value instanceof List<?> items
+        ? items.stream().map(String::valueOf).collect(Collectors.joining(","))
+        : Objects.toString(value, "");
+  }
+
+  private static Setting findSetting(String name, Function<Setting, String> naming, Object source) {
+    for (Setting setting : Setting.values()) {
+      if (naming.apply(setting).equals(name)) {
+        return setting;
+      }
+    }
+    throw new ConfigException(
+        "Unknown setting '%s' in %s. The settings are: %s"
+            .formatted(
+                name,
+                source,
+                Arrays.stream(Setting.values()).map(naming).collect(Collectors.joining(", "))));
+  }
+}

@@ -1,0 +1,67 @@
+package io.tierflow.node.config;
+
+import java.util.Locale;
+
+/** Every setting of a node. Its name serves as flag, as file key and in an environment variable. */
+public enum Setting {
+  ID("N", "0", "This node's id, unique in the cluster."),
+  DATA_DIR("DIR", "data", "The directory for the log and the state."),
+  HOST("HOST", "127.0.0.1", "The address that all three listeners bind to."),
+  ADVERTISED_HOST(
+      "HOST", "", "The name by which clients and nodes reach this node. Default: host."),
+  GRPC_PORT("PORT", "26500", "The port for gRPC clients and operator commands."),
+  HTTP_PORT("PORT", "26501", "The port for REST, the console and metrics."),
+  CLUSTER_PORT("PORT", "26502", "The port for traffic between nodes."),
+  MEMBERS(
+      "ID=HOST:PORT,...",
+      "",
+      "The cluster addresses of the initial members, the same on every node. Default: this node alone."),
+  ZONE("NAME", "", "The failure domain. Replicas are spread over zones."),
+  PARTITIONS("N", "4", "The partition count of a new cluster. Ignored afterwards."),
+  REPLICAS("N", "", "The replication factor of a new cluster. Default: 3, or all of fewer nodes."),
+  STATE_MEMORY("SIZE", "1GiB", "The off-heap memory for state: caches, indexes and write buffers."),
+  LOG_RETENTION("SIZE", "1GiB", "How much log is kept for replicas that fall behind."),
+  MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
+  ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
+  BATCH_INTERVAL(
+      "TIME", "2ms", "The shortest time between two batches. An idle node does not wait."),
+  REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
+  MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
+  SNAPSHOT_RATE("SIZE", "64MiB", "Bytes per second of all snapshots that this node sends."),
+  // Gain: a restarted replica votes at once, so a group serves with one voter down while a second
+  // restarts. Off because an old copy of a disk can then lose acknowledged writes. Turn it on only
+  // if no disk is ever restored or cloned. See journal/admission.md.
+  PLAIN_RESTARTS(
+      "true|false", "false", "Trust the disk after a restart. Unsafe if a disk is ever restored.");
+
+  private final String valueLabel;
+  private final String defaultValue;
+  private final String description;
+
+  Setting(String valueLabel, String defaultValue, String description) {
+    this.valueLabel = valueLabel;
+    this.defaultValue = defaultValue;
+    this.description = description;
+  }
+
+  public String getKey() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public String getEnvironmentVariable() {
+    return NodeConfig.ENVIRONMENT_PREFIX + name();
+  }
+
+  public String getValueLabel() {
+    return valueLabel;
+  }
+
+  /** Empty if the setting has no constant default. */
+  public String getDefaultValue() {
+    return defaultValue;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}
