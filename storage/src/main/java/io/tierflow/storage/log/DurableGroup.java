@@ -4,6 +4,7 @@ import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
 /** The durable state of one group, and the location of each of its entries: 12 bytes an entry. */
@@ -69,18 +70,20 @@ final class DurableGroup {
     return sizes.getInt(toElement(index));
   }
 
-  /** Returns, in ascending order, the indexes of the entries in the log's oldest segment. */
-  LongStream findIndexesInSegment(long oldestSequence) {
-    return LongStream.rangeClosed(state.getBaseIndex() + 1, state.getLastIndex())
-        .takeWhile(index ->
-            index <= lastUnorderedIndex || Segment.toSequence(getPosition(index)) == oldestSequence)
-        .filter(index -> Segment.toSequence(getPosition(index)) == oldestSequence);
+  /** Returns, in ascending order, the indexes of the entries in this segment and older ones. */
+  LongStream findIndexesUpToSegment(long sequence) {
+    return findIndexes(state.getBaseIndex() + 1, sequence);
   }
 
-  long sumUnflushedBytes() {
-    return LongStream.rangeClosed(state.getFlushedIndex() + 1, state.getLastIndex())
-        .map(this::getSizeBytes)
-        .sum();
+  LongStream findUnflushedIndexesUpToSegment(long sequence) {
+    return findIndexes(state.getFlushedIndex() + 1, sequence);
+  }
+
+  private LongStream findIndexes(long fromIndex, long maxSequence) {
+    LongPredicate matches = index -> Segment.toSequence(getPosition(index)) <= maxSequence;
+    return LongStream.rangeClosed(fromIndex, state.getLastIndex())
+        .takeWhile(index -> index <= lastUnorderedIndex || matches.test(index))
+        .filter(matches);
   }
 
   private int toElement(long index) {

@@ -69,51 +69,66 @@ final class LogCompactor {
 
   private void runStep() {
     stepPending = false;
-    List<Segment> segments = index.getSegments();
-    long logBytes = segments.stream().mapToLong(segment -> segment.endOffset).sum();
-    if (logBytes <= retentionBytes || segments.size() == 1 || stepBudgetBytes <= 0) {
+    List<Segment> excess = findExcessSegments();
+    if (excess.isEmpty() || stepBudgetBytes <= 0) {
       return;
     }
-    Segment oldest = segments.getFirst();
+    Segment oldest = excess.getFirst();
     Map<Integer, Long> baseIndexes = new TreeMap<>();
-    List<Integer> blockingGroupIds = new ArrayList<>();
-    index
-        .getGroups()
-        .forEach((groupId, group) -> {
-          long baseIndex =
-              group
-                  .findIndexesInSegment(oldest.getSequence())
-                  .max()
-                  .orElse(group.state.getBaseIndex());
-          baseIndexes.put(groupId, baseIndex);
-          if (baseIndex > group.state.getFlushedIndex()) {
-            blockingGroupIds.add(groupId);
-          }
-        });
-    if (blockingGroupIds.isEmpty()) {
-      deleteSegment(oldest, baseIndexes);
-      return;
+    for (Map.Entry<Integer, DurableGroup> entry : index.getGroups().entrySet()) {
+      DurableGroup group = entry.getValue();
+      long baseIndex =
+          group
+              .findIndexesUpToSegment(oldest.getSequence())
+              .max()
+              .orElse(group.state.getBaseIndex());
+      if (baseIndex > group.state.getFlushedIndex()) {
+        releaseSegments(excess, entry.getKey());
+        return;
+      }
+      baseIndexes.put(entry.getKey(), baseIndex);
     }
-    if (flushRequestSequence != segments.getLast().getSequence()) {
-      flushRequestSequence = segments.getLast().getSequence();
-      blockingGroupIds.forEach(listener::onFlushRequired);
+    deleteSegment(oldest, baseIndexes);
+  }
+
+  /** Returns the oldest segments, without which the log would be within its retention. */
+  private List<Segment> findExcessSegments() {
+    List<Segment> segments = index.getSegments();
+    long remainingBytes = sumWrittenBytes(segments);
+    int excessCount = 0;
+    while (remainingBytes > retentionBytes && excessCount < segments.size() - 1) {
+      remainingBytes -= segments.get(excessCount++).endOffset;
     }
-    if (shouldMoveEntries(logBytes)) {
-      readBlockingEntries(blockingGroupIds.getFirst(), oldest);
-    }
+    return segments.subList(0, excessCount);
+  }
+
+  private static long sumWrittenBytes(List<Segment> segments) {
+    return segments.stream().mapToLong(segment -> segment.endOffset).sum();
   }
 
   /**
-   * A group has half a retention period to flush. The second condition keeps the log at least three
-   * times as large as the entries to move, so that moving them reclaims more than it writes.
+   * Asks the groups with unflushed entries in {@code excess} to flush. They have half a retention
+   * period for that. Then their entries are moved, provided that it reclaims more than it writes.
    */
-  private boolean shouldMoveEntries(long logBytes) {
-    return logBytes > retentionBytes + retentionBytes / 2
-        && logBytes
-            > 3
-                * index.getGroups().values().stream()
-                    .mapToLong(DurableGroup::sumUnflushedBytes)
-                    .sum();
+  private void releaseSegments(List<Segment> excess, int blockingGroupId) {
+    boolean requestDue = flushRequestSequence != index.getLastSegment().getSequence();
+    flushRequestSequence = index.getLastSegment().getSequence();
+    long unflushedBytes = 0;
+    for (Map.Entry<Integer, DurableGroup> entry : index.getGroups().entrySet()) {
+      DurableGroup group = entry.getValue();
+      long groupBytes =
+          group
+              .findUnflushedIndexesUpToSegment(excess.getLast().getSequence())
+              .map(group::getSizeBytes)
+              .sum();
+      if (groupBytes > 0 && requestDue) {
+        listener.onFlushRequired(entry.getKey());
+      }
+      unflushedBytes += groupBytes;
+    }
+    if (sumWrittenBytes(excess) > Math.max(retentionBytes / 2, 2 * unflushedBytes)) {
+      readBlockingEntries(blockingGroupId, excess.getFirst());
+    }
   }
 
   private void deleteSegment(Segment oldest, Map<Integer, Long> baseIndexes) {
@@ -142,11 +157,7 @@ final class LogCompactor {
     DurableGroup group = Objects.requireNonNull(index.getGroups().get(groupId));
     List<EntryLocation> locations =
         index.acquireLocations(
-            groupId,
-            group
-                .findIndexesInSegment(oldest.getSequence())
-                .filter(entryIndex -> entryIndex > group.state.getFlushedIndex()),
-            MOVE_BYTES);
+            groupId, group.findUnflushedIndexesUpToSegment(oldest.getSequence()), MOVE_BYTES);
     stepPending = true;
     executors
         .backgroundPool()

@@ -1,0 +1,138 @@
+package io.tierflow.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.HardState;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.LogStorage;
+import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataDirectoryTest {
+  private static final ByteString KEY = ByteString.copyFromUtf8("key");
+
+  @TempDir Path root;
+  private Scheduler scheduler;
+  private SimulatedProcess process;
+  private long diskId;
+
+  @BeforeEach
+  void writeData() {
+    try (DataDirectory data = openDirectory(4)) {
+      diskId = data.getLogStorage().getDiskId();
+      LogStorage.Session session = data.getLogStorage().openSession(process.createEventLoop());
+      for (int groupId : List.of(1, 2)) {
+        session.openLog(groupId, () -> {}).saveHardState(HardState.newBuilder().setTerm(3).build());
+        session.sync(() -> {});
+        scheduler.runFor(Duration.ofSeconds(1));
+      }
+      data.getStateStorage()
+          .openStore(1)
+          .write(
+              List.of(
+                  MutationBatch.newBuilder()
+                      .addMutations(Mutation.newBuilder().setKey(KEY).setValue(KEY))
+                      .build()));
+      data.getMetadataFiles().openFile("cluster").close();
+    }
+  }
+
+  @Test
+  void restartKeepsDiskIdAndData() {
+    try (DataDirectory data = openDirectory(4)) {
+      assertThat(data.getLogStorage().getDiskId()).isEqualTo(diskId).isNotZero();
+      assertThat(data.getLogStorage().getRecoveredGroupIds()).containsExactly(1, 2);
+      assertThat(data.getStateStorage().openStore(1).get(KEY)).isEqualTo(KEY);
+      assertThat(data.getMetadataFiles().listFiles()).containsExactly("cluster");
+      assertThat(data.getUsableBytes()).isBetween(1L, data.getTotalBytes());
+    }
+  }
+
+  @Test
+  void refusesLockedDirectoryAndOtherNodeId() {
+    try (DataDirectory _ = openDirectory(4)) {
+      assertThatThrownBy(() -> openDirectory(4))
+          .isInstanceOf(DataDirectoryException.class)
+          .hasMessageContaining(root + " is locked");
+    }
+    assertThatThrownBy(() -> openDirectory(5))
+        .isInstanceOf(DataDirectoryException.class)
+        .hasMessageContaining("belongs to node 4");
+    restartKeepsDiskIdAndData();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "identity",
+        "log",
+        "state",
+        "metadata",
+        "0000000001.log",
+        "CURRENT",
+        "MANIFEST-.*",
+        ".*\\.sst"
+      })
+  void quarantinesDiskWithMissingPart(String namePattern) throws IOException {
+    Files.move(findFile(namePattern), root.resolve("removed"));
+    verifyQuarantine();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"identity:6", "0000000001.log:4120", "CURRENT:3", "CURRENT:12", "MANIFEST-.*:10"})
+  void quarantinesDiskWithFlippedBit(String location) throws IOException {
+    Path file = findFile(location.split(":")[0]);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Integer.parseInt(location.split(":")[1])] ^= 1;
+    Files.write(file, bytes);
+    verifyQuarantine();
+    assertThat(root.resolve("quarantine/disk-1").resolve(root.resolve("disk").relativize(file)))
+        .hasBinaryContent(bytes);
+  }
+
+  private void verifyQuarantine() {
+    try (DataDirectory data = openDirectory(4)) {
+      assertThat(data.getLogStorage().getDiskId()).isNotEqualTo(diskId);
+      assertThat(data.getLogStorage().getRecoveredGroupIds()).isEmpty();
+      assertThat(data.getStateStorage().openStore(1).get(KEY)).isNull();
+      assertThat(data.getMetadataFiles().listFiles()).isEmpty();
+    }
+    assertThat(root.resolve("quarantine/disk-1")).isNotEmptyDirectory();
+  }
+
+  private Path findFile(String namePattern) throws IOException {
+    try (Stream<Path> files = Files.walk(root.resolve("disk"))) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(namePattern))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private DataDirectory openDirectory(int nodeId) {
+    scheduler = new Scheduler(1);
+    process = new SimulatedProcess(scheduler, nodeId);
+    return DataDirectory.open(
+        root,
+        nodeId,
+        StorageSettings.DEFAULT,
+        process.createSerialExecutor(),
+        process.createConcurrentExecutor(),
+        process.createConcurrentExecutor());
+  }
+}

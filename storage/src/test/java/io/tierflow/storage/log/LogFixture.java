@@ -1,0 +1,95 @@
+package io.tierflow.storage.log;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.LogEntry;
+import io.tierflow.raft.GroupLog;
+import io.tierflow.raft.LogStorage;
+import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.runtime.testing.SimulatedFileStore;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A log with small segments on a simulated disk. */
+final class LogFixture {
+  static final long DISK_ID = 77;
+  static final LogSettings SETTINGS = new LogSettings(4096, 16_384, 64);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  final Scheduler scheduler;
+  final SimulatedFileStore files;
+  SimulatedProcess process;
+  WriteAheadLog log;
+  LogStorage.Session session;
+
+  LogFixture(long seed) {
+    scheduler = new Scheduler(seed);
+    files = new SimulatedFileStore(scheduler.getRandom());
+    restartProcess();
+  }
+
+  void restartProcess() {
+    if (process != null) {
+      process.terminate(SimulatedProcess.Termination.KILL);
+    }
+    process = new SimulatedProcess(scheduler, 0);
+    log =
+        WriteAheadLog.open(
+            files,
+            process.createSerialExecutor(),
+            process.createConcurrentExecutor(),
+            process.createConcurrentExecutor(),
+            SETTINGS,
+            DISK_ID);
+    session = log.openSession(process.createEventLoop());
+  }
+
+  GroupLog openGroup(int groupId) {
+    return session.openLog(groupId, () -> {});
+  }
+
+  LogEntry createEntry(long index, long term, int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    scheduler.getRandom().nextBytes(payload);
+    return LogEntry.newBuilder()
+        .setIndex(index)
+        .setTerm(term)
+        .setMutations(ByteString.copyFrom(payload))
+        .build();
+  }
+
+  /** Appends and syncs each entry separately. */
+  List<LogEntry> appendEntries(GroupLog group, int entryCount) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (int i = 0; i < entryCount; i++) {
+      entries.add(createEntry(group.getLastIndex() + 1, 1, 200));
+      group.append(entries.getLast());
+      syncSession();
+    }
+    return entries;
+  }
+
+  void syncSession() {
+    AtomicBoolean durable = new AtomicBoolean();
+    session.sync(() -> durable.set(true));
+    scheduler.waitUntil("the sync completes", durable::get, TIMEOUT);
+  }
+
+  void runBackgroundTasks() {
+    scheduler.runFor(TIMEOUT);
+  }
+
+  List<LogEntry> readAllEntries(GroupLog group) {
+    AtomicReference<List<LogEntry>> result = new AtomicReference<>();
+    group.readEntries(group.getBaseIndex() + 1, Integer.MAX_VALUE, result::set);
+    scheduler.waitUntil("the read completes", () -> result.get() != null, TIMEOUT);
+    return result.get();
+  }
+
+  List<String> listSegmentNames() {
+    return SegmentFiles.listSequences(files).stream().map(SegmentFiles::formatName).toList();
+  }
+}

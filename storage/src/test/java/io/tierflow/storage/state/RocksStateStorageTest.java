@@ -1,0 +1,224 @@
+package io.tierflow.storage.state;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.storage.DamagedDiskException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStateStorageTest {
+  private static final StateSettings SETTINGS = new StateSettings(16 << 20, 1);
+  private static final KeyRange ALL_KEYS = createRange("a", "z");
+
+  @TempDir Path directory;
+  private RocksStateStorage storage;
+
+  @BeforeEach
+  void createStorage() {
+    storage = RocksStateStorage.create(directory, SETTINGS);
+  }
+
+  @AfterEach
+  void closeStorage() {
+    storage.close();
+  }
+
+  @Test
+  void appliesMutationsInOrderAndSeparatesGroups() {
+    KeyValueStore store = storage.openStore(1);
+    putKeys(store, "a", "b", "c", "d", "e");
+    writeMutations(
+        store,
+        createMutation("a"),
+        createMutation("c").setRangeEnd(copyFromUtf8("e")),
+        createMutation("z").setRangeEnd(copyFromUtf8("a")),
+        createMutation("d").setValue(copyFromUtf8("")));
+    assertThat(listKeys(store)).containsExactly("b", "d", "e");
+    assertThat(store.getAll(List.of(copyFromUtf8("a"), copyFromUtf8("b"), copyFromUtf8("d"))))
+        .containsExactly(null, copyFromUtf8("b"), copyFromUtf8(""));
+    assertThat(store.estimateSizeBytes()).isPositive();
+    assertThat(listKeys(storage.openStore(2))).isEmpty();
+  }
+
+  @Test
+  void limitsEachScannedRange() {
+    KeyValueStore store = storage.openStore(1);
+    putKeys(store, "a", "b", "c", "d", "e");
+    List<KeyRange> ranges = List.of(ALL_KEYS, createRange("d", "e"), createRange("e", "b"));
+    assertThat(store.scan(ranges, 3, 100)).extracting(List::size).containsExactly(3, 1, 0);
+    assertThat(store.scan(ranges, 10, 3)).extracting(List::size).containsExactly(2, 1, 0);
+  }
+
+  @Test
+  void snapshotIgnoresLaterWrites() {
+    KeyValueStore store = storage.openStore(1);
+    putKeys(store, "a");
+    try (KeyValueStore.Snapshot snapshot = store.createSnapshot()) {
+      putKeys(store, "b");
+      store.flush();
+      assertThat(listKeys(snapshot)).containsExactly("a");
+      assertThat(snapshot.get(copyFromUtf8("b"))).isNull();
+    }
+  }
+
+  @Test
+  void crashKeepsFlushedAndPromotedDataAndDiscardsStaging(@TempDir Path crashImage)
+      throws IOException {
+    for (int groupId : List.of(1, 2, 3)) {
+      putKeys(storage.openStore(groupId), "current");
+      storage.openStore(groupId).flush();
+      KeyValueStore staging = storage.createStagingStore(groupId);
+      putKeys(staging, "staged");
+      staging.flush();
+    }
+    putKeys(storage.createStagingStore(2), "promoted");
+    storage.promoteStagingStore(2);
+    storage.deleteStores(3);
+    putKeys(storage.openStore(1), "unflushed");
+
+    copyOpenDatabase(crashImage);
+    try (RocksStateStorage recovered = RocksStateStorage.open(crashImage, SETTINGS)) {
+      assertThat(listKeys(recovered.openStore(1))).containsExactly("current");
+      assertThat(listKeys(recovered.openStore(2))).containsExactly("promoted");
+      assertThat(listKeys(recovered.openStore(3))).isEmpty();
+      assertThatThrownBy(() -> recovered.promoteStagingStore(1))
+          .hasMessageContaining("no staging store");
+      assertThat(listKeys(recovered.createStagingStore(1))).isEmpty();
+    }
+  }
+
+  @Test
+  void replacedStoreAppearsEmptyAndClosedStoreThrows() {
+    KeyValueStore replaced = storage.openStore(1);
+    putKeys(replaced, "a");
+    KeyValueStore.Snapshot replacedSnapshot = replaced.createSnapshot();
+    putKeys(storage.createStagingStore(1), "b");
+    KeyValueStore current = storage.promoteStagingStore(1);
+    putKeys(replaced, "c");
+    assertThat(listKeys(replaced)).isEmpty();
+    assertThat(listKeys(replacedSnapshot)).isEmpty();
+
+    KeyValueStore.Snapshot snapshot = current.createSnapshot();
+    putKeys(current, "d");
+    storage.close();
+    assertThatThrownBy(() -> listKeys(snapshot)).hasMessageContaining("closed");
+    assertThatThrownBy(current::flush).hasMessageContaining("closed");
+    snapshot.close();
+    replacedSnapshot.close();
+
+    storage = RocksStateStorage.open(directory, SETTINGS);
+    assertThat(listKeys(storage.openStore(1))).containsExactly("b", "d");
+  }
+
+  @Test
+  void survivesConcurrentUseAndDeletion() {
+    AtomicBoolean running = new AtomicBoolean(true);
+    try (ExecutorService pool = Executors.newCachedThreadPool()) {
+      List<CompletableFuture<Void>> users =
+          Stream.generate(() ->
+                  CompletableFuture.runAsync(
+                      () -> {
+                        while (running.get()) {
+                          KeyValueStore store = storage.openStore(1);
+                          putKeys(store, "a", "b");
+                          KeyValueStore.Snapshot snapshot = store.createSnapshot();
+                          CompletableFuture<Void> closing =
+                              CompletableFuture.runAsync(snapshot::close, pool);
+                          assertThat(listKeys(snapshot)).isIn(List.of(), List.of("a", "b"));
+                          closing.join();
+                        }
+                      },
+                      pool))
+              .limit(3)
+              .toList();
+      for (int i = 0; i < 50; i++) {
+        storage.createStagingStore(1);
+        storage.promoteStagingStore(1);
+        storage.deleteStores(1);
+      }
+      running.set(false);
+      users.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void corruptBlockFailsReadsAndNextStart() throws IOException {
+    putKeys(storage.openStore(1), "a", "b");
+    storage.close();
+    try (Stream<Path> files = Files.list(directory)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[5] ^= 1;
+      Files.write(table, bytes);
+    }
+    storage = RocksStateStorage.open(directory, SETTINGS);
+    KeyValueStore store = storage.openStore(1);
+    assertThatThrownBy(() -> store.getAll(List.of(copyFromUtf8("a"), copyFromUtf8("b"))))
+        .isInstanceOf(DamagedDiskException.class);
+    assertThatThrownBy(() -> listKeys(store)).isInstanceOf(DamagedDiskException.class);
+    storage.close();
+    assertThatThrownBy(() -> RocksStateStorage.open(directory, SETTINGS))
+        .isInstanceOf(DamagedDiskException.class);
+  }
+
+  /** Copies what a killed process would leave. RocksDB deletes obsolete files concurrently. */
+  private void copyOpenDatabase(Path target) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        try {
+          Files.write(target.resolve(file.getFileName()), Files.readAllBytes(file));
+        } catch (NoSuchFileException e) {
+          assertThat(file).doesNotExist();
+        }
+      }
+    }
+  }
+
+  private static KeyRange createRange(String start, String end) {
+    return new KeyRange(copyFromUtf8(start), copyFromUtf8(end));
+  }
+
+  private static Mutation.Builder createMutation(String key) {
+    return Mutation.newBuilder().setKey(copyFromUtf8(key));
+  }
+
+  private static void putKeys(KeyValueStore store, String... keys) {
+    writeMutations(
+        store,
+        Stream.of(keys)
+            .map(key -> createMutation(key).setValue(copyFromUtf8(key)))
+            .toArray(Mutation.Builder[]::new));
+  }
+
+  private static void writeMutations(KeyValueStore store, Mutation.Builder... mutations) {
+    store.write(
+        Stream.of(mutations)
+            .map(mutation -> MutationBatch.newBuilder().addMutations(mutation).build())
+            .toList());
+  }
+
+  private static List<String> listKeys(KeyValueReader reader) {
+    return reader.scan(List.of(ALL_KEYS), 100, 1 << 20).getFirst().stream()
+        .map(record -> record.key().toStringUtf8())
+        .toList();
+  }
+}
