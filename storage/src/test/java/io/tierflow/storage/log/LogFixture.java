@@ -10,8 +10,10 @@ import io.tierflow.runtime.testing.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** A log with small segments on a simulated disk. */
 final class LogFixture {
@@ -32,6 +34,10 @@ final class LogFixture {
   }
 
   void restartProcess() {
+    restartProcess(SimulatedProcess::createConcurrentExecutor);
+  }
+
+  void restartProcess(Function<SimulatedProcess, Executor> backgroundPoolFactory) {
     if (process != null) {
       process.terminate(SimulatedProcess.Termination.KILL);
     }
@@ -41,7 +47,7 @@ final class LogFixture {
             files,
             process.createSerialExecutor(),
             process.createConcurrentExecutor(),
-            process.createConcurrentExecutor(),
+            backgroundPoolFactory.apply(process),
             SETTINGS,
             DISK_ID);
     session = log.openSession(process.createEventLoop());

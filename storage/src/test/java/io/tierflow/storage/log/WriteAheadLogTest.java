@@ -96,6 +96,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void recoveryMakesInheritedSegmentNamesDurable() {
+    for (int operationCount = 0; operationCount < 8; operationCount++) {
+      LogFixture run = new LogFixture(1);
+      run.files.crashAfterOperations(operationCount);
+      run.runBackgroundTasks();
+      run.files.cancelCrash();
+      run.restartProcess(_ -> _ -> {});
+      List<LogEntry> entries = run.appendEntries(run.openGroup(1), 20);
+      run.files.dropUnsyncedWrites();
+      run.restartProcess();
+      assertThat(run.readAllEntries(run.openGroup(1))).isEqualTo(entries);
+    }
+  }
+
+  @Test
   void acknowledgesNothingAfterFailedFsync() {
     fixture.runBackgroundTasks();
     List<RuntimeException> failures = new ArrayList<>();
