@@ -1,5 +1,6 @@
 package io.tierflow.gateway.core;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.testing.FakeJobs;
@@ -161,6 +162,21 @@ class JobDeliveryTest {
         .hasSize(2)
         .doesNotHaveDuplicates();
     assertThat(jobs.returnedLeaseIds).hasSize(1);
+  }
+
+  @Test
+  void aLatePushOfAReturnedLeaseIsNotDelivered() {
+    startCluster(1, 2);
+    openStream(core, job -> {});
+    fixture.runMillis(5);
+    fixture.network.addFilter((from, to, envelope) -> from == 0 ? MILLISECONDS.toNanos(100) : 0);
+    createJobs(1, 1);
+    fixture.cluster.moveSlot(0, 2);
+    fixture.runMillis(500);
+    assertThat(jobs.returnedLeaseIds).hasSize(1);
+    assertThat(delivered)
+        .singleElement()
+        .matches(job -> !jobs.returnedLeaseIds.contains(job.getLease().getLeaseId()));
   }
 
   @Test

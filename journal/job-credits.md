@@ -1,0 +1,56 @@
+# Job credit
+
+2,000 workers and 64 partitions make 128,000 pairs. A job should be leased in the entry that creates it,
+an idle poll should cost nothing, and a lost push should not wait for the job's timeout. Figures are
+virtual time from the tests of `GatewayCore` against fake partitions with a 0.2 to 1 ms round trip. The
+rejected options were reasoned about, not built.
+
+## Where capacity waits
+
+| Option | Cost |
+| --- | --- |
+| Poll the partitions in turn | Up to 64 round trips per poll, and a second commit per job |
+| Copy all capacity to every leader | A backlog leases up to 64 times what the workers can take |
+| Notify, then grant | One more round trip and commit per job |
+| **Split it as standing credit; move it to reported backlog** | With less capacity than partitions, most jobs fall back to notify and grant |
+
+Workers with equal type, timeout and variables share a subscription. A partition's share is capped at 256
+and topped up at half, so a large fleet sends few updates. 2,000 polls arriving at once, with 2,000 jobs
+on 64 partitions, were served within 20 ms by 64 demand messages.
+
+Credit moves without waiting for its revocation. Waiting would let one dead partition keep the only credit.
+The price is an occasional excess job, which is held 25 ms for the next poll and then returned. One poller
+with `maxJobs` 1 got 70 jobs from all 64 partitions in 139 ms, with no return, although one partition had
+500 waiting. Standing credit outlasts a poll by 10 ms. Credit against a backlog does not, because it would
+be spent at once on a worker that is busy.
+
+Answering a poll with the first push would give a client that asks for 10 of 10 existing jobs only one
+partition's share. A lone poll therefore waits up to 50 ms while some partition has a backlog or has not
+confirmed the subscription. In steady state neither holds, and it waits for nothing.
+
+## Settling a lease once
+
+The ledger has two sets ordered by deadline. An offer of a lease in `received` is ignored; any other is
+returned and enters `returned`, which blocks a late push from a slot's former owner. When a set forgets an
+entry, a watermark rises to its deadline.
+
+One shared watermark was the first idea. With two-hour timeouts and a full ledger it stands two hours
+ahead, and would block the push of every job with a shorter timeout. So `received` may be evicted early,
+and its watermark only mutes offers; `returned` is never evicted before its deadlines.
+
+A lease is forgotten when its completion is acknowledged, so the ledger's usual size is the jobs in progress.
+
+## Capping a stream
+
+HTTP/2 flow control alone lets a blocked worker take thousands of jobs, so a stream holds at most 64
+unfinished. Behind a load balancer the completions reach other gateways, and counting only local ones
+would limit the stream to 64 jobs per timeout: about 2 a second at 30 s.
+
+| Option | Cost |
+| --- | --- |
+| Free a slot after a fixed short time | A blocked worker drains the backlog at a steady rate |
+| The engine reports every ended lease | An event per job for all users, and lost ones need their own recovery |
+| **A full stream asks whether its jobs are still leased** | One read per job, only when completions go elsewhere; one read a second for a blocked worker |
+
+With every completion going through another gateway and 100 ms of service time, one stream finished 2,000
+jobs in 5.3 s, with 3,998 reads. The cap alone allows 3.2 s.

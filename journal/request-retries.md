@@ -1,0 +1,67 @@
+# Retries and overload control in the gateway
+
+Stock clients barely retry, and those that do repeat a creation without an id. The gateway therefore has
+to hide an election, and must say "safe to retry" only when it is true. Figures marked *simulated* are
+virtual time from the tests of `GatewayCore` against fake partitions. The rejected options were reasoned
+about, not built.
+
+## Telling attempts apart
+
+The first plan counted sent and refused attempts per call. It fails with a late answer: attempt 1 is
+rejected by the old leader (`NOT_FOUND`, not recorded), its answer is delayed, attempt 2 reaches the new
+leader and succeeds, and the client has been told `NOT_FOUND` for an applied command.
+
+Each attempt now has its own call id, `number << 20 | attempt`. Success counts from any attempt. A
+rejection counts only from the latest attempt, or from one that had `is_retry` and was therefore
+recorded. A refusal counts only from the attempt in flight. Once an attempt is abandoned unanswered, the
+call can end only with a final answer or as "unknown".
+
+This assumes that the network does not duplicate a request: one copy could be refused and the other
+applied. TCP does not.
+
+## What to do while the leader is gone
+
+| Option | Cost |
+| --- | --- |
+| Resend every call with backoff | 30,000 calls per round after one second, and each unanswered attempt turns a call's outcome into "unknown" |
+| Hold calls and wait for the announcement | One lost announcement stalls until the control tier catches up |
+| **Hold calls, probe all replicas with one query** | Three small messages per round; one more round trip after a reset of a healthy connection |
+
+A link is suspended by a reset, a `NOT_LEADER` without news, or 250 ms of silence. Any higher term
+resumes it in the next batch, without a probe. The probe interval is a quarter of the outage so far,
+from 5 to 250 ms. Simulated: held calls are answered within 2 ms of the announcement; with a silent
+leader and no announcement, within 320 ms; a one-second outage at 30,000 calls/s repeats 60 requests,
+and the worst latency is 1,003 ms.
+
+A window of 4,096 calls per partition paces the backlog, which would otherwise overflow the new leader's
+queue and come back as `OVERLOADED`.
+
+## Refusing overload but not a failover
+
+A limit driven by latency alone cannot tell the two apart: after a one-second outage with 20% spare
+capacity, latency is above target for almost five seconds. What differs is the slope. The limit starts
+only if the minimum latency of every 100 ms window was over 100 ms for a second **and** the queue did
+not shrink. It is then throughput times target latency. A new leader lifts it and gets 3 seconds to warm up.
+
+| Simulated | Result |
+| --- | --- |
+| One-second outage, 30,000 offered, 36,000 capacity | 255,000 calls, none refused |
+| Twice the capacity, steady | 99.98% of capacity served, worst latency 141 ms |
+| Twice the capacity, at its onset | Worst latency 1,316 ms: the price of the one-second observation |
+
+Memory is bounded separately. A partition may hold twice the budget that is still free, so one leaderless
+partition gets two thirds, and k of them leave 1/(2k+1). Equal fixed shares would have given 1,250 calls
+to each of 64 partitions, too few for a hot one.
+
+## Idempotent creations
+
+All attempts must reach one slot. The key's hash does that, but makes each of an instance's 65 messages
+cross slots. The main correlation key of version 1 never changes and keeps them local. A gateway that has
+not seen version 1 cannot fall back to the hash, because another gateway would choose differently. It waits
+2 seconds and answers `UNAVAILABLE`.
+
+## Order in a feed
+
+Resending in submission order is not enough for per-key order: a leader can refuse one message and accept
+the next. A guarantee with pipelining needs per-key sequence numbers in the engine. The feed instead keeps
+one message in flight per key, which limits one key to one message per commit and leaves others unaffected.
