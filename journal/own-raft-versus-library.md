@@ -58,9 +58,13 @@ these ways in which a group stopped converging:
 
 | Defect | Seeds that failed | Fix |
 | --- | --- | --- |
-| A node was removed and added again before the removal committed. Its old replica occupied the disk and waited for a committed assignment, which waited for the new replica. The first design committed an intermediate configuration under a skipped epoch, and ran out of epochs. | At least 45 of 300 | Intermediate steps within an epoch remove one old voter at a time, and the leader's heartbeat orders the deletion |
+| A node was removed and added again before the removal committed. Its old replica occupied the disk and waited for a committed assignment, which waited for the new replica. The first design committed an intermediate configuration under a skipped epoch, and ran out of epochs. | About 45 of 300 | Intermediate steps within an epoch remove one old voter at a time, and the leader's heartbeat orders the deletion |
 | An initial voter was dropped from the target before its node had created it, and the group never had a quorum. A disk was rolled back to an older identity after the leader had seen the newer one. An intermediate step dropped voters that were only slow. | 4 of 500 | Committed voters are created too; the deletion order goes to any silent peer; only voters silent for 20 election timeouts are dropped |
 | A learner restarted just before its promotion. Without a leader it never learned that it was a voter, so it never asked for admission. | 7 of 3,000 | Vote requests carry the candidate's configuration |
+| Two voters were added again, and one had already lost its old replica. The leader counted it both as ready and as blocked, and took no step. | 1 of 20,000 | Only a learner that is not ready can be blocked |
+
+With these fixes, 20,000 seeds pass. Before the last one, 1,500 also passed on the production
+write-ahead log over simulated files.
 
 Keeping a re-added replica's identity looked simpler than intermediate steps, and is unsafe: a late
 report of the removal would make the node delete a replica that is a voter again.

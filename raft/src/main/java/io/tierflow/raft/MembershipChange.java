@@ -70,7 +70,10 @@ final class MembershipChange {
     List<ReplicaId> blockingVoters =
         current.getVotersList().stream()
             .filter(voter ->
-                learners.stream().anyMatch(learner -> learner.getDiskId() == voter.getDiskId()))
+                learners.stream()
+                    .anyMatch(learner ->
+                        learner.getDiskId() == voter.getDiskId()
+                            && !readyLearners.contains(learner)))
             .toList();
     if (!blockingVoters.isEmpty()
         && readyLearners.size() + blockingVoters.size() == learners.size()) {

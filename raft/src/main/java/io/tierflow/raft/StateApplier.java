@@ -108,6 +108,11 @@ final class StateApplier {
 
   private void loadEntries(long toIndex) {
     long fromIndex = getAppliedIndex() + 1;
+    if (fromIndex <= log.getBaseIndex()) {
+      // The store has lost flushed writes. A restart discards the log and asks for a snapshot.
+      throw new IllegalStateException(
+          "%s: entry %d was compacted before it was applied".formatted(replica, fromIndex));
+    }
     reading = true;
     log.readEntries(
         fromIndex,

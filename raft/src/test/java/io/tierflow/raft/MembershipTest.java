@@ -2,6 +2,7 @@ package io.tierflow.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.Group;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,21 @@ class MembershipTest {
     cluster.setTarget(0, 1, 2);
     cluster.verifyStores();
     assertThat(cluster.getNode(2).getStatus().voters().getLast().getEpoch()).isEqualTo(3);
+  }
+
+  @Test
+  void addsTwoVotersAgainOfWhichOneLostItsOldReplica() {
+    TestCluster young = new TestCluster(1, TestCluster.SETTINGS, 5, 5, 1);
+    TestNode node = young.getNode(4);
+    node.setReceivingMetadata(false);
+    young.waitForWrites();
+    young.setTarget(0, 1, 2);
+    young.setTarget(0, 1, 2, 3, 4);
+    // Node 4 creates its new replica without ever having created the old one.
+    Group metadata = young.getGroup().getMetadata();
+    node.execute(
+        () -> node.host.reconcile(metadata.toBuilder().setCommitted(metadata.getTarget()).build()));
+    young.verifyStores();
   }
 
   @Test
