@@ -76,6 +76,8 @@ class BenchCommandTest {
 
       assertThat(result.exitCode()).as(result.toString()).isZero();
       assertThat(result.parseReport().at("/steps/0/refusals").asLong()).isPositive();
+      assertThat(result.parseReport().at("/steps/0/problemExamples/0").asText())
+          .startsWith("RESOURCE_EXHAUSTED");
       assertThat(result.parseReport().get("sustained").asBoolean()).isFalse();
     }
   }

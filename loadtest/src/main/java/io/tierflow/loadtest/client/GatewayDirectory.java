@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -25,13 +26,16 @@ public final class GatewayDirectory implements AutoCloseable {
 
   private final List<InetSocketAddress> addresses;
   private final EventLoop probeLoop;
+  private final Consumer<String> progress;
   private final AtomicIntegerArray upFlags;
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final Queue<IntConsumer> returnListeners = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
 
   /** {@code probeLoop} must carry no load, or a busy client would look like a silent gateway. */
-  public GatewayDirectory(List<InetSocketAddress> addresses, EventLoop probeLoop) {
+  public GatewayDirectory(
+      List<InetSocketAddress> addresses, EventLoop probeLoop, Consumer<String> progress) {
+    this.progress = progress;
     this.addresses = List.copyOf(addresses);
     this.probeLoop = probeLoop;
     upFlags = new AtomicIntegerArray(addresses.size());
@@ -73,8 +77,17 @@ public final class GatewayDirectory implements AutoCloseable {
   /** A link that this client closed itself says nothing about its gateway. */
   void reportDisconnect(Link link) {
     if (!link.isClosed()) {
-      upFlags.set(link.gateway, 0);
+      markDown(link.gateway, "a connection failed");
       link.closeGracefully();
+    }
+  }
+
+  private void markDown(int gateway, String reason) {
+    if (upFlags.getAndSet(gateway, 0) == 1) {
+      InetSocketAddress address = addresses.get(gateway);
+      progress.accept(
+          "clients leave gateway %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), reason));
     }
   }
 
@@ -102,9 +115,9 @@ public final class GatewayDirectory implements AutoCloseable {
       reportDisconnect(link);
       links.remove(link);
     } else if (status.getCode() == Status.Code.UNAVAILABLE) {
-      upFlags.set(gateway, 0);
+      markDown(gateway, "it reports UNAVAILABLE");
     } else if (outcome == Link.Outcome.UNKNOWN && isUp(gateway) && getUpGateways().length > 1) {
-      upFlags.set(gateway, 0);
+      markDown(gateway, "no answer to Topology in " + PROBE_TIMEOUT_MS + " ms");
       links.stream().filter(each -> each.gateway == gateway).forEach(Link::abortCalls);
     }
     Loops.runLater(

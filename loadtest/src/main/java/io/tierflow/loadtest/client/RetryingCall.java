@@ -25,6 +25,7 @@ public final class RetryingCall<Q, R> {
   private boolean hasUnknownOutcome;
   private int refusalCount;
   private int errorCount;
+  private @Nullable Status lastProblem;
   private int retryCount;
 
   private RetryingCall(
@@ -80,12 +81,14 @@ public final class RetryingCall<Q, R> {
           case ANSWERED -> true;
           case REFUSED -> {
             refusalCount++;
+            lastProblem = status;
             yield command.isDroppable()
                 && !hasUnknownOutcome
                 && status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
           }
           case UNKNOWN -> {
             errorCount++;
+            lastProblem = status;
             hasUnknownOutcome = true;
             yield false;
           }
@@ -98,7 +101,8 @@ public final class RetryingCall<Q, R> {
         };
     if (isFinal) {
       Answer answer = new Answer(status, hasUnknownOutcome);
-      callback.accept(new Reply<>(answer, response, lostGateway, refusalCount, errorCount));
+      callback.accept(
+          new Reply<>(answer, response, lostGateway, refusalCount, errorCount, lastProblem));
     } else {
       scheduleRetry(connection);
     }

@@ -47,7 +47,7 @@ public final class LoadRun implements AutoCloseable {
   private final List<Lane> lanes = new ArrayList<>();
   private final WorkerFleet workers;
 
-  /** {@code progress} receives lines for the user. */
+  /** {@code progress} receives lines for the user, from any thread. */
   public LoadRun(LoadSettings settings, Consumer<String> progress) {
     this.settings = settings;
     this.progress = progress;
@@ -56,7 +56,7 @@ public final class LoadRun implements AutoCloseable {
             settings.threadCount() + 1,
             new DefaultThreadFactory("bench", true),
             EpollIoHandler.newFactory());
-    directory = new GatewayDirectory(settings.resolveAddresses(), loops.next());
+    directory = new GatewayDirectory(settings.resolveAddresses(), loops.next(), progress);
     for (int index = 0; index < settings.threadCount(); index++) {
       lanes.add(new Lane(settings, runId, index, loops.next(), directory, originNanos));
     }

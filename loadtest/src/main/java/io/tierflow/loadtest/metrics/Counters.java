@@ -1,5 +1,11 @@
 package io.tierflow.loadtest.metrics;
 
+import io.grpc.Status;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** What happened to the work that was scheduled in some interval. Not thread-safe. */
 public final class Counters {
   /** The limit for the 99th percentile of a sustained load. */
@@ -23,7 +29,23 @@ public final class Counters {
 
   long slowJobCount;
 
+  private final Map<Status.Code, Status> problems = new EnumMap<>(Status.Code.class);
+
+  void addProblem(@Nullable Status status) {
+    if (status != null) {
+      problems.putIfAbsent(status.getCode(), status);
+    }
+  }
+
+  /** Returns one example for each status code among the refusals and errors. */
+  public List<String> getProblemExamples() {
+    return problems.values().stream()
+        .map(status -> status.getCode() + ": " + status.getDescription())
+        .toList();
+  }
+
   void addCounters(Counters other) {
+    other.problems.forEach(problems::putIfAbsent);
     messageCount += other.messageCount;
     refusalCount += other.refusalCount;
     errorCount += other.errorCount;

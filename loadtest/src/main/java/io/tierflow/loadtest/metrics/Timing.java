@@ -21,6 +21,7 @@ public record Timing(long scheduledNanos, WindowStats window, Counters bucket) {
       Counters counters, Measure measure, Reply<?> reply, boolean isSuccess, long waitNanos) {
     counters.refusalCount += reply.refusalCount();
     counters.errorCount += reply.errorCount();
+    counters.addProblem(reply.lastProblem());
     if (!isSuccess) {
       return;
     }

@@ -25,6 +25,7 @@ public record StepReport(
     long jobsPerSecond,
     long refusals,
     long errors,
+    List<String> problemExamples,
     long skipped,
     long timedOutJobs,
     LatencySummary publish,
@@ -115,6 +116,7 @@ public record StepReport(
           computeRate(Measure.COMPLETION),
           counters.getRefusalCount(),
           counters.getErrorCount(),
+          counters.getProblemExamples(),
           counters.getSkippedCount(),
           timeline.sumInterval(startNanos, endNanos).getTimedOutJobCount(),
           summarize(Measure.PUBLISH),
@@ -139,6 +141,7 @@ public record StepReport(
         "  %,d messages/s, %,d creations/s, %,d jobs/s; %,d refusals, %,d errors, %,d skipped%n"
             .formatted(
                 messagesPerSecond, creationsPerSecond, jobsPerSecond, refusals, errors, skipped));
+    problemExamples.forEach(example -> text.append("  for example %s%n".formatted(example)));
     text.append(
         "  %-16s %11s %9s %9s %9s %9s%n"
             .formatted("latency in ms", "count", "p50", "p99", "p99.9", "max"));

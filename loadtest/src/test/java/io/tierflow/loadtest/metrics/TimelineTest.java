@@ -18,10 +18,10 @@ class TimelineTest {
 
     recorder
         .createTiming(originNanos)
-        .recordReply(Measure.PUBLISH, new Reply<>(ok, null, true, 0, 0), true);
+        .recordReply(Measure.PUBLISH, new Reply<>(ok, null, true, 0, 0, null), true);
     recorder
         .createTiming(originNanos + 900 * SECOND_NANOS)
-        .recordReply(Measure.PUBLISH, new Reply<>(ok, null, false, 0, 0), true);
+        .recordReply(Measure.PUBLISH, new Reply<>(ok, null, false, 0, 0, null), true);
 
     Counters sum = recorder.getTimeline().sumInterval(originNanos, System.nanoTime());
     assertThat(sum.getMaxFailoverWaitMs()).isGreaterThanOrEqualTo(1_000_000);
