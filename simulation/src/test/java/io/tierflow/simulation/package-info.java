@@ -1,4 +1,4 @@
-/** A whole cluster on one thread from one seed, with faults. */
+/** Random and scripted runs of a whole cluster on one thread. */
 @NullMarked
 package io.tierflow.simulation;
 

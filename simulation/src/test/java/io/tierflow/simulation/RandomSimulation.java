@@ -1,0 +1,95 @@
+package io.tierflow.simulation;
+
+import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.SimulatedCluster;
+import io.tierflow.simulation.fault.FaultInjector;
+import io.tierflow.simulation.fault.FaultType;
+import io.tierflow.simulation.invariant.ConvergenceCheck;
+import io.tierflow.simulation.workload.WorkerProfile;
+import io.tierflow.simulation.workload.Workload;
+import io.tierflow.simulation.workload.Workload.CaseType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run, which its seed determines. The seed selects a cluster, a subset of the workload and a
+ * subset of the faults, so that rare combinations are not always masked by common ones.
+ */
+final class RandomSimulation {
+  private static final Logger LOG = LoggerFactory.getLogger(RandomSimulation.class);
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
+
+  /** What a passed run did. */
+  record Summary(long traceHash, long eventCount, long simulatedMillis, int caseCount) {}
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final List<FaultType> faultTypes;
+  private final List<CaseType> caseTypes;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final FaultInjector faults;
+
+  private RandomSimulation(long seed, List<FaultType> requiredFaultTypes) {
+    scheduler = new Scheduler(seed);
+    random = scheduler.getRandom().split();
+    faultTypes = selectSubset(FaultType.values(), random.nextDouble(0.05, 0.5));
+    faultTypes.addAll(requiredFaultTypes);
+    caseTypes = selectSubset(CaseType.values(), 0.6);
+    cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(random));
+    workload = new Workload(cluster, !faultTypes.contains(FaultType.CLOCK_SKEW));
+    faults = new FaultInjector(cluster);
+    LOG.info("Seed {}: {}, {}, {}", seed, faultTypes, caseTypes, cluster.getSettings());
+  }
+
+  /** Throws if the run violates a property. {@code requiredFaultTypes} add to the seed's own. */
+  static Summary runSeed(long seed, List<FaultType> requiredFaultTypes) {
+    return new RandomSimulation(seed, requiredFaultTypes).run();
+  }
+
+  private Summary run() {
+    cluster
+        .getMachines()
+        .forEach(machine -> scheduler.schedule(random.nextLong(300_000_000), machine::start));
+    workload.startWorkers(random.nextInt(1, 5), WorkerProfile.createUnreliable());
+    workload.deployModels();
+    // In the other runs the faults also hit the creation of the cluster.
+    if (random.nextInt(5) > 0) {
+      workload.waitForDeployment();
+    }
+    faults.startFaults(faultTypes, Duration.ofMillis(random.nextLong(200, 2_500)));
+    workload.startArrivals(caseTypes, random.nextDouble(1, 12));
+    cluster.runFor(Duration.ofSeconds(random.nextInt(5, 30)));
+
+    faults.healFaults();
+    Set<Integer> brokenNodeIds = Set.of();
+    // A cluster is created only by all its initial members together.
+    if (cluster.getNewestMetadata().getDeploymentCount() > 0 && random.nextInt(3) == 0) {
+      brokenNodeIds = Set.of(faults.breakMinority());
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    workload.finishAndVerify(PROGRESS_TIMEOUT);
+    cluster.waitUntilEmpty(
+        "convergence",
+        new ConvergenceCheck(cluster, brokenNodeIds)::findProblems,
+        PROGRESS_TIMEOUT);
+    return new Summary(
+        scheduler.getTraceHash(),
+        scheduler.getEventCount(),
+        scheduler.getNowNanos() / 1_000_000,
+        workload.getCaseCount());
+  }
+
+  private <T> List<T> selectSubset(T[] values, double probability) {
+    List<T> subset = new ArrayList<>(List.of(values[random.nextInt(values.length)]));
+    Stream.of(values).filter(_ -> random.nextDouble() < probability).forEach(subset::add);
+    return subset;
+  }
+}

@@ -1,0 +1,201 @@
+package io.tierflow.simulation;
+
+import static io.tierflow.simulation.Scenario.CONTROL_GROUP_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlRequest.ResizeAction;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Resizes and membership changes under load. */
+class TopologyChangeTest {
+  enum Step {
+    FIRST_CHUNK(envelope -> envelope.getHandoff().hasChunk()),
+    FIRST_ACK(envelope -> envelope.getHandoff().hasAck()),
+    RELEASE(envelope -> envelope.getHandoff().getChunk().hasSourceHeader()),
+    ACQUISITION(envelope -> envelope.getHandoff().getAck().getFinished()),
+    COMPLETION(envelope ->
+        envelope.getControl().getUpdate().getDeltasList().stream()
+            .flatMap(delta -> delta.getChanged().getMovesList().stream())
+            .anyMatch(move -> move.getPhase() == SlotMove.Phase.COMPLETED));
+
+    private final Predicate<Envelope> trigger;
+
+    Step(Predicate<Envelope> trigger) {
+      this.trigger = trigger;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void resizeSurvivesDeathOfSourceTargetAndControlLeaderAtEachStep(Step step) {
+    for (int victimGroupId : List.of(1, 2, CONTROL_GROUP_ID)) {
+      Scenario scenario = new Scenario(victimGroupId, 4, 1).startLoad(20);
+      List<Machine> victims = new ArrayList<>();
+      scenario.dropMessages(envelope -> {
+        RunningNode leader =
+            step.trigger.test(envelope) && victims.isEmpty()
+                ? scenario.cluster.findLeader(victimGroupId)
+                : null;
+        if (leader != null) {
+          victims.add(scenario.cluster.getMachine(leader.getNodeId()));
+          // The machine restarts its process by itself.
+          scenario.scheduler.schedule(0, () -> leader.process().terminate(Termination.POWER_LOSS));
+        }
+        return leader != null;
+      });
+
+      scenario.startResize(2);
+      scenario.waitForConvergence();
+      scenario.finishAndVerify();
+
+      assertThat(victims).hasSize(1);
+      assertEvenSlotCounts(scenario, 2);
+    }
+  }
+
+  @Test
+  void slotsMoveAwayAndBackWhileOldChunksStillArrive() {
+    Scenario scenario = new Scenario(1, 3, 1).startLoad(20);
+    scenario.cluster.setDuplicateProbability(0.3);
+    scenario.network.setReordering(0, Latency.ofMillis(0, 20_000));
+    for (int partitionCount : List.of(2, 1, 3, 1)) {
+      scenario.startResize(partitionCount);
+      waitForResize(scenario);
+      assertEvenSlotCounts(scenario, partitionCount);
+    }
+    scenario.runForMillis(20_000);
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void growsFrom16To64PartitionsAndBack() {
+    Scenario scenario = new Scenario(1, 12, 16).startLoad(20);
+    for (int partitionCount : List.of(64, 16)) {
+      scenario.startResize(partitionCount);
+      waitForResize(scenario);
+      assertEvenSlotCounts(scenario, partitionCount);
+    }
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void cancelledResizeLeavesNoSlotFrozen() {
+    Scenario scenario = new Scenario(1, 3, 2).startLoad(20);
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope -> envelope.getHandoff().hasAck());
+    scenario.startResize(4);
+    scenario.runForMillis(2_000);
+
+    scenario.submitOperation(ControlRequest.newBuilder().setResizeAction(ResizeAction.CANCEL));
+    scenario.runForMillis(1_000);
+    scenario.network.removeFilter(filter);
+
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void resizeFinishesWhenAllNodesCrashWhileCreatingPartitions() {
+    for (int delayMillis : List.of(0, 10, 50)) {
+      Scenario scenario = new Scenario(delayMillis, 3, 1).startLoad(10);
+      scenario.startResize(3);
+      scenario.runForMillis(delayMillis);
+      scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
+      scenario.cluster.getMachines().forEach(Machine::start);
+
+      scenario.finishAndVerify();
+      assertEvenSlotCounts(scenario, 3);
+    }
+  }
+
+  @Test
+  void deadNodeIsReplacedForGoodWhileItsGroupsServe() {
+    Scenario scenario = new Scenario(1, 3, 3).startLoad(10);
+    long registerKey = scenario.createRegister();
+    Machine dead = scenario.cluster.getMachine(0);
+    dead.stop(Termination.POWER_LOSS);
+    Machine added = scenario.cluster.addMachine();
+    added.start();
+
+    scenario.submitOperation(
+        ControlRequest.newBuilder()
+            .setAddNode(
+                ControlRequest.AddNode.newBuilder()
+                    .setNodeId(3)
+                    .setClusterAddress(ClusterSettings.getClusterAddress(3))));
+    scenario.writeRegister(added, registerKey, 1);
+    scenario.runForMillis(1_000);
+    ControlResponse removal =
+        scenario.submitOperation(ControlRequest.newBuilder().setRemoveNodeId(0));
+    assertThat(removal.getErrorMessage()).isEmpty();
+    scenario.finishAndVerify();
+
+    assertThat(scenario.cluster.getNewestMetadata().getMembersList())
+        .extracting(Member::getNodeId)
+        .containsExactly(1, 2, 3);
+    assertThat(added.getNode().getReplicas()).hasSize(4);
+  }
+
+  @Test
+  void isolatedControlLeaderRemovesNoMember() {
+    Scenario scenario = new Scenario(1, 5, 3).startLoad(10);
+    Machine leader = scenario.getLeader(CONTROL_GROUP_ID);
+    RunningNode node = leader.getNode();
+    List<ControlResponse> responses = new ArrayList<>();
+    ControlRequest removal =
+        ControlRequest.newBuilder()
+            .setRemoveNodeId(scenario.getFollowers(CONTROL_GROUP_ID).getFirst().getNodeId())
+            .build();
+
+    scenario.isolateMachine(leader);
+    node.loop().execute(() -> node.core().getControlPlane().submit(removal, 3_000, responses::add));
+    assertThat(scenario.waitForResult(responses).getStatus())
+        .isEqualTo(ControlResponse.Status.TIMEOUT);
+    scenario.network.healLinks();
+    scenario.finishAndVerify();
+
+    assertThat(scenario.cluster.getNewestMetadata().getMembersCount()).isEqualTo(5);
+  }
+
+  private static void waitForResize(Scenario scenario) {
+    scenario.runForMillis(10);
+    scenario.cluster.waitUntil(
+        "the resize",
+        () -> !scenario.cluster.getNewestMetadata().hasResize(),
+        Duration.ofMinutes(10));
+  }
+
+  private static void assertEvenSlotCounts(Scenario scenario, int partitionCount) {
+    Map<Integer, Integer> slotCountByPartition = new TreeMap<>();
+    for (SlotAssignment assignment : scenario.cluster.getNewestMetadata().getSlotMapList()) {
+      slotCountByPartition.merge(
+          assignment.getPartitionId(),
+          assignment.getSlots().getEnd() - assignment.getSlots().getStart(),
+          Integer::sum);
+    }
+    assertThat(slotCountByPartition.values())
+        .hasSize(partitionCount)
+        .allSatisfy(
+            slotCount -> assertThat(slotCount - Slots.COUNT / partitionCount).isBetween(0, 1));
+  }
+}

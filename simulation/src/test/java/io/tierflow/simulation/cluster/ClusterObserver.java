@@ -1,0 +1,23 @@
+package io.tierflow.simulation.cluster;
+
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+
+/** Receives the events of all nodes. Implementations must not call into a node's mutators. */
+public interface ClusterObserver {
+  default void onEngineStarted(RunningNode node, int partitionId, long term) {}
+
+  default void onEngineStopped(RunningNode node, int partitionId, long term) {}
+
+  default void onEffectsReleased(RunningNode node, int partitionId, long term, long commitNanos) {}
+
+  default void onMessageSent(int fromNodeId, int toNodeId, Envelope envelope) {}
+
+  /** {@code store} has applied the group's committed entries up to {@code appliedIndex}. */
+  default void onStoreWritten(
+      int nodeId, int groupId, long appliedIndex, SimulatedKeyValueStore store) {}
+
+  /** The node's copy of the metadata has changed. Copies that last under 10 ms may be skipped. */
+  default void onMetadataChanged(RunningNode node, Metadata metadata) {}
+}

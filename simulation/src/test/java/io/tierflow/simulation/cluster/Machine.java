@@ -1,0 +1,192 @@
+package io.tierflow.simulation.cluster;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.gateway.core.InstancePlacement;
+import io.tierflow.node.NodeCore;
+import io.tierflow.node.NodeDisk;
+import io.tierflow.partition.PartitionObserver;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.Network;
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.runtime.testing.SimulatedClock;
+import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A disk, a clock and at most one node process. A process that dies by itself is restarted. */
+public final class Machine {
+  public static final double MAX_CLOCK_DRIFT = 0.005;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Machine.class);
+  private static final Latency RESTART_DELAY = Latency.ofMillis(50, 2_000);
+
+  /** Shared by all runs, because compiling a model takes longer than simulating a second. */
+  private static final ProcessCache PROCESS_CACHE = new ProcessCache();
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final int nodeId;
+  private final SimulatedClock clock;
+  private final MachineDisk disk;
+  private @Nullable SimulatedProcess process;
+  private @Nullable RunningNode node;
+  private EventLoop.@Nullable Timer restartTimer;
+  private boolean ioErrorExpected;
+
+  Machine(SimulatedCluster cluster, int nodeId) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    scheduler = cluster.getScheduler();
+    clock = new SimulatedClock(scheduler);
+    disk = new MachineDisk(scheduler.getRandom().split());
+    disk.getState().setWriteListener(this::onStoreWritten);
+  }
+
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  public MachineDisk getDisk() {
+    return disk;
+  }
+
+  public @Nullable RunningNode findNode() {
+    return node;
+  }
+
+  public RunningNode getNode() {
+    return Objects.requireNonNull(node, () -> "Node " + nodeId + " is not running");
+  }
+
+  /** From now on an I/O error stops the process, as in production, and not the run. */
+  public void expectIoErrors() {
+    ioErrorExpected = true;
+  }
+
+  /** Starts a process unless one is running. */
+  public void start() {
+    cancelRestart();
+    if (process != null) {
+      return;
+    }
+    LOG.info("Node {} starts", nodeId);
+    SimulatedProcess started = new SimulatedProcess(scheduler, nodeId, clock);
+    process = started;
+    started.setDiskLatency(cluster.getSettings().diskLatency());
+    started.addTerminationListener(this::onTerminated);
+    started.setExceptionHandler(exception -> onUncaughtException(started, exception));
+    started.runTask(() -> openNode(started));
+  }
+
+  /** Ends the process, and does not restart it. */
+  public void stop(Termination termination) {
+    if (process != null) {
+      process.terminate(termination);
+    } else {
+      disk.applyTermination(termination);
+    }
+    cancelRestart();
+  }
+
+  private void openNode(SimulatedProcess started) {
+    SimulatedNetwork.Endpoint endpoint = cluster.getNetwork().attach(started);
+    LoopContext context = started.createLoopContext(endpoint);
+    ClusterSettings settings = cluster.getSettings();
+    NodeDisk opened = disk.openDisk(started, settings.tuning().log());
+    NodeCore core =
+        new NodeCore(
+            context,
+            settings.createCoreSettings(nodeId),
+            opened,
+            PROCESS_CACHE,
+            new EngineEvents());
+    EventLoop loop = context.loop();
+    loop.execute(core::start);
+    endpoint.setListener(
+        new Network.Listener() {
+          @Override
+          public void onMessage(int fromNodeId, Envelope envelope) {
+            loop.execute(() -> core.onMessage(fromNodeId, envelope));
+          }
+
+          @Override
+          public void onConnectionReset(int peerId) {
+            loop.execute(() -> core.onConnectionReset(peerId));
+          }
+        });
+    node =
+        new RunningNode(
+            started, loop, core, new InstancePlacement(PROCESS_CACHE), opened.log().getDiskId());
+  }
+
+  private void onUncaughtException(SimulatedProcess failed, RuntimeException exception) {
+    if (!ioErrorExpected || !(exception instanceof UncheckedIOException)) {
+      throw exception;
+    }
+    LOG.info("Node {} exits: {}", nodeId, exception.toString());
+    failed.terminate(Termination.KILL);
+  }
+
+  private void onTerminated(Termination termination) {
+    LOG.info("Node {} ends by {}", nodeId, termination);
+    process = null;
+    node = null;
+    disk.applyTermination(termination);
+    restartTimer =
+        scheduler.schedule(RESTART_DELAY.sampleNanos(scheduler.getRandom()), this::start);
+  }
+
+  private void cancelRestart() {
+    if (restartTimer != null) {
+      restartTimer.cancel();
+    }
+  }
+
+  private void onStoreWritten(SimulatedKeyValueStore store, int groupId) {
+    try {
+      long appliedIndex =
+          RaftAppliedState.parseFrom(store.get(StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE)))
+              .getIndex();
+      scheduler.addToTrace(store.getStateHash());
+      cluster.notifyObservers(
+          observer -> observer.onStoreWritten(nodeId, groupId, appliedIndex, store));
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException(
+          "Group " + groupId + " has a malformed applied state", exception);
+    }
+  }
+
+  private final class EngineEvents implements PartitionObserver {
+    @Override
+    public void onEngineStarted(int partitionId, long term) {
+      cluster.notifyObservers(observer -> observer.onEngineStarted(getNode(), partitionId, term));
+    }
+
+    @Override
+    public void onEngineStopped(int partitionId, long term) {
+      cluster.notifyObservers(observer -> observer.onEngineStopped(getNode(), partitionId, term));
+    }
+
+    @Override
+    public void onEffectsReleased(int partitionId, long term, long commitNanos) {
+      cluster.notifyObservers(
+          observer -> observer.onEffectsReleased(getNode(), partitionId, term, commitNanos));
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.tierflow.simulation.cluster;
+
+import io.tierflow.node.NodeDisk;
+import io.tierflow.runtime.testing.SimulatedFileStore;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.runtime.testing.SimulatedStateStorage;
+import io.tierflow.simulation.invariant.Violation;
+import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.DiskIdentity;
+import io.tierflow.storage.log.LogSettings;
+import io.tierflow.storage.log.WriteAheadLog;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The data directory of one machine. It opens like the product's, which needs real files. */
+public final class MachineDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(MachineDisk.class);
+
+  private final RandomGenerator random;
+  private final SimulatedFileStore identityFiles;
+  private final SimulatedFileStore logFiles;
+  private final SimulatedFileStore metadataFiles;
+  private final SimulatedStateStorage state;
+  private boolean damageInjected;
+
+  MachineDisk(RandomGenerator random) {
+    this.random = random;
+    identityFiles = new SimulatedFileStore(random);
+    logFiles = new SimulatedFileStore(random);
+    metadataFiles = new SimulatedFileStore(random);
+    state = new SimulatedStateStorage(random);
+  }
+
+  public SimulatedFileStore getLogFiles() {
+    return logFiles;
+  }
+
+  public SimulatedFileStore getMetadataFiles() {
+    return metadataFiles;
+  }
+
+  public SimulatedStateStorage getState() {
+    return state;
+  }
+
+  /** Returns the file stores that a running node writes. */
+  public List<SimulatedFileStore> getFileStores() {
+    return List.of(logFiles, metadataFiles);
+  }
+
+  /** Without this call, recovery must find the disk intact, whatever crashes have happened. */
+  public void expectDamage() {
+    damageInjected = true;
+  }
+
+  public MachineDisk createCopy() {
+    MachineDisk copy = new MachineDisk(random);
+    copy.restoreFrom(this);
+    copy.state.crash();
+    return copy;
+  }
+
+  public void restoreFrom(MachineDisk backup) {
+    identityFiles.restoreFrom(backup.identityFiles);
+    logFiles.restoreFrom(backup.logFiles);
+    metadataFiles.restoreFrom(backup.metadataFiles);
+    state.restoreFrom(backup.state);
+    damageInjected = backup.damageInjected;
+  }
+
+  public void wipe() {
+    identityFiles.wipe();
+    getFileStores().forEach(SimulatedFileStore::wipe);
+    state.wipe();
+    damageInjected = false;
+  }
+
+  /** A kill leaves the page cache intact, but not the key-value stores' unflushed writes. */
+  void applyTermination(Termination termination) {
+    state.crash();
+    getFileStores()
+        .forEach(
+            termination == Termination.KILL
+                ? SimulatedFileStore::cancelCrash
+                : SimulatedFileStore::losePower);
+  }
+
+  /** Recovers the disk. An empty or damaged one is initialised with a new id. */
+  NodeDisk openDisk(SimulatedProcess process, LogSettings settings) {
+    if (!identityFiles.listFiles().isEmpty()) {
+      try {
+        if (!WriteAheadLog.exists(logFiles)) {
+          throw new DamagedDiskException("The write-ahead log is missing");
+        }
+        return openParts(process, settings, DiskIdentity.read(identityFiles));
+      } catch (DamagedDiskException exception) {
+        Violation.require(damageInjected, "a crash does not damage a disk", exception::getMessage);
+        LOG.info("The disk is quarantined: {}", exception.getMessage());
+      }
+    }
+    wipe();
+    DiskIdentity identity = DiskIdentity.generate(process.getNodeId(), random);
+    NodeDisk disk = openParts(process, settings, identity);
+    identity.write(identityFiles);
+    return disk;
+  }
+
+  private NodeDisk openParts(
+      SimulatedProcess process, LogSettings settings, DiskIdentity identity) {
+    WriteAheadLog log =
+        WriteAheadLog.open(
+            logFiles,
+            process.createSerialExecutor(),
+            process.createConcurrentExecutor(),
+            process.createConcurrentExecutor(),
+            settings,
+            identity.diskId());
+    return new NodeDisk(log, state, metadataFiles);
+  }
+}

@@ -1,0 +1,38 @@
+package io.tierflow.simulation.cluster;
+
+import io.tierflow.gateway.core.InstancePlacement;
+import io.tierflow.node.NodeCore;
+import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a node. Mutators of {@code core} must be called on {@code loop}. */
+public record RunningNode(
+    SimulatedProcess process,
+    EventLoop loop,
+    NodeCore core,
+    InstancePlacement placement,
+    long diskId) {
+
+  public int getNodeId() {
+    return process.getNodeId();
+  }
+
+  public List<ReplicaStatus> getReplicas() {
+    return core.getReplicaHost().getStatuses();
+  }
+
+  public @Nullable ReplicaStatus findReplica(int groupId) {
+    return getReplicas().stream()
+        .filter(replica -> replica.groupId() == groupId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Runs {@code tierflow node confirm-disk} for this node. */
+  public void confirmDisk() {
+    loop.execute(core.getReplicaHost()::confirmDisk);
+  }
+}

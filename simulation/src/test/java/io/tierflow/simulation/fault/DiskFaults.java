@@ -1,0 +1,133 @@
+package io.tierflow.simulation.fault;
+
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedFileStore;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Faults of disks. Those that lose synced data hit one machine at a time. */
+final class DiskFaults {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskFaults.class);
+  private static final Latency BACKUP_AGE = Latency.ofMillis(10, 6_000);
+
+  private DiskFaults() {}
+
+  static void slowDisk(FaultInjector injector) {
+    injector.applyToNode(node -> {
+      Latency latency = Latency.ofMillis(1, injector.random.nextLong(2, 300));
+      node.process().setDiskLatency(latency);
+      injector.scheduleUndo(
+          "node " + node.getNodeId() + " has disk " + latency,
+          () -> node.process().setDiskLatency(injector.cluster.getSettings().diskLatency()));
+    });
+  }
+
+  static void stallDisk(FaultInjector injector) {
+    injector.applyToNode(node -> {
+      node.process().setDiskStalled(true);
+      injector.scheduleUndo(
+          "disk stall of node " + node.getNodeId(), () -> node.process().setDiskStalled(false));
+    });
+  }
+
+  /** The node's disk monitor notices, and in half of the cases the space then runs out. */
+  static void fillDisk(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    machine.expectIoErrors();
+    SimulatedFileStore files = injector.pickElement(machine.getDisk().getFileStores());
+    if (injector.random.nextBoolean()) {
+      files.setCapacityBytes(files.getUsedBytes() + injector.random.nextInt(4_096));
+    }
+    reportDiskUsage(machine, true);
+    injector.scheduleUndo(
+        "full disk of node " + machine.getNodeId(),
+        () -> {
+          files.setCapacityBytes(SimulatedFileStore.DEFAULT_CAPACITY_BYTES);
+          reportDiskUsage(machine, false);
+        });
+  }
+
+  private static void reportDiskUsage(Machine machine, boolean full) {
+    RunningNode node = machine.findNode();
+    long totalBytes = SimulatedFileStore.DEFAULT_CAPACITY_BYTES;
+    if (node != null) {
+      node.loop().execute(() -> node.core().setDiskUsage(full ? 0 : totalBytes, totalBytes, full));
+    }
+  }
+
+  static void failSyncs(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    machine.expectIoErrors();
+    SimulatedFileStore files = injector.pickElement(machine.getDisk().getFileStores());
+    files.setSyncFailing(true);
+    injector.scheduleUndo(
+        "fsync errors of node " + machine.getNodeId(), () -> files.setSyncFailing(false));
+  }
+
+  /** Erases the whole data directory, or one of its three parts. */
+  static void wipeDisk(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    MachineDisk disk = machine.getDisk();
+    switch (injector.random.nextInt(6)) {
+      case 0 ->
+          damageDisk(
+              injector,
+              machine,
+              "log is erased",
+              () -> {
+                disk.expectDamage();
+                disk.getLogFiles().wipe();
+              });
+      case 1 -> damageDisk(injector, machine, "metadata is erased", disk.getMetadataFiles()::wipe);
+      case 2 -> damageDisk(injector, machine, "stores are erased", disk.getState()::wipe);
+      default -> damageDisk(injector, machine, "disk is erased", disk::wipe);
+    }
+  }
+
+  static void rollBackDisk(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    MachineDisk backup = machine.getDisk().createCopy();
+    LOG.info("  node {} is backed up", machine.getNodeId());
+    injector.scheduleFault(
+        BACKUP_AGE.sampleNanos(injector.random),
+        () ->
+            damageDisk(
+                injector,
+                machine,
+                "disk is rolled back",
+                () -> machine.getDisk().restoreFrom(backup)));
+  }
+
+  /** Flips a bit in a file, or truncates it. */
+  static void corruptFile(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    SimulatedFileStore files =
+        injector.random.nextInt(4) == 0
+            ? machine.getDisk().getMetadataFiles()
+            : machine.getDisk().getLogFiles();
+    boolean flip = injector.random.nextInt(3) > 0;
+    damageDisk(
+        injector,
+        machine,
+        flip ? "disk has a flipped bit" : "disk has a truncated file",
+        () -> {
+          machine.getDisk().expectDamage();
+          LOG.info("  in {}", flip ? files.flipRandomBit() : files.truncateRandomFile());
+        });
+  }
+
+  private static void damageDisk(
+      FaultInjector injector, Machine machine, String description, Runnable damage) {
+    if (injector.damage.tryBeginDamage(machine)) {
+      ProcessFaults.stopMachine(
+          injector, machine, injector.pickElement(List.of(Termination.values())));
+      LOG.info("  node {}'s {}", machine.getNodeId(), description);
+      damage.run();
+    }
+  }
+}

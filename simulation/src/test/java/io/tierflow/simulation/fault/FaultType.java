@@ -1,0 +1,51 @@
+package io.tierflow.simulation.fault;
+
+import java.util.function.Consumer;
+
+/** Everything that can happen to a cluster in a random run. */
+public enum FaultType {
+  PACKET_LOSS(NetworkFaults::losePackets),
+  DUPLICATION(NetworkFaults::duplicatePackets),
+  REORDERING(NetworkFaults::reorderPackets),
+  HIGH_LATENCY(NetworkFaults::raiseLatency),
+  NETWORK_PARTITION(NetworkFaults::partitionNetwork),
+  ISOLATION(NetworkFaults::isolateNode),
+  ONE_WAY_CUT(NetworkFaults::cutOneWay),
+  LINK_CUT(NetworkFaults::cutLinks),
+  CONNECTION_RESET(NetworkFaults::resetConnection),
+  MESSAGE_TYPE_DELAY(NetworkFaults::delayMessageType),
+  KILL(ProcessFaults::killProcess),
+  POWER_LOSS(ProcessFaults::cutPower),
+  POWER_LOSS_IN_WRITE(ProcessFaults::cutPowerInWrite),
+  CLUSTER_POWER_LOSS(ProcessFaults::cutClusterPower),
+  GRACEFUL_RESTART(ProcessFaults::restartGracefully),
+  NEW_LEADER_FAILURE(ProcessFaults::failNextLeader),
+  HANDOFF_FAILURE(ProcessFaults::failNodeInHandoff),
+  PAUSE(ProcessFaults::pauseProcess),
+  LOOP_STALL(ProcessFaults::stallLoop),
+  CLOCK_SKEW(ProcessFaults::skewClock),
+  CLOCK_DRIFT(ProcessFaults::driftClock),
+  SLOW_DISK(DiskFaults::slowDisk),
+  DISK_STALL(DiskFaults::stallDisk),
+  FULL_DISK(DiskFaults::fillDisk),
+  FSYNC_ERROR(DiskFaults::failSyncs),
+  WIPE(DiskFaults::wipeDisk),
+  ROLLBACK(DiskFaults::rollBackDisk),
+  CORRUPTION(DiskFaults::corruptFile),
+  CONFIRM_DISK(OperatorActions::confirmDisk),
+  RESIZE(OperatorActions::resizeCluster),
+  RESIZE_ACTION(OperatorActions::steerResize),
+  ADD_NODE(OperatorActions::addNode),
+  DRAIN_NODE(OperatorActions::drainNode),
+  REMOVE_NODE(OperatorActions::removeNode);
+
+  private final Consumer<FaultInjector> injection;
+
+  FaultType(Consumer<FaultInjector> injection) {
+    this.injection = injection;
+  }
+
+  void inject(FaultInjector injector) {
+    injection.accept(injector);
+  }
+}

@@ -1,0 +1,167 @@
+package io.tierflow.simulation.fault;
+
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedFileStore;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterObserver;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Faults of processes and clocks. */
+final class ProcessFaults {
+  private static final List<Long> MAX_SKEWS_MILLIS =
+      List.of(900L, 10_000L, 7_200_000L, 400 * 86_400_000L);
+  private static final Latency TRIGGER_DELAY = Latency.ofMicros(0, 5_000);
+
+  private ProcessFaults() {}
+
+  static void killProcess(FaultInjector injector) {
+    stopMachine(injector, injector.pickMachine(), Termination.KILL);
+  }
+
+  static void cutPower(FaultInjector injector) {
+    stopMachine(injector, injector.pickMachine(), Termination.POWER_LOSS);
+  }
+
+  static void cutClusterPower(FaultInjector injector) {
+    injector
+        .cluster
+        .getMachines()
+        .forEach(machine -> stopMachine(injector, machine, Termination.POWER_LOSS));
+  }
+
+  static void stopMachine(FaultInjector injector, Machine machine, Termination termination) {
+    machine.stop(termination);
+    injector.scheduleUndo("node " + machine.getNodeId() + " down", machine::start);
+  }
+
+  /** If the machine is down, the power fails during its recovery. */
+  static void cutPowerInWrite(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    SimulatedFileStore files = injector.pickElement(machine.getDisk().getFileStores());
+    if (injector.random.nextInt(3) == 0) {
+      machine.stop(injector.pickElement(List.of(Termination.values())));
+    }
+    files.crashAfterOperations(injector.random.nextInt(injector.random.nextBoolean() ? 6 : 60));
+    machine.start();
+    injector.scheduleUndo("pending power loss of node " + machine.getNodeId(), files::cancelCrash);
+  }
+
+  static void restartGracefully(FaultInjector injector) {
+    injector.applyToNode(node -> {
+      Machine machine = injector.cluster.getMachine(node.getNodeId());
+      Runnable exit =
+          () ->
+              injector
+                  .cluster
+                  .getScheduler()
+                  .schedule(0, () -> node.process().terminate(Termination.KILL));
+      node.loop().execute(() -> node.core().getReplicaHost().handOverLeadership(exit));
+      // A node that has handed over never campaigns again, so it must not outlive the faults.
+      injector.scheduleUndo(
+          "shutdown of node " + node.getNodeId(),
+          () -> {
+            node.process().terminate(Termination.KILL);
+            machine.start();
+          });
+    });
+  }
+
+  static void pauseProcess(FaultInjector injector) {
+    injector.applyToNode(node -> pauseNode(injector, node));
+  }
+
+  private static void pauseNode(FaultInjector injector, RunningNode node) {
+    node.process().setPaused(true);
+    injector.scheduleUndo(
+        "pause of node " + node.getNodeId(), () -> node.process().setPaused(false));
+  }
+
+  static void stallLoop(FaultInjector injector) {
+    injector.applyToNode(node -> {
+      node.process().setLoopStalled(true);
+      injector.scheduleUndo(
+          "loop stall of node " + node.getNodeId(), () -> node.process().setLoopStalled(false));
+    });
+  }
+
+  /** Fails the next node that sends a vote request or announces its leadership. */
+  static void failNextLeader(FaultInjector injector) {
+    boolean onVote = injector.random.nextBoolean();
+    failOnMessage(
+        injector, envelope -> onVote ? envelope.getRaft().hasVoteRequest() : envelope.hasLeader());
+  }
+
+  /** Fails the source, the target or the control leader at a random step of a slot move. */
+  static void failNodeInHandoff(FaultInjector injector) {
+    List<Predicate<Envelope>> steps =
+        List.of(
+            envelope -> envelope.getHandoff().hasChunk(),
+            envelope -> envelope.getHandoff().hasAck(),
+            envelope -> envelope.getHandoff().getChunk().hasSourceHeader(),
+            envelope -> envelope.getHandoff().getAck().getFinished());
+    failOnMessage(injector, injector.pickElement(steps));
+  }
+
+  private static void failOnMessage(FaultInjector injector, Predicate<Envelope> trigger) {
+    injector.cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onMessageSent(int fromNodeId, int toNodeId, Envelope envelope) {
+            if (trigger.test(envelope)) {
+              injector.cluster.removeObserver(this);
+              RunningNode controlLeader = injector.cluster.findLeader(0);
+              int victimId =
+                  injector.pickElement(
+                      List.of(
+                          fromNodeId,
+                          fromNodeId,
+                          toNodeId,
+                          controlLeader == null ? toNodeId : controlLeader.getNodeId()));
+              injector.scheduleFault(
+                  TRIGGER_DELAY.sampleNanos(injector.random),
+                  () -> failMachine(injector, injector.cluster.getMachine(victimId)));
+            }
+          }
+        });
+  }
+
+  private static void failMachine(FaultInjector injector, Machine machine) {
+    switch (injector.random.nextInt(4)) {
+      case 0 -> stopMachine(injector, machine, Termination.KILL);
+      case 1 -> stopMachine(injector, machine, Termination.POWER_LOSS);
+      case 2 -> NetworkFaults.isolateNodes(injector, List.of(machine.getNodeId()));
+      default ->
+          Optional.ofNullable(machine.findNode()).ifPresent(node -> pauseNode(injector, node));
+    }
+  }
+
+  static void skewClock(FaultInjector injector) {
+    Machine machine = injector.wrongClockMachine;
+    long maxSkewMillis = injector.pickElement(MAX_SKEWS_MILLIS);
+    long skewMillis = injector.random.nextLong(-maxSkewMillis, maxSkewMillis);
+    boolean permanent = injector.random.nextBoolean();
+    machine.getClock().setSkewMillis(skewMillis);
+    injector.scheduleUndo(
+        "node %d is skewed by %d ms%s"
+            .formatted(machine.getNodeId(), skewMillis, permanent ? ", and stays so after" : ""),
+        () -> {
+          if (!permanent) {
+            machine.getClock().setSkewMillis(0);
+          }
+        });
+  }
+
+  static void driftClock(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    machine
+        .getClock()
+        .setRate(1 + injector.random.nextDouble(-Machine.MAX_CLOCK_DRIFT, Machine.MAX_CLOCK_DRIFT));
+    injector.scheduleUndo(
+        "drift of node " + machine.getNodeId(), () -> machine.getClock().setRate(1));
+  }
+}

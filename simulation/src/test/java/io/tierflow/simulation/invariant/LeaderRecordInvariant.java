@@ -1,0 +1,60 @@
+package io.tierflow.simulation.invariant;
+
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.simulation.cluster.ClusterObserver;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** All copies of the metadata form one history, in which no group's recorded term decreases. */
+public final class LeaderRecordInvariant implements ClusterObserver {
+  private final TreeMap<Long, Metadata> metadataByIndex = new TreeMap<>();
+  private final Map<RunningNode, Long> indexByNode = new IdentityHashMap<>();
+
+  @Override
+  public void onMetadataChanged(RunningNode node, Metadata copy) {
+    long index = copy.getIndex();
+    Long previousIndex = indexByNode.put(node, index);
+    Violation.require(
+        previousIndex == null || previousIndex <= index,
+        "a node's metadata never goes back",
+        () -> "node %d went from index %d to %d".formatted(node.getNodeId(), previousIndex, index));
+    Metadata metadata = copy.toBuilder().clearDeployments().build();
+    Metadata sameIndex = metadataByIndex.putIfAbsent(index, metadata);
+    if (sameIndex != null) {
+      Violation.require(
+          sameIndex.equals(metadata),
+          "one metadata per index",
+          () -> sameIndex + " and " + metadata);
+      return;
+    }
+    if (metadataByIndex.lowerEntry(index) != null) {
+      checkOrder(metadataByIndex.lowerEntry(index).getValue(), metadata);
+    }
+    if (metadataByIndex.higherEntry(index) != null) {
+      checkOrder(metadata, metadataByIndex.higherEntry(index).getValue());
+    }
+  }
+
+  private static void checkOrder(Metadata older, Metadata newer) {
+    Violation.require(
+        older.getClusterId() == newer.getClusterId(),
+        "a cluster is initialised once",
+        () -> older.getClusterId() + " and " + newer.getClusterId());
+    Map<Integer, Group> olderGroups = new HashMap<>();
+    older.getGroupsList().forEach(group -> olderGroups.put(group.getGroupId(), group));
+    for (Group group : newer.getGroupsList()) {
+      Group before = olderGroups.getOrDefault(group.getGroupId(), Group.getDefaultInstance());
+      Violation.require(
+          group.getRetired()
+              || (!before.getRetired()
+                  && before.getLeaderTerm() <= group.getLeaderTerm()
+                  && before.getCommitted().getEpoch() <= group.getCommitted().getEpoch()),
+          "the record never goes back",
+          () -> before + " became " + group);
+    }
+  }
+}

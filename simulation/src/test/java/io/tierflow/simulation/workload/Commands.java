@@ -1,0 +1,139 @@
+package io.tierflow.simulation.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.protocol.schema.CancelInstance;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.GetInstance;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SetVariables;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Builds requests and reads their variables. */
+public final class Commands {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private Commands() {}
+
+  static ObjectNode createVariables(String caseId) {
+    return JSON.createObjectNode().put("id", caseId);
+  }
+
+  static JsonNode parseVariables(ByteString variables) {
+    try {
+      return JSON.readTree(variables.toByteArray());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  static List<Integer> toIntegers(JsonNode array) {
+    return array.valueStream().map(JsonNode::asInt).toList();
+  }
+
+  static Request.Builder createInstance(String processId, ObjectNode variables) {
+    return Request.newBuilder()
+        .setCreateInstance(
+            CreateInstance.newBuilder()
+                .setProcessId(processId)
+                .setVersion(-1)
+                .setVariables(toBytes(variables)));
+  }
+
+  static Request.Builder publishMessage(
+      String name, String correlationKey, long timeToLiveMillis, ObjectNode variables) {
+    return Request.newBuilder()
+        .setPublishMessage(
+            PublishMessage.newBuilder()
+                .setName(name)
+                .setCorrelationKey(correlationKey)
+                .setTimeToLiveMillis(timeToLiveMillis)
+                .setVariables(toBytes(variables)));
+  }
+
+  public static Request.Builder getInstance(long instanceKey) {
+    return Request.newBuilder()
+        .setGetInstance(GetInstance.newBuilder().setInstanceKey(instanceKey));
+  }
+
+  public static Request.Builder cancelInstance(long instanceKey) {
+    return Request.newBuilder()
+        .setCancelInstance(CancelInstance.newBuilder().setInstanceKey(instanceKey));
+  }
+
+  public static Request.Builder createRegister(String id) {
+    return createInstance("register", createVariables(id));
+  }
+
+  public static Request.Builder setVariable(long instanceKey, String name, int value) {
+    return setVariables(instanceKey, JSON.createObjectNode().put(name, value));
+  }
+
+  /** Returns 0 if the instance has no such variable. */
+  public static int getVariable(CallResult instance, String name) {
+    return parseVariables(instance.response().getInstance().getVariables()).path(name).asInt();
+  }
+
+  static Request.Builder setVariables(long instanceKey, ObjectNode variables) {
+    return Request.newBuilder()
+        .setSetVariables(
+            SetVariables.newBuilder()
+                .setElementInstanceKey(instanceKey)
+                .setVariables(toBytes(variables)));
+  }
+
+  static Request.Builder completeJob(long jobKey, int receipt) {
+    return Request.newBuilder()
+        .setCompleteJob(
+            CompleteJob.newBuilder()
+                .setJobKey(jobKey)
+                .setVariables(toBytes(JSON.createObjectNode().put("receipt", receipt))));
+  }
+
+  static Request.Builder failJob(long jobKey, long backoffMillis) {
+    return Request.newBuilder()
+        .setFailJob(
+            FailJob.newBuilder()
+                .setJobKey(jobKey)
+                .setRetries(1)
+                .setRetryBackoffMillis(backoffMillis));
+  }
+
+  /** Each {@code revision} of a model that contains the word REVISION is a new version. */
+  static ControlRequest deployModels(List<String> processIds, String revision) {
+    Deployment.Builder deployment = Deployment.newBuilder();
+    for (String processId : processIds) {
+      deployment
+          .addResourcesBuilder()
+          .setName(processId + ".bpmn")
+          .setContent(ByteString.copyFromUtf8(readModel(processId).replace("REVISION", revision)))
+          .addProcessesBuilder()
+          .setProcessId(processId);
+    }
+    return ControlRequest.newBuilder().setDeploy(deployment).build();
+  }
+
+  private static String readModel(String processId) {
+    try (InputStream stream = Commands.class.getResourceAsStream(processId + ".bpmn")) {
+      return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static ByteString toBytes(ObjectNode variables) {
+    return ByteString.copyFromUtf8(variables.toString());
+  }
+}

@@ -1,0 +1,142 @@
+package io.tierflow.simulation.workload;
+
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.JobHandle;
+import io.tierflow.gateway.core.JobReceiver;
+import io.tierflow.gateway.core.JobSelection;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.Latency;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Streams or polls one job type from a random gateway, and changes gateways now and then. */
+final class SimulatedWorker {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedWorker.class);
+  private static final Latency CONNECTION_LIFETIME = Latency.ofMillis(2_000, 10_000);
+
+  private final Workload workload;
+  private final WorkerProfile profile;
+  private final JobSelection selection;
+  private final boolean streaming;
+  private final RandomGenerator random;
+  private @Nullable Connection connection;
+
+  SimulatedWorker(Workload workload, String jobType, boolean streaming, WorkerProfile profile) {
+    this.workload = workload;
+    this.profile = profile;
+    this.streaming = streaming;
+    selection = new JobSelection(jobType, profile.jobTimeoutMillis(), List.of());
+    random = workload.getRandom();
+  }
+
+  /** Closes the current connection, and opens another. */
+  void reconnect() {
+    if (connection != null) {
+      connection.close();
+    }
+    RunningNode node = workload.getCluster().pickRunningNode();
+    if (node == null) {
+      workload.getClient().retryLater(this::reconnect);
+      return;
+    }
+    LOG.debug(
+        "A {} worker connects to node {}, streaming: {}",
+        selection.jobType(),
+        node.getNodeId(),
+        streaming);
+    Connection opened = new Connection(node);
+    connection = opened;
+    Runnable replace =
+        () -> {
+          if (!opened.closed) {
+            reconnect();
+          }
+        };
+    workload.getScheduler().schedule(CONNECTION_LIFETIME.sampleNanos(random), replace);
+    node.process().addTerminationListener(_ -> workload.getClient().retryLater(replace));
+    node.loop().execute(opened::requestJobs);
+  }
+
+  private void handleJob(LeasedJob job) {
+    long jobKey = job.getLease().getJobKey();
+    workload.getJobHistory().recordDelivery(job.getLease(), profile.jobTimeoutMillis());
+    LOG.debug(
+        "Job {} of {} is delivered under lease {}",
+        jobKey,
+        job.getElementId(),
+        job.getLease().getLeaseId());
+    workload.dispatchJob(job);
+    if (sampleError()) {
+      return;
+    }
+    Runnable finish = sampleError() ? () -> failJob(jobKey) : () -> completeJob(jobKey);
+    workload.getScheduler().schedule(profile.serviceTime().sampleNanos(random), finish);
+  }
+
+  private void failJob(long jobKey) {
+    workload.getJobHistory().recordFailure(jobKey);
+    long backoffMillis = random.nextBoolean() ? 0 : random.nextLong(1_000);
+    workload.getClient().sendOnce(Commands.failJob(jobKey, backoffMillis), null, _ -> {});
+  }
+
+  private void completeJob(long jobKey) {
+    int receipt = workload.getJobHistory().beginCompletion(jobKey);
+    Request.Builder request = Commands.completeJob(jobKey, receipt);
+    Consumer<CallResult> onResult =
+        result -> workload.getJobHistory().endCompletion(jobKey, receipt, result);
+    if (profile.errorProbability() == 0 || random.nextBoolean()) {
+      workload.getClient().sendUntilAnswered(request, "receipt-" + receipt, onResult);
+    } else {
+      workload.getClient().sendOnce(request, null, onResult);
+    }
+  }
+
+  private boolean sampleError() {
+    return random.nextDouble() < profile.errorProbability();
+  }
+
+  private final class Connection implements JobReceiver {
+    private final RunningNode node;
+    private @Nullable JobHandle handle;
+    private boolean closed;
+
+    Connection(RunningNode node) {
+      this.node = node;
+    }
+
+    void requestJobs() {
+      if (!closed) {
+        GatewayCore gateway = node.core().getGateway();
+        handle =
+            streaming
+                ? gateway.openJobStream(selection, this)
+                : gateway.pollJobs(selection, random.nextInt(1, 5), 2_000, this);
+      }
+    }
+
+    void close() {
+      closed = true;
+      node.loop().execute(() -> Optional.ofNullable(handle).ifPresent(JobHandle::close));
+    }
+
+    @Override
+    public void onJobs(List<LeasedJob> jobs) {
+      if (closed || sampleError()) {
+        node.core().getGateway().returnJobs(jobs);
+      } else {
+        jobs.forEach(SimulatedWorker.this::handleJob);
+      }
+      if (!streaming) {
+        node.loop().execute(this::requestJobs);
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Clients and workers that check every answer they get. */
+@NullMarked
+package io.tierflow.simulation.workload;
+
+import org.jspecify.annotations.NullMarked;
