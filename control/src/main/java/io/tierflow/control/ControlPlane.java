@@ -35,6 +35,7 @@ public final class ControlPlane {
   private final HeartbeatSender heartbeats;
   private final CallClient calls;
   private @Nullable LeaderLifecycle lifecycle;
+  private long lastUpdateTerm;
 
   /**
    * @param listener receives the metadata in index order, each version after it is durable. It may
@@ -184,11 +185,12 @@ public final class ControlPlane {
     onLeaderHint(LeaderHint.newBuilder().setTerm(update.getTerm()).setNodeId(fromNodeId).build());
     copy.acceptSnapshot(update.getSnapshot());
     boolean contiguous = copy.acceptDeltas(update.getDeltasList());
-    if (update.getChallenge() == 0) {
-      if (!contiguous || heartbeats.isAwaitingAnswer()) {
-        heartbeats.requestHeartbeat();
-      }
-    } else if (update.getTerm() == channel.getLeader().getTerm()) {
+    // A leader drops heartbeats until it has loaded its state, which its first update signals.
+    if (!contiguous || update.getTerm() > lastUpdateTerm) {
+      heartbeats.requestHeartbeat();
+    }
+    lastUpdateTerm = Math.max(lastUpdateTerm, update.getTerm());
+    if (update.getChallenge() != 0 && update.getTerm() == channel.getLeader().getTerm()) {
       boolean challengeChanged = update.getChallenge() != heartbeats.getChallenge();
       heartbeats.onAnswer(update);
       if (challengeChanged) {

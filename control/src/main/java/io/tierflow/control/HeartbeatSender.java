@@ -77,10 +77,6 @@ final class HeartbeatSender {
     entryByGroup.remove(groupId);
   }
 
-  boolean isAwaitingAnswer() {
-    return awaitingAnswer;
-  }
-
   long getChallenge() {
     return template.getChallenge();
   }

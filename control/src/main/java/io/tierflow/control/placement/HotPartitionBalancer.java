@@ -71,7 +71,10 @@ public final class HotPartitionBalancer {
           isHot(source) && mover.isReadyAsTarget(target) ? selectSlots(source, target) : null;
       if (slots != null) {
         mover.startMove(
-            slots, source.getGroupId(), target.getGroupId(), SlotMover.MAX_MOVES_PER_NODE);
+            slots,
+            source.getGroupId(),
+            target.getGroupId(),
+            mover.getMoveBytesPerSecond(SlotMover.MAX_MOVES_PER_NODE));
         movedSinceLastSample = true;
         return;
       }

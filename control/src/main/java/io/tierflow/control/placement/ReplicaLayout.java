@@ -13,6 +13,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -107,14 +108,21 @@ final class ReplicaLayout {
     return bytes <= statistics.getSpareBytes(node.getId());
   }
 
-  /** Returns the best node to join {@code peers}: by zone first, then by replica count. */
+  /**
+   * Returns the best node to join {@code peers}: by zone first, then by replica count. Among equal
+   * nodes the emptiest zone wins, so that the last idle nodes are not all in one zone.
+   */
   @Nullable Node selectNode(int groupId, List<ReplicaId> peers) {
+    Map<String, Integer> replicaCountByZone = new HashMap<>();
+    availableNodes.forEach(node ->
+        replicaCountByZone.merge(node.member.getZone(), node.getReplicaCount(), Integer::sum));
     List<Integer> peerIds = peers.stream().map(ReplicaId::getNodeId).toList();
     return availableNodes.stream()
         .filter(node -> !peerIds.contains(node.getId()) && hasDiskSpace(node, groupId))
         .min(
             Comparator.<Node>comparingInt(node -> countInZone(peers, node.member.getZone()))
                 .thenComparingInt(Node::getReplicaCount)
+                .thenComparingInt(node -> replicaCountByZone.getOrDefault(node.member.getZone(), 0))
                 .thenComparingLong(node -> computeTieBreak(groupId, node.getId())))
         .orElse(null);
   }

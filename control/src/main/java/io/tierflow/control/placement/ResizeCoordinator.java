@@ -216,7 +216,7 @@ public final class ResizeCoordinator {
   /** A partition takes part in one active move at a time. */
   private void startMoves(SlotBalance balance) {
     Set<Integer> busyIds = new HashSet<>();
-    Map<Integer, Integer> moveCountByNode = new HashMap<>();
+    Map<Integer, Long> rateByNode = new HashMap<>();
     Map<Integer, Integer> moveCountBySource = new HashMap<>();
     state
         .getMoves()
@@ -225,7 +225,7 @@ public final class ResizeCoordinator {
       busyIds.add(move.getSourcePartitionId());
       busyIds.add(move.getTargetPartitionId());
       getReplicaNodeIds(move.getTargetPartitionId())
-          .forEach(nodeId -> moveCountByNode.merge(nodeId, 1, Integer::sum));
+          .forEach(nodeId -> rateByNode.merge(nodeId, move.getMaxBytesPerSecond(), Long::sum));
     }
     Deque<Integer> sourceIds = new ArrayDeque<>(balance.getSourceIds());
     sourceIds.removeIf(id ->
@@ -233,7 +233,7 @@ public final class ResizeCoordinator {
             || !state.hasLeader(state.getGroup(id))
             || moveCountBySource.getOrDefault(id, 0) >= MAX_UNCLEARED_MOVES_PER_SOURCE);
     int maxSlotCount = mover.getMaxSlotsPerMove();
-    int pairCount = countPairs(balance);
+    long bytesPerSecond = mover.getMoveBytesPerSecond(countPairs(balance));
     for (int targetId : balance.getTargetIds()) {
       List<Integer> nodeIds = getReplicaNodeIds(targetId);
       if (sourceIds.isEmpty()
@@ -241,7 +241,8 @@ public final class ResizeCoordinator {
           || !mover.isReadyAsTarget(state.getGroup(targetId))
           || nodeIds.stream()
               .anyMatch(nodeId ->
-                  moveCountByNode.getOrDefault(nodeId, 0) >= SlotMover.MAX_MOVES_PER_NODE)) {
+                  rateByNode.getOrDefault(nodeId, 0L) + bytesPerSecond
+                      > mover.nodeBytesPerSecond)) {
         continue;
       }
       int sourceId = sourceIds.remove();
@@ -250,8 +251,9 @@ public final class ResizeCoordinator {
         int slotCount =
             Math.min(
                 maxSlotCount, Math.min(balance.getExcess(sourceId), -balance.getExcess(targetId)));
-        mover.startMove(SlotMover.selectRange(slots, slotCount), sourceId, targetId, pairCount);
-        nodeIds.forEach(nodeId -> moveCountByNode.merge(nodeId, 1, Integer::sum));
+        mover.startMove(
+            SlotMover.selectRange(slots, slotCount), sourceId, targetId, bytesPerSecond);
+        nodeIds.forEach(nodeId -> rateByNode.merge(nodeId, bytesPerSecond, Long::sum));
       }
     }
   }

@@ -76,8 +76,7 @@ public final class SlotMover {
     return move.getSlots().getEnd() - move.getSlots().getStart();
   }
 
-  /** {@code parallelMoveCount} is how many moves the caller can run at a time. */
-  void startMove(SlotRange slots, int sourceId, int targetId, int parallelMoveCount) {
+  void startMove(SlotRange slots, int sourceId, int targetId, long maxBytesPerSecond) {
     long epoch = state.getHeader().getLastMoveEpoch() + 1;
     state.editHeader().setLastMoveEpoch(epoch);
     state.putMove(
@@ -86,10 +85,11 @@ public final class SlotMover {
             .setSlots(slots)
             .setSourcePartitionId(sourceId)
             .setTargetPartitionId(targetId)
-            .setMaxBytesPerSecond(getMoveBytesPerSecond(parallelMoveCount))
+            .setMaxBytesPerSecond(maxBytesPerSecond)
             .build());
   }
 
+  /** {@code parallelMoveCount} is how many moves the caller can run at a time. */
   long getMoveBytesPerSecond(int parallelMoveCount) {
     return Math.max(1, nodeBytesPerSecond / Math.clamp(parallelMoveCount, 1, MAX_MOVES_PER_NODE));
   }

@@ -1,0 +1,149 @@
+package io.tierflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.schema.ControlMessage;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Deployment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeploymentTest {
+  private static final ByteString FIRST = ByteString.copyFromUtf8("first");
+  private static final ByteString SECOND = ByteString.copyFromUtf8("second");
+
+  private final DeploymentRegistry registry = new DeploymentRegistry(List.of());
+
+  @Test
+  void onlyTheLatestVersionIsADuplicate() throws RefusalException {
+    Deployment original = registry.addDeployment(createDeployment("a", FIRST));
+
+    assertThat(registry.addDeployment(createDeployment("a", FIRST))).isEqualTo(original);
+    assertThat(getVersions(registry.addDeployment(createDeployment("a", SECOND))))
+        .containsExactly(2);
+    assertThat(getVersions(registry.addDeployment(createDeployment("a", FIRST))))
+        .containsExactly(3);
+    assertThat(original.getResources(0).getContent()).isEmpty();
+  }
+
+  @Test
+  void oneChangedResourceGivesAllANewVersion() throws RefusalException {
+    registry.addDeployment(createDeployment("a", FIRST));
+    registry.addDeployment(createDeployment("b", FIRST));
+    Deployment unchanged =
+        createDeployment("a", FIRST).toBuilder().mergeFrom(createDeployment("b", FIRST)).build();
+    Deployment changed =
+        createDeployment("a", FIRST).toBuilder().mergeFrom(createDeployment("b", SECOND)).build();
+
+    assertThat(getVersions(registry.addDeployment(unchanged))).containsExactly(1, 1);
+    Deployment result = new DeploymentRegistry(registry.getDeployments()).addDeployment(changed);
+    assertThat(getVersions(result)).containsExactly(2, 2);
+    assertThat(result.getDeploymentKey()).isEqualTo(5);
+  }
+
+  @Test
+  void refusesAnEmptyDeploymentAndARepeatedProcessId() {
+    Deployment repeated =
+        createDeployment("a", FIRST).toBuilder().mergeFrom(createDeployment("a", SECOND)).build();
+
+    assertThatThrownBy(() -> registry.addDeployment(Deployment.getDefaultInstance()))
+        .hasMessageContaining("no resource");
+    assertThatThrownBy(() -> registry.addDeployment(repeated))
+        .hasMessageContaining("more than once");
+    assertThat(registry.getDeployments()).isEmpty();
+  }
+
+  @Test
+  void responseWaitsForEveryPartitionAndTheOwnCopy() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 4);
+    TestNode node = cluster.nodes.getLast();
+    cluster.ledger.stalledPartitionIds.add(3);
+    List<ControlResponse> responses =
+        cluster.submitAsync(node, TestCluster.createDeploy("a", FIRST));
+    cluster.runSeconds(5);
+    assertThat(responses).isEmpty();
+
+    cluster.ledger.stalledPartitionIds.clear();
+    assertThat(cluster.waitForResponse(responses).getDeployment().getSequence()).isEqualTo(1);
+    assertThat(node.metadata.getDeployments(0).getResources(0).getContent()).isEqualTo(FIRST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void eachCallAppliesOnceUnderFaults(long seed) {
+    TestCluster cluster = TestCluster.startCluster(seed, 6, 2);
+    cluster.enableNetworkFaults();
+    List<List<ControlResponse>> calls = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      calls.add(
+          cluster.submitAsync(
+              cluster.nodes.getLast(),
+              TestCluster.createDeploy("a", ByteString.copyFromUtf8("content" + index))));
+      cluster.scheduler.runFor(Duration.ofMillis(70));
+      if (index % 10 == 9) {
+        TestNode leader = cluster.getLeader(0);
+        leader.kill();
+        leader.start();
+      }
+    }
+    List<Integer> versions =
+        calls.stream()
+            .flatMap(call -> getVersions(cluster.waitForResponse(call).getDeployment()).stream())
+            .toList();
+    cluster.runSeconds(5);
+
+    assertThat(versions).hasSize(30).doesNotHaveDuplicates();
+    assertThat(cluster.getMetadata().getDeploymentsCount()).isEqualTo(30);
+  }
+
+  @Test
+  void lateCallOfAnEarlierProcessIsIgnored() {
+    TestCluster cluster = TestCluster.startCluster(2, 4, 2);
+    TestNode node = cluster.nodes.getLast();
+    List<ControlMessage> calls = cluster.captureMessages(node.id, ControlMessage::hasCall);
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    node.kill();
+    node.start();
+    cluster.expectOk(TestCluster.createDeploy("a", SECOND));
+
+    cluster.replayMessages(node.id, cluster.getLeader(0), calls);
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getMetadata().getDeploymentsCount()).isEqualTo(2);
+  }
+
+  @Test
+  void timesOutWithoutAQuorumAndBoundsPendingCalls() {
+    TestCluster cluster = TestCluster.startCluster(3, 3, 1);
+    cluster.nodes.subList(0, 2).forEach(TestNode::kill);
+    ControlRequest request = TestCluster.createDeploy("a", FIRST);
+    List<List<ControlResponse>> calls =
+        IntStream.rangeClosed(0, CallClient.MAX_PENDING_CALLS)
+            .mapToObj(_ -> cluster.submitAsync(cluster.nodes.getLast(), request))
+            .toList();
+
+    assertThat(cluster.waitForResponse(calls.getLast()).getStatus())
+        .isEqualTo(ControlResponse.Status.OVERLOADED);
+    assertThat(cluster.waitForResponse(calls.getFirst()).getStatus())
+        .isEqualTo(ControlResponse.Status.TIMEOUT);
+  }
+
+  private static Deployment createDeployment(String processId, ByteString content) {
+    return TestCluster.createDeploy(processId, content).getDeploy();
+  }
+
+  private static List<Integer> getVersions(Deployment deployment) {
+    return deployment.getResourcesList().stream()
+        .map(resource -> resource.getProcesses(0).getVersion())
+        .toList();
+  }
+}

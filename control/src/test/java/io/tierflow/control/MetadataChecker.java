@@ -1,0 +1,74 @@
+package io.tierflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.protocol.schema.SlotMove;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The invariants of every version that any node publishes. */
+final class MetadataChecker {
+  private final Map<Long, Metadata> metadataByIndex = new HashMap<>();
+
+  void checkVersion(Metadata previous, Metadata next) {
+    Metadata first = metadataByIndex.putIfAbsent(next.getIndex(), next);
+    assertThat(first == null || first.equals(next)).as("one version per index").isTrue();
+    assertThat(next.getIndex()).as("index").isGreaterThanOrEqualTo(previous.getIndex());
+    assertThat(next.getPurgeWatermarkMillis())
+        .as("watermark")
+        .isGreaterThanOrEqualTo(previous.getPurgeWatermarkMillis());
+    if (first == null) {
+      checkSlots(next);
+      previous
+          .getGroupsList()
+          .forEach(group -> checkGroup(group, next.getGroups(group.getGroupId())));
+      assertThat(next.getDeploymentsCount()).isEqualTo(next.getDeploymentCount());
+    }
+  }
+
+  private static void checkGroup(Group before, Group after) {
+    assertThat(after.getLeaderTerm())
+        .as("leader term")
+        .isGreaterThanOrEqualTo(before.getLeaderTerm());
+    if (after.getLeaderTerm() == before.getLeaderTerm()) {
+      assertThat(after.getLeaderNodeId())
+          .as("leader of a term")
+          .isEqualTo(before.getLeaderNodeId());
+    }
+    assertThat(after.getInitial()).isEqualTo(before.getInitial());
+    assertThat(Groups.getNodeIds(after.getTarget())).doesNotHaveDuplicates();
+    for (ReplicaId replica : after.getTarget().getReplicasList()) {
+      assertThat(
+              before.getTarget().getReplicasList().contains(replica)
+                  || replica.getEpoch() > before.getTarget().getEpoch())
+          .as("an added replica has a new identity")
+          .isTrue();
+    }
+  }
+
+  private static void checkSlots(Metadata metadata) {
+    int nextSlot = 0;
+    for (SlotAssignment owner : metadata.getSlotMapList()) {
+      assertThat(owner.getSlots().getStart()).as("slot map start").isEqualTo(nextSlot);
+      assertThat(metadata.getGroups(owner.getPartitionId()).getRetired())
+          .as("retired owner")
+          .isFalse();
+      nextSlot = owner.getSlots().getEnd();
+    }
+    assertThat(nextSlot).as("slot map end").isEqualTo(Slots.COUNT);
+    BitSet moving = new BitSet();
+    for (SlotMove move : metadata.getMovesList()) {
+      assertThat(moving.get(move.getSlots().getStart(), move.getSlots().getEnd()).isEmpty())
+          .as("one move per slot")
+          .isTrue();
+      moving.set(move.getSlots().getStart(), move.getSlots().getEnd());
+    }
+  }
+}

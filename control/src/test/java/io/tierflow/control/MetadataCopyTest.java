@@ -1,0 +1,96 @@
+package io.tierflow.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.control.placement.Genesis;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MetadataCopyTest {
+  private static final ByteString LARGE_CONTENT = ByteString.copyFrom(new byte[700_000]);
+
+  @Test
+  void publishesTheStoredCopyWithoutAnyOtherNode() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 2);
+    cluster.expectOk(TestCluster.createDeploy("a", LARGE_CONTENT));
+    TestNode node = cluster.nodes.getLast();
+    Metadata before = node.metadata;
+    cluster.nodes.forEach(TestNode::kill);
+    node.metadata = Metadata.getDefaultInstance();
+    node.start();
+    cluster.runSeconds(1);
+
+    assertThat(node.metadata.getIndex()).isGreaterThanOrEqualTo(before.getIndex());
+    assertThat(node.metadata.getDeploymentsList()).isEqualTo(before.getDeploymentsList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,metadata", "1,deployment-2", "3,metadata", "3,deployment-2"})
+  void fetchesADamagedFileAgain(int nodeCount, String fileName) {
+    TestCluster cluster = TestCluster.startCluster(2, nodeCount, 2);
+    List.of("a", "b", "c", "d")
+        .forEach(id -> cluster.expectOk(TestCluster.createDeploy(id, LARGE_CONTENT)));
+    Metadata before = cluster.getMetadata();
+    TestNode node = cluster.nodes.getFirst();
+    node.kill();
+    node.files.flipBit(fileName, 20, 3);
+    node.metadata = Metadata.getDefaultInstance();
+    node.start();
+    cluster.waitUntilSettled();
+
+    assertThat(node.metadata.getClusterId()).isEqualTo(before.getClusterId());
+    assertThat(node.metadata.getDeploymentsList()).isEqualTo(before.getDeploymentsList());
+    assertThat(new MetadataFiles(node.files).loadContents().deployments()).hasSize(4);
+  }
+
+  @Test
+  void catchesUpBySnapshotAfterALongAbsence() {
+    TestCluster cluster = TestCluster.startCluster(3, 4, 2);
+    TestNode node = cluster.nodes.getFirst();
+    node.kill();
+    for (int index = 0; index < 150; index++) {
+      cluster.expectOk(TestCluster.createDeploy("p" + index, ByteString.copyFromUtf8("content")));
+    }
+    node.start();
+    cluster.waitUntilSettled();
+
+    assertThat(node.metadata.getDeploymentsCount()).isEqualTo(150);
+  }
+
+  @Test
+  void writesEachDeploymentOnce() {
+    TestCluster cluster = TestCluster.startCluster(4, 1, 1);
+    TestNode node = cluster.nodes.getFirst();
+    cluster.expectOk(TestCluster.createDeploy("a", LARGE_CONTENT));
+    node.files.deleteFile(MetadataFiles.getDeploymentFile(1));
+    cluster.expectOk(TestCluster.createDeploy("b", LARGE_CONTENT));
+
+    assertThat(node.files.listFiles()).containsExactly("deployment-2", "metadata");
+    assertThat(node.files.getWrittenSize(MetadataFiles.SNAPSHOT_FILE)).isLessThan(1_000);
+  }
+
+  @Test
+  void checkerRejectsAForkAndARegression() {
+    Metadata genesis =
+        Genesis.createMetadata(List.of(Member.newBuilder().setDiskId(1).build()), 2, 1);
+    Metadata.Builder led = genesis.toBuilder().setIndex(2);
+    led.getGroupsBuilder(1).setLeaderTerm(5);
+    MetadataChecker checker = new MetadataChecker();
+    checker.checkVersion(genesis, led.build());
+
+    assertThatThrownBy(() -> checker.checkVersion(genesis, genesis.toBuilder().setIndex(2).build()))
+        .hasMessageContaining("one version per index");
+    assertThatThrownBy(
+            () -> checker.checkVersion(led.build(), genesis.toBuilder().setIndex(3).build()))
+        .hasMessageContaining("leader term");
+    assertThatThrownBy(() ->
+            checker.checkVersion(genesis, genesis.toBuilder().setIndex(4).removeSlotMap(1).build()))
+        .hasMessageContaining("slot map end");
+  }
+}

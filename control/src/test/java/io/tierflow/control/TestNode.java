@@ -1,0 +1,128 @@
+package io.tierflow.control;
+
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.RaftSettings;
+import io.tierflow.raft.ReplicaHost;
+import io.tierflow.raft.ReplicaObserver;
+import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.testing.InMemoryLogStorage;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.Network;
+import io.tierflow.runtime.testing.SimulatedFileStore;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess;
+import io.tierflow.runtime.testing.SimulatedStateStorage;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One node: the production control plane and Raft on simulated disks, with fake partitions. */
+final class TestNode implements Network.Listener, ReplicaObserver {
+  final int id;
+  final SimulatedFileStore files;
+  final Map<Integer, FakePartition> partitionById = new TreeMap<>();
+  ControlSettings settings;
+  InMemoryLogStorage log;
+  SimulatedProcess process;
+  ControlPlane control;
+  LoopContext context;
+  Metadata metadata = Metadata.getDefaultInstance();
+
+  private final TestCluster cluster;
+  private final SimulatedStateStorage stores;
+  private ReplicaHost host;
+
+  TestNode(TestCluster cluster, int id, ControlSettings settings) {
+    this.cluster = cluster;
+    this.id = id;
+    this.settings = settings;
+    files = new SimulatedFileStore(cluster.scheduler.getRandom());
+    stores = new SimulatedStateStorage(cluster.scheduler.getRandom());
+    wipeDisk();
+  }
+
+  void start() {
+    process = new SimulatedProcess(cluster.scheduler, id);
+    process.addTerminationListener(_ -> {
+      log.crash();
+      stores.crash();
+      files.losePower();
+      partitionById.clear();
+    });
+    SimulatedNetwork.Endpoint endpoint = cluster.network.attach(process);
+    context = process.createLoopContext(endpoint);
+    log.attach(process);
+    host = new ReplicaHost(context, RaftSettings.createDefault(), log, stores, this);
+    control = new ControlPlane(context, settings, files, log.getDiskId(), this::onMetadata);
+    endpoint.setListener(this);
+    process.runTask(() -> {
+      host.start(_ -> true);
+      control.start();
+    });
+  }
+
+  boolean hasOnlyAdmittedReplicas() {
+    return host.getStatuses().stream().allMatch(ReplicaStatus::admitted);
+  }
+
+  boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  void kill() {
+    process.terminate(SimulatedProcess.Termination.KILL);
+  }
+
+  void wipeDisk() {
+    files.wipe();
+    stores.wipe();
+    log =
+        new InMemoryLogStorage(
+            cluster.scheduler.getRandom().nextLong() | 1, cluster.scheduler.getRandom());
+    metadata = Metadata.getDefaultInstance();
+  }
+
+  @Override
+  public void onMessage(int fromNodeId, Envelope envelope) {
+    switch (envelope.getBodyCase()) {
+      case RAFT -> host.onRaftMessage(fromNodeId, envelope.getRaft());
+      case HEARTBEAT -> host.onHeartbeat(fromNodeId, envelope.getHeartbeat());
+      default -> control.onMessage(fromNodeId, envelope.getControl());
+    }
+  }
+
+  @Override
+  public void onConnectionReset(int nodeId) {
+    host.onConnectionReset(nodeId);
+    control.onConnectionReset(nodeId);
+  }
+
+  @Override
+  public LeaderSession.Listener onSessionStarted(LeaderSession session) {
+    cluster.leaderByGroup.put(
+        session.getGroupId(),
+        LeaderHint.newBuilder()
+            .setGroupId(session.getGroupId())
+            .setTerm(session.getTerm())
+            .setNodeId(id)
+            .build());
+    return session.getGroupId() == 0
+        ? control.onSessionStarted(session)
+        : new FakePartition(this, cluster.ledger, session);
+  }
+
+  /** No announcement is broadcast, so nodes outside the control group must find its leader. */
+  @Override
+  public void onLeaderLearned(LeaderHint leader) {
+    control.onLeaderHint(leader);
+  }
+
+  private void onMetadata(Metadata next) {
+    cluster.checker.checkVersion(metadata, next);
+    metadata = next;
+    next.getGroupsList().forEach(host::reconcile);
+    partitionById.values().forEach(FakePartition::advanceOrders);
+  }
+}
