@@ -1,13 +1,13 @@
 package io.tierflow.cli;
 
 import io.grpc.CallOptions;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
+import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
@@ -25,9 +25,11 @@ final class AdminClient implements AutoCloseable {
   private static final long VIEW_TIMEOUT_MILLIS = 5000;
 
   private final List<String> addresses;
+  private final Credentials credentials;
   private final Map<String, ManagedChannel> channelByAddress = new HashMap<>();
 
-  AdminClient(List<String> addresses) {
+  AdminClient(List<String> addresses, Credentials credentials) {
+    this.credentials = credentials;
     this.addresses = addresses;
   }
 
@@ -60,12 +62,18 @@ final class AdminClient implements AutoCloseable {
     for (String address : addresses) {
       try {
         return ClientCalls.blockingUnaryCall(
-            channelByAddress.computeIfAbsent(address, AdminClient::openChannel),
+            channelByAddress.computeIfAbsent(address, this::openChannel),
             method,
             CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS),
             request);
       } catch (StatusRuntimeException failure) {
         Status status = failure.getStatus();
+        if (status.getCode() == Status.Code.UNAUTHENTICATED
+            || status.getCode() == Status.Code.PERMISSION_DENIED) {
+          throw new CommandException(
+              "%s answered %s. Pass the operator's token with --token-file"
+                  .formatted(address, failure.getMessage()));
+        }
         if (status.getCode() != Status.Code.UNAVAILABLE
             && !method.equals(AdminService.GET_CLUSTER_VIEW)) {
           throw new CommandException(address + " answered " + failure.getMessage());
@@ -79,7 +87,7 @@ final class AdminClient implements AutoCloseable {
       }
     }
     throw new CommandException(
-        "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address"
+        "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address. A cluster with TLS requires --ca-file and --token-file"
             .formatted(String.join("; ", failures)));
   }
 
@@ -88,10 +96,10 @@ final class AdminClient implements AutoCloseable {
     channelByAddress.values().forEach(ManagedChannel::shutdownNow);
   }
 
-  private static ManagedChannel openChannel(String address) {
+  private ManagedChannel openChannel(String address) {
     if (!address.matches("\\S+:\\d{1,5}")) {
       throw new CommandException("--address must be HOST:PORT, but is '" + address + "'");
     }
-    return Grpc.newChannelBuilder("dns:///" + address, InsecureChannelCredentials.create()).build();
+    return credentials.configureChannel(NettyChannelBuilder.forTarget("dns:///" + address)).build();
   }
 }

@@ -1,6 +1,8 @@
 package io.tierflow.cli;
 
+import io.tierflow.loadtest.CredentialOptions;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that talks to a cluster. */
@@ -12,7 +14,13 @@ final class ConnectionOptions {
       description = "The gRPC address of any nodes. Default: 127.0.0.1:26500.")
   List<String> addresses = List.of("127.0.0.1:26500");
 
+  @Mixin CredentialOptions credentials = new CredentialOptions();
+
   AdminClient openClient() {
-    return new AdminClient(addresses);
+    return openClient(addresses);
+  }
+
+  AdminClient openClient(List<String> nodeAddresses) {
+    return new AdminClient(nodeAddresses, credentials.readCredentials());
   }
 }

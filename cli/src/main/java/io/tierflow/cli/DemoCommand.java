@@ -2,6 +2,7 @@ package io.tierflow.cli;
 
 import io.tierflow.loadtest.chaos.ClusterStatus;
 import io.tierflow.loadtest.chaos.ClusterUnderTest;
+import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.loadtest.history.Verdict;
 import io.tierflow.loadtest.load.LoadRun;
 import io.tierflow.loadtest.load.LoadSettings;
@@ -62,7 +63,8 @@ final class DemoCommand implements Callable<Integer> {
             "",
             0,
             Duration.ofSeconds(5),
-            Duration.ofSeconds(90));
+            Duration.ofSeconds(90),
+            Credentials.PLAINTEXT);
     try (LoadRun run = new LoadRun(settings, _ -> {})) {
       run.prepareCluster();
       printLine("Running shipments at %.0f messages/s".formatted(SCALE * 30_000));

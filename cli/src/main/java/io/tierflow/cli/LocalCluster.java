@@ -1,9 +1,12 @@
 package io.tierflow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.node.admin.StatusDocument;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
+import io.tierflow.node.security.NodeSecurity;
+import io.tierflow.node.security.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -82,6 +85,22 @@ final class LocalCluster {
     return getNodes().stream().map(LocalNode::getGrpcAddress).toList();
   }
 
+  /** Returns the operator's credentials, from the first node's security directory. */
+  Credentials readCredentials() {
+    NodeConfig config = getNodes().getFirst().readConfig();
+    if (!config.isSet(Setting.SECURITY_DIR)) {
+      return Credentials.PLAINTEXT;
+    }
+    Path securityDirectory = Path.of(config.getString(Setting.SECURITY_DIR));
+    try {
+      return Credentials.readFiles(
+          securityDirectory.resolve(NodeSecurity.CA_FILE_NAME),
+          securityDirectory.resolve(Role.OPERATOR.getTokenFileName()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   /** Creates the directory of a further node, with the settings of the newest one. */
   LocalNode createNode() throws IOException {
     LocalNode template = getNodes().getLast();
@@ -115,7 +134,7 @@ final class LocalCluster {
       }
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
-    try (AdminClient client = new AdminClient(getAddresses())) {
+    try (AdminClient client = new AdminClient(getAddresses(), readCredentials())) {
       for (String obstacle = findObstacle(client);
           obstacle != null;
           obstacle = findObstacle(client)) {

@@ -149,7 +149,8 @@ final class LocalClusterUnderTest implements ClusterUnderTest {
               cluster.getNodes().stream()
                   .filter(node -> !failedNodeIds.contains(node.id()))
                   .map(LocalNode::getGrpcAddress)
-                  .toList());
+                  .toList(),
+              cluster.readCredentials());
     }
     return client;
   }

@@ -91,7 +91,7 @@ final class LocalCommand {
         .println("The cluster has stopped. Its data remains in " + directory);
   }
 
-  private static void checkRange(String option, int value, int min, int max) {
+  static void checkRange(String option, int value, int min, int max) {
     if (value < min || value > max) {
       throw new CommandException(
           "%s must be from %d to %d, but is %d".formatted(option, min, max, value));

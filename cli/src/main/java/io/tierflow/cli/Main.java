@@ -6,6 +6,8 @@ import io.tierflow.node.StartupException;
 import io.tierflow.node.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -23,7 +25,9 @@ import picocli.CommandLine.ScopeType;
       LocalCommand.class,
       StatusCommand.class,
       ResizeCommand.class,
-      BenchCommand.class
+      CertificatesCommand.class,
+      BenchCommand.class,
+      AutoComplete.GenerateCompletion.class
     })
 public final class Main {
   private Main() {}
@@ -47,7 +51,9 @@ public final class Main {
         || failure instanceof ConfigException
         || failure instanceof StartupException) {
       command.getErr().println("Error: " + failure.getMessage());
-    } else if (failure instanceof IOException || failure instanceof UncheckedIOException) {
+    } else if (failure instanceof IOException
+        || failure instanceof GeneralSecurityException
+        || failure instanceof UncheckedIOException) {
       command.getErr().println("Error: " + failure);
     } else {
       throw failure;

@@ -85,7 +85,7 @@ final class NodeCommand {
                       "Node " + nodeId + " is not a member; see 'tierflow status'"))
               .getGrpcAddress();
     }
-    try (AdminClient client = new AdminClient(List.of(address))) {
+    try (AdminClient client = connection.openClient(List.of(address))) {
       client.callAnyNode(
           AdminService.CONFIRM_DISK, Empty.getDefaultInstance(), CONFIRM_TIMEOUT_MILLIS);
     }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
@@ -86,6 +87,8 @@ public final class LoadOptions {
   @Option(names = "--json", description = "Print the report as one JSON object.")
   boolean printsJson;
 
+  @Mixin CredentialOptions credentials = new CredentialOptions();
+
   /** Produces a report. */
   interface Task {
     Report runTask(Consumer<String> progress) throws IOException, InterruptedException;
@@ -110,7 +113,8 @@ public final class LoadOptions {
         shard,
         verifySample,
         jobTimeout,
-        progressTimeout);
+        progressTimeout,
+        credentials.readCredentials());
   }
 
   /** Runs the task, prints its report and returns the exit code. */

@@ -7,6 +7,7 @@ import io.tierflow.gateway.ClientServerSettings;
 import io.tierflow.gateway.ControlClient;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.config.NodeConfig;
+import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.partition.PartitionObserver;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
@@ -39,7 +40,10 @@ public final class NodeProcess {
       throws IOException {
     this.threads = threads;
     this.directory = directory;
-    network = new NettyNetwork(threads.loop, settings.nodeId(), null);
+    NodeSecurity security = settings.security();
+    network =
+        new NettyNetwork(
+            threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
     network.bind(settings.host(), settings.clusterPort());
     network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
     LoopContext context =
@@ -82,9 +86,10 @@ public final class NodeProcess {
               threads.backgroundPool);
       NodeProcess node = new NodeProcess(settings, threads, directory);
       LOG.info(
-          "Node {} listens on {}: gRPC {}, HTTP {}, cluster {}",
+          "Node {} listens on {} {} TLS: gRPC {}, HTTP {}, cluster {}",
           settings.nodeId(),
           settings.host(),
+          settings.security() == null ? "without" : "with",
           settings.grpcPort(),
           settings.httpPort(),
           settings.clusterPort());
@@ -120,18 +125,19 @@ public final class NodeProcess {
   private static ClientServer startClientServer(
       NodeSettings settings, LoopContext context, NodeCore core, ProcessCache processes)
       throws IOException {
+    NodeSecurity security = settings.security();
     ClientServerSettings serverSettings =
         new ClientServerSettings(
             settings.host(),
             settings.grpcPort(),
             settings.httpPort(),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8),
-            null,
-            null,
+            security == null ? null : security.grpcContext(),
+            security == null ? null : security.httpContext(),
             List.of(AdminService.createService(context.loop(), core)),
+            security == null ? List.of() : List.of(security.accessControl()),
             List.of(),
-            List.of(),
-            _ -> null);
+            security == null ? _ -> null : security.accessControl());
     ControlClient control =
         (request, timeoutMillis, callback) ->
             context

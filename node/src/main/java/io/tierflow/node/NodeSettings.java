@@ -4,6 +4,7 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
+import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.partition.PartitionSettings;
 import io.tierflow.raft.RaftSettings;
 import io.tierflow.storage.StorageSettings;
@@ -11,6 +12,7 @@ import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The validated settings of all components of one node. */
 record NodeSettings(
@@ -22,7 +24,8 @@ record NodeSettings(
     int clusterPort,
     long minFreeDiskBytes,
     CoreSettings core,
-    StorageSettings storage) {
+    StorageSettings storage,
+    @Nullable NodeSecurity security) {
 
   static NodeSettings create(NodeConfig config) {
     return new NodeSettings(
@@ -39,7 +42,8 @@ record NodeSettings(
             PartitionSettings.createDefault()
                 .withBatchIntervalNanos(config.getDuration(Setting.BATCH_INTERVAL, 0).toNanos()),
             GatewaySettings.createDefault()),
-        createStorageSettings(config));
+        createStorageSettings(config),
+        NodeSecurity.load(config));
   }
 
   private static RaftSettings createRaftSettings(NodeConfig config) {

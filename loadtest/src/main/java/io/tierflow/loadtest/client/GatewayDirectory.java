@@ -25,17 +25,23 @@ public final class GatewayDirectory implements AutoCloseable {
   private static final long PROBE_TIMEOUT_MS = 1_000;
 
   private final List<InetSocketAddress> addresses;
+  private final Credentials credentials;
   private final EventLoop probeLoop;
   private final Consumer<String> progress;
   private final AtomicIntegerArray upFlags;
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
   private final Queue<IntConsumer> returnListeners = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
+  private volatile Status lastProbeStatus = Status.DEADLINE_EXCEEDED;
 
   /** {@code probeLoop} must carry no load, or a busy client would look like a silent gateway. */
   public GatewayDirectory(
-      List<InetSocketAddress> addresses, EventLoop probeLoop, Consumer<String> progress) {
+      List<InetSocketAddress> addresses,
+      Credentials credentials,
+      EventLoop probeLoop,
+      Consumer<String> progress) {
     this.progress = progress;
+    this.credentials = credentials;
     this.addresses = List.copyOf(addresses);
     this.probeLoop = probeLoop;
     upFlags = new AtomicIntegerArray(addresses.size());
@@ -55,6 +61,10 @@ public final class GatewayDirectory implements AutoCloseable {
     return IntStream.range(0, addresses.size()).filter(this::isUp).toArray();
   }
 
+  public String describeLastProbe() {
+    return String.valueOf(lastProbeStatus.asException().getMessage());
+  }
+
   boolean isUp(int gateway) {
     return upFlags.get(gateway) == 1 && !isClosed;
   }
@@ -64,7 +74,7 @@ public final class GatewayDirectory implements AutoCloseable {
   }
 
   Link openLink(int gateway, EventLoop loop) {
-    Link link = new Link(gateway, addresses.get(gateway), loop);
+    Link link = new Link(gateway, addresses.get(gateway), credentials, loop);
     links.add(link);
     return link;
   }
@@ -106,6 +116,7 @@ public final class GatewayDirectory implements AutoCloseable {
     if (isClosed) {
       return;
     }
+    lastProbeStatus = status;
     if (status.isOk()) {
       if (upFlags.getAndSet(gateway, 1) == 0) {
         links.removeIf(Link::isTerminated);

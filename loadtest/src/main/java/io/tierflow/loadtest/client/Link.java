@@ -37,13 +37,13 @@ final class Link {
   final int gateway;
   private final ManagedChannel channel;
 
-  Link(int gateway, InetSocketAddress address, EventLoop loop) {
+  Link(int gateway, InetSocketAddress address, Credentials credentials, EventLoop loop) {
     this.gateway = gateway;
     channel =
-        NettyChannelBuilder.forAddress(address)
+        credentials
+            .configureChannel(NettyChannelBuilder.forAddress(address))
             .eventLoopGroup(loop)
             .channelType(EpollSocketChannel.class)
-            .usePlaintext()
             .directExecutor()
             .disableRetry()
             .build();

@@ -56,7 +56,9 @@ public final class LoadRun implements AutoCloseable {
             settings.threadCount() + 1,
             new DefaultThreadFactory("bench", true),
             EpollIoHandler.newFactory());
-    directory = new GatewayDirectory(settings.resolveAddresses(), loops.next(), progress);
+    directory =
+        new GatewayDirectory(
+            settings.resolveAddresses(), settings.credentials(), loops.next(), progress);
     for (int index = 0; index < settings.threadCount(); index++) {
       lanes.add(new Lane(settings, runId, index, loops.next(), directory, originNanos));
     }
@@ -72,8 +74,8 @@ public final class LoadRun implements AutoCloseable {
     directory.startProbes();
     if (!waitUntil(() -> directory.getUpGateways().length > 0, CONNECT_TIMEOUT)) {
       throw new IOException(
-          "no gateway answers at %s; start the cluster or correct --address"
-              .formatted(String.join(",", settings.addresses())));
+          "no gateway answers at %s (%s); start the cluster or correct --address, --ca-file and --token-file"
+              .formatted(String.join(",", settings.addresses()), directory.describeLastProbe()));
     }
     deployProcesses();
     progress.accept(

@@ -1,5 +1,6 @@
 package io.tierflow.loadtest.load;
 
+import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.loadtest.workload.Workload;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -30,7 +31,8 @@ public record LoadSettings(
     String shard,
     int verifySample,
     Duration jobTimeout,
-    Duration progressTimeout) {
+    Duration progressTimeout,
+    Credentials credentials) {
   /** One streaming and one polling worker for each job type. */
   private static final int MIN_WORKER_COUNT = 8;
 
@@ -68,7 +70,8 @@ public record LoadSettings(
         "",
         0,
         Duration.ofSeconds(30),
-        Duration.ofSeconds(90));
+        Duration.ofSeconds(90),
+        Credentials.PLAINTEXT);
   }
 
   /** Returns the part of {@code total} that falls to {@code lane}. */

@@ -16,6 +16,14 @@ public enum Setting {
       "ID=HOST:PORT,...",
       "",
       "The cluster addresses of the initial members, the same on every node. Default: this node alone."),
+  SECURITY_DIR(
+      "DIR",
+      "",
+      "The certificates and tokens from 'tierflow certificates'. Turns TLS on for all ports."),
+  INSECURE(
+      "true|false",
+      "false",
+      "Allow a host beyond loopback without security-dir. Only for a trusted network."),
   ZONE("NAME", "", "The failure domain. Replicas are spread over zones."),
   PARTITIONS("N", "4", "The partition count of a new cluster. Ignored afterwards."),
   REPLICAS("N", "", "The replication factor of a new cluster. Default: 3, or all of fewer nodes."),

@@ -1,0 +1,97 @@
+package io.tierflow.node.security;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpFilter;
+import io.tierflow.gateway.http.HttpReply;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which role each gRPC service and HTTP path requires. An unknown one requires OPERATOR.
+ */
+public final class AccessControl implements ServerInterceptor, HttpFilter {
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Status UNAUTHENTICATED =
+      Status.UNAUTHENTICATED.withDescription(
+          "The header 'Authorization: Bearer TOKEN' is missing, or its token is unknown");
+
+  private final Tokens tokens;
+
+  AccessControl(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Status status =
+        checkRole(
+            getServiceRole(call.getMethodDescriptor().getServiceName()),
+            headers.get(AUTHORIZATION));
+    if (status.isOk()) {
+      return next.startCall(call, headers);
+    }
+    call.close(status, new Metadata());
+    return new ServerCall.Listener<>() {};
+  }
+
+  @Override
+  public @Nullable HttpReply checkRequest(HttpCall call) {
+    Status status = checkRole(getPathRole(call.getPath()), call.getHeader("authorization"));
+    if (status.isOk()) {
+      return null;
+    }
+    HttpReply problem =
+        HttpReply.createProblem(
+            status.getCode() == Status.Code.UNAUTHENTICATED ? 401 : 403,
+            status.getCode().name(),
+            String.valueOf(status.getDescription()),
+            call.getPath());
+    return new HttpReply(
+        problem.status(),
+        problem.contentType(),
+        problem.body(),
+        Map.of("www-authenticate", "Bearer"));
+  }
+
+  /** Health checks are open, because load balancers send no token and learn only up or down. */
+  private static @Nullable Role getServiceRole(@Nullable String serviceName) {
+    return switch (serviceName) {
+      case "grpc.health.v1.Health" -> null;
+      case "gateway_protocol.Gateway", "tierflow.v1.Feed" -> Role.CLIENT;
+      case null, default -> Role.OPERATOR;
+    };
+  }
+
+  /** The console's static files are open: they contain no data, and they ask for the token. */
+  private static @Nullable Role getPathRole(String path) {
+    if (path.startsWith("/v2/")) {
+      return Role.CLIENT;
+    }
+    if (path.equals("/") || path.startsWith("/assets/") || path.startsWith("/health/")) {
+      return null;
+    }
+    return path.equals("/metrics") || path.equals("/status") ? Role.MONITOR : Role.OPERATOR;
+  }
+
+  private Status checkRole(@Nullable Role required, @Nullable String authorization) {
+    if (required == null) {
+      return Status.OK;
+    }
+    Role role = tokens.findRole(authorization);
+    if (role == null) {
+      return UNAUTHENTICATED;
+    }
+    return role.includes(required)
+        ? Status.OK
+        : Status.PERMISSION_DENIED.withDescription(
+            "This call requires the role %s, but the token has the role %s"
+                .formatted(required.getLabel(), role.getLabel()));
+  }
+}

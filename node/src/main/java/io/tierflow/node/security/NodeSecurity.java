@@ -1,0 +1,108 @@
+package io.tierflow.node.security;
+
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.tierflow.node.config.ConfigException;
+import io.tierflow.node.config.NodeConfig;
+import io.tierflow.node.config.Setting;
+import io.tierflow.transport.TlsContexts;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The TLS contexts of all three ports and the tokens, from the files of a security directory. */
+public record NodeSecurity(
+    TlsContexts clusterContexts,
+    SslContext grpcContext,
+    SslContext httpContext,
+    AccessControl accessControl,
+    Instant certificateExpiry) {
+  public static final String CA_FILE_NAME = "ca.crt";
+  public static final String CERTIFICATE_FILE_NAME = "tls.crt";
+  public static final String KEY_FILE_NAME = "tls.key";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
+  private static final String CLUSTER_PROTOCOL = "TLSv1.3";
+
+  /** Returns null for plaintext, which requires a loopback host or the setting insecure. */
+  public static @Nullable NodeSecurity load(NodeConfig config) {
+    boolean isInsecure = config.getBoolean(Setting.INSECURE);
+    if (config.isSet(Setting.SECURITY_DIR)) {
+      if (isInsecure) {
+        throw config.createInvalidValue(Setting.INSECURE, "false, because security-dir is set");
+      }
+      Path directory = Path.of(config.getString(Setting.SECURITY_DIR));
+      try {
+        return readDirectory(directory);
+      } catch (IOException | CertificateException | IllegalArgumentException failure) {
+        throw new ConfigException(
+            "Cannot use the security-dir %s: %s. 'tierflow certificates' generates its files"
+                .formatted(directory, failure));
+      }
+    }
+    if (!isLoopback(config)) {
+      if (!isInsecure) {
+        throw new ConfigException(
+            "The host %s is not a loopback address. Set security-dir (see 'tierflow certificates --help'), or pass --insecure on a trusted network"
+                .formatted(config.getString(Setting.HOST)));
+      }
+      LOG.warn("No TLS and no tokens: whoever reaches this node's ports controls the cluster");
+    }
+    return null;
+  }
+
+  public static X509Certificate readCertificate(Path file)
+      throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  private static NodeSecurity readDirectory(Path directory)
+      throws IOException, CertificateException {
+    File authority = directory.resolve(CA_FILE_NAME).toFile();
+    File chain = directory.resolve(CERTIFICATE_FILE_NAME).toFile();
+    File key = directory.resolve(KEY_FILE_NAME).toFile();
+    X509Certificate certificate = readCertificate(chain.toPath());
+    certificate.checkValidity();
+    return new NodeSecurity(
+        new TlsContexts(
+            SslContextBuilder.forServer(chain, key)
+                .trustManager(authority)
+                .clientAuth(ClientAuth.REQUIRE)
+                .protocols(CLUSTER_PROTOCOL)
+                .build(),
+            SslContextBuilder.forClient()
+                .keyManager(chain, key)
+                .trustManager(authority)
+                .endpointIdentificationAlgorithm("HTTPS")
+                .protocols(CLUSTER_PROTOCOL)
+                .build()),
+        GrpcSslContexts.forServer(chain, key).build(),
+        SslContextBuilder.forServer(chain, key).build(),
+        new AccessControl(new Tokens(directory)),
+        certificate.getNotAfter().toInstant());
+  }
+
+  @SuppressWarnings("AddressSelection") // The listeners bind to the first address too.
+  private static boolean isLoopback(NodeConfig config) {
+    try {
+      return InetAddress.getByName(config.getString(Setting.HOST)).isLoopbackAddress();
+    } catch (UnknownHostException failure) {
+      throw config.createInvalidValue(Setting.HOST, "an address or a name of this machine");
+    }
+  }
+}
