@@ -7,6 +7,8 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -49,9 +51,9 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private DBOptions createDatabaseOptions(StateSettings settings, long memtableBytes) {
-    Env.getDefault()
-        .lowerThreadPoolCPUPriority(Priority.LOW)
-        .lowerThreadPoolCPUPriority(Priority.HIGH);
+    // Compactions yield to requests. Flushes do not: writes wait for a starved flush within
+    // seconds.
+    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     return addResource(new DBOptions())
         // Charges memtables to the cache. Its stall mode is off: a stalled writer triggers no
         // further flush, so it could wait for ever. RocksStore.write applies backpressure instead.
@@ -91,6 +93,14 @@ final class RocksOptions implements AutoCloseable {
         .setMemtablePrefixBloomSizeRatio(0.004)
         // Every read of a memtable processes its range tombstones.
         .setMemtableMaxRangeDeletions(1000)
+        // Costs less CPU than leveled compaction for random overwrites, and more disk space.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setCompactionOptionsUniversal(
+            addResource(new CompactionOptionsUniversal())
+                .setMinMergeWidth(4)
+                .setSizeRatio(20)
+                .setMaxSizeAmplificationPercent(100))
+        .setLevel0FileNumCompactionTrigger(8)
         .setLevel0SlowdownWritesTrigger(40)
         .setLevel0StopWritesTrigger(80);
   }

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 
@@ -53,22 +52,12 @@ final class StateStoreBenchmark {
       case "default" -> {}
       case "leveled" ->
           options.setCompactionStyle(CompactionStyle.LEVEL).setLevel0FileNumCompactionTrigger(4);
-      case "universal" ->
-          options
-              .setCompactionStyle(CompactionStyle.UNIVERSAL)
-              .setLevel0FileNumCompactionTrigger(8)
-              .setCompactionOptionsUniversal(
-                  new CompactionOptionsUniversal()
-                      .setMinMergeWidth(4)
-                      .setSizeRatio(20)
-                      .setMaxSizeAmplificationPercent(100));
       case "trigger8" -> options.setLevel0FileNumCompactionTrigger(8);
       case "trigger16" -> options.setLevel0FileNumCompactionTrigger(16);
       case "raw-upper" ->
           options
               .setCompressionType(CompressionType.NO_COMPRESSION)
               .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
-      case "no-memtable-filter" -> options.setMemtablePrefixBloomSizeRatio(0);
       default -> throw new IllegalArgumentException("Unknown variant " + variant);
     }
   }
