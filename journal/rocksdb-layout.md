@@ -31,7 +31,7 @@ Variants ran concurrently. Differences under about 15% mean nothing, and the get
 | Variant | Put, us | Get, us | MiB on disk |
 | --- | --- | --- | --- |
 | Leveled, level-0 trigger 4 | 15.5 | 36 | 4,998 |
-| The same with 2 GiB of memory (64 MiB memtables instead of about 28) | 15.3 | 34 | 5,554 |
+| The same with 2 GiB of memory (64 MiB memtables instead of about 21) | 15.3 | 34 | 5,554 |
 | Leveled, trigger 8 | 13.5 | 45 | 5,796 |
 | Leveled, trigger 16 | 11.6 | 44 | 6,298 |
 | Leveled, trigger 4, LZ4 only in the last level | 11.6 | 46 | 6,667 |
@@ -53,8 +53,8 @@ the live data, plus a copy of a group during its full compaction.
 Larger memtables were expected to help and did not: uniformly random keys rarely repeat within one.
 LZ4 only in the last level gained as much as universal compaction; the two were not measured together.
 
-Peak resident memory with the 512 MiB setting was 690 to 880 MiB, including a JVM with a 128 MiB heap,
-and about 60 to 130 MiB higher with 20 million records in 4 groups than with 10 million in 16. Nothing was
+Peak resident memory with the 512 MiB setting was 690 to 820 MiB with 10 million records and 850 to
+880 MiB with 20 million, including a JVM with a 128 MiB heap. Nothing was
 measured at 200 million records or with state larger than the page cache.
 
 ## Thread priority
