@@ -54,3 +54,9 @@ would limit the stream to 64 jobs per timeout: about 2 a second at 30 s.
 
 With every completion going through another gateway and 100 ms of service time, one stream finished 2,000
 jobs in 5.3 s, with 3,998 reads. The cap alone allows 3.2 s.
+
+## Can the tests fail?
+
+Four defects were planted in turn: returning an offered lease that was delivered, delivering a returned
+lease, ignoring a gap in the events, and ignoring the watermark. The 100-seed random fault test finds the
+first three, and a scenario with a ledger of four entries finds the last.

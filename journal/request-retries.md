@@ -65,3 +65,8 @@ not seen version 1 cannot fall back to the hash, because another gateway would c
 Resending in submission order is not enough for per-key order: a leader can refuse one message and accept
 the next. A guarantee with pipelining needs per-key sequence numbers in the engine. The feed instead keeps
 one message in flight per key, which limits one key to one message per commit and leaves others unaffected.
+
+## Can the tests fail?
+
+Accepting a rejection from any attempt, and reporting an abandoned attempt as not applied, were each
+planted in turn. Each fails its own scenario and the 100-seed random fault test.
