@@ -65,3 +65,11 @@ the warm-up ramps. Their separate effects were not measured. With a striped stub
 
 The profile is flat and mostly gRPC and Netty; over a quarter of the CPU time is in the kernel. The lag at the highest rate
 matches G1's young pauses of 12 to 21 ms.
+
+## First runs against real nodes
+
+All twelve scenarios ran on three or five local nodes at scale 0.05, with no violation and no false finding.
+The machine was oversubscribed (load average 50 to 90 on 32 cores), so their times mean nothing; the generator's
+own lag reached 570 ms at p99. The runs showed that a starved gateway can miss the 1 s probe and lose its clients, which
+moves their waits from the stall to the failover column and strands leases. The progress output now names every
+such event, and the report gives an example of each kind of refusal.
