@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,9 @@ public final class DueIndex {
   private final Settings settings;
   private final Handler handler;
   private final @Nullable SlotCursor[] cursors = new SlotCursor[Slots.COUNT];
+
+  /** The acquired slots that have no cursor yet. Their first scan finds all entries so far. */
+  private final BitSet unscannedSlots = new BitSet();
 
   /** The cursors that have entries and no scan or task in progress. */
   private final NavigableSet<SlotCursor> idleCursors =
@@ -114,19 +118,18 @@ public final class DueIndex {
   /** Returns false if the slot is not owned or certainly has no entry. */
   public boolean mayHaveEntries(int slot) {
     SlotCursor cursor = cursors[slot];
-    return cursor != null && (cursor.isBusy || cursor.nextDueMillis != NEVER);
+    return cursor == null
+        ? unscannedSlots.get(slot)
+        : cursor.isBusy || cursor.nextDueMillis != NEVER;
   }
 
   public void acquireSlots(SlotRange slots) {
     releaseSlots(slots);
-    for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
-      SlotCursor cursor = new SlotCursor(slot);
-      cursors[slot] = cursor;
-      idleCursors.add(cursor);
-    }
+    unscannedSlots.set(slots.getStart(), slots.getEnd());
   }
 
   public void releaseSlots(SlotRange slots) {
+    unscannedSlots.clear(slots.getStart(), slots.getEnd());
     for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
       SlotCursor cursor = cursors[slot];
       if (cursor != null) {
@@ -174,9 +177,16 @@ public final class DueIndex {
       return;
     }
     List<SlotCursor> batch = new ArrayList<>();
+    int slot = unscannedSlots.nextSetBit(0);
+    for (; slot >= 0 && batch.size() < MAX_SLOTS_PER_SCAN; slot = unscannedSlots.nextSetBit(slot)) {
+      unscannedSlots.clear(slot);
+      SlotCursor cursor = new SlotCursor(slot);
+      cursors[slot] = cursor;
+      batch.add(cursor);
+    }
     while (batch.size() < MAX_SLOTS_PER_SCAN
         && !idleCursors.isEmpty()
-        && idleCursors.first().nextDueMillis <= Math.max(0, nowMillis - settings.delayMillis())) {
+        && idleCursors.first().nextDueMillis <= nowMillis - settings.delayMillis()) {
       batch.add(idleCursors.removeFirst());
     }
     if (batch.isEmpty()) {

@@ -100,6 +100,8 @@ public final class Mailbox {
   void save() {
     for (Channel channel : List.copyOf(channels.getLoadedEntries())) {
       if (channel.removeUnusedState()) {
+        // Saving it deletes the records of the subscribers that it has just lost.
+        channel.save();
         channels.remove(channel.getName());
       }
     }

@@ -111,7 +111,8 @@ public final class MessageLog {
    * before the end of the log if the budget is spent, but always advances by one page.
    */
   public SearchResult search(long startPosition, Predicate<MessageRecord> filter) {
-    long position = startPosition;
+    boolean isInTail = startPosition >= record.getSealedEndPosition();
+    long position = isInTail ? Math.max(startPosition, getTailPage() << PAGE_BITS) : startPosition;
     long skippedExpiryMillis = 0;
     while (position < getEndPosition()) {
       long page = findRetainedPage(position >>> PAGE_BITS);
@@ -212,7 +213,7 @@ public final class MessageLog {
     Transaction transaction = state.getTransaction();
     List<MessageRecord> messages = List.copyOf(tail);
     long purgeTimeMillis = computePurgeTimeMillis(messages);
-    record.setMaxPageExpiryMillis(getMaxExpiryMillis());
+    record.setMaxPageExpiryMillis(getMaxExpiryMillis()).setSealedEndPosition(getEndPosition());
     record.setEndOffset(((page + 1) << PAGE_BITS) - FIRST_POSITION);
     tail.clear();
     loadedPages.put(page, messages);

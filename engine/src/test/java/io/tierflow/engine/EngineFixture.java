@@ -1,0 +1,37 @@
+package io.tierflow.engine;
+
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ThrowError;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A cluster with state misses and a reliable network, and a client for it. */
+abstract class EngineFixture {
+  static final String PROCESS = "process";
+
+  final MemoryCluster cluster = new MemoryCluster(1);
+  final TestClient client = new TestClient(cluster);
+
+  /** Deploys a process and creates an instance in the slot of the correlation key "k". */
+  long deployAndStart(String variables, String... parts) {
+    client.deploy(Models.createProcess(PROCESS, parts));
+    return client.createInstance(PROCESS, "k", variables);
+  }
+
+  Response throwError(LeasedJob job, String code, String variables) {
+    long key = job.getLease().getJobKey();
+    ThrowError.Builder command =
+        ThrowError.newBuilder()
+            .setJobKey(key)
+            .setErrorCode(code)
+            .setVariables(TestClient.toJson(variables));
+    return client.send(client.startRequestForKey(key).setThrowError(command));
+  }
+
+  static String formatRange(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(Integer::toString)
+        .collect(Collectors.joining(",", "[", "]"));
+  }
+}

@@ -1,0 +1,331 @@
+package io.tierflow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Two partitions on one in-memory store with virtual time. It injects state misses, new terms, slot
+ * moves, and the loss, duplication and reordering of slot commands.
+ */
+final class MemoryCluster {
+  static final long TICK_MILLIS = 20;
+  static final int HALF = Slots.COUNT / 2;
+
+  private static final ProcessCache PROCESSES = new ProcessCache();
+
+  final Random random;
+  final NavigableMap<ByteString, ByteString> store =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  final Map<ByteString, Object> decoded = new HashMap<>();
+  final Map<Long, Response> responses = new HashMap<>();
+  final List<Partition> partitions = new ArrayList<>();
+  final Statistics statistics = new Statistics();
+  long nowMillis = 1_800_000_000_000L;
+  long nextCounter = Keys.FIRST_COUNTER;
+  double missProbability = 0.2;
+  double lossProbability;
+  double duplicationProbability;
+  int maxDelayMillis;
+  BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
+
+  /** The index of the partition that owns the lower and the upper half of the slots. */
+  private final int[] owners = {0, 1};
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::number));
+  private long eventCount;
+  private long termCount;
+  private long watermarkMillis;
+
+  private record Event(long timeMillis, long number, Runnable action) {}
+
+  /** Counts the work of successful transactions, apart from reads of definitions. */
+  static final class Statistics {
+    long transactionCount;
+    long readCount;
+    long putCount;
+    long deleteCount;
+    long writtenBytes;
+    long slotCommandCount;
+    long maxMutationCount;
+
+    void reset() {
+      transactionCount = readCount = putCount = deleteCount = 0;
+      writtenBytes = slotCommandCount = maxMutationCount = 0;
+    }
+  }
+
+  MemoryCluster(long seed) {
+    random = new Random(seed);
+    partitions.add(new Partition(0));
+    partitions.add(new Partition(1));
+    partitions.forEach(Partition::start);
+    runPending();
+  }
+
+  Partition getOwner(int slot) {
+    return partitions.get(owners[slot / HALF]);
+  }
+
+  /** Starts a new term, which loses the partition's tasks, scans and volatile state. */
+  void restartPartition(int index) {
+    partitions.set(index, new Partition(index));
+    partitions.get(index).start();
+    partitions.forEach(partition -> partition.engine.onRoutingChanged());
+  }
+
+  /** Moves the lower (0) or upper (1) half of the slots to the other partition. */
+  void moveSlots(int half) {
+    Partition source = partitions.get(owners[half]);
+    owners[half] = 1 - owners[half];
+    source.engine.onSlotsReleased(getSlots(half));
+    partitions.get(owners[half]).engine.onSlotsAcquired(getSlots(half));
+  }
+
+  void deploy(Deployment deployment) {
+    for (Partition partition : partitions) {
+      execute(
+          StorageKeys.DEFINITION_NAMESPACE,
+          transaction -> partition.engine.installDeployment(deployment, transaction));
+    }
+    runPending();
+  }
+
+  void submitRequest(GatewayId gateway, Request request, long delayMillis) {
+    schedule(
+        delayMillis,
+        () ->
+            execute(
+                request.getSlot(),
+                transaction ->
+                    getOwner(request.getSlot())
+                        .engine
+                        .executeRequest(gateway, request, transaction)));
+  }
+
+  /** Runs the events that are due, without advancing time. */
+  void runPending() {
+    while (!events.isEmpty() && events.peek().timeMillis() <= nowMillis) {
+      events.remove().action().run();
+    }
+  }
+
+  /** Jumps ahead by {@code millis} and ticks once. */
+  void advanceTime(long millis) {
+    nowMillis += millis;
+    runPending();
+    partitions.forEach(partition -> partition.engine.onTick());
+    runPending();
+    long boundMillis =
+        partitions.stream().mapToLong(p -> p.engine.getPurgeBoundMillis()).min().orElseThrow();
+    watermarkMillis = Math.max(watermarkMillis, boundMillis);
+  }
+
+  void runFor(long millis) {
+    for (long elapsed = 0; elapsed < millis; elapsed += TICK_MILLIS) {
+      advanceTime(TICK_MILLIS);
+    }
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    for (int tick = 0; !condition.getAsBoolean(); tick++) {
+      assertThat(tick).as("ticks until the condition holds").isLessThan(50_000);
+      advanceTime(TICK_MILLIS);
+    }
+  }
+
+  /** Returns the number of records per kind in all slots. */
+  Map<RecordKind, Integer> countRecords() {
+    Map<RecordKind, Integer> counts = new TreeMap<>();
+    for (ByteString key : store.headMap(StorageKeys.getPrefix(Slots.COUNT)).keySet()) {
+      counts.merge(RecordKind.getKind(key), 1, Integer::sum);
+    }
+    return counts;
+  }
+
+  /** Lets all messages and request records expire, and asserts that no record remains. */
+  void assertNoRecordRemains() {
+    for (int round = 0; round < 100 && !countRecords().isEmpty(); round++) {
+      runFor(1_000);
+      advanceTime(Duration.ofHours(1).toMillis());
+    }
+    assertThat(countRecords()).isEmpty();
+  }
+
+  private static SlotRange getSlots(int half) {
+    return Slots.createRange(half * HALF, (half + 1) * HALF);
+  }
+
+  private void schedule(long delayMillis, Runnable action) {
+    events.add(new Event(nowMillis + delayMillis, eventCount++, action));
+  }
+
+  private void execute(int slot, Consumer<Transaction> body) {
+    Set<ByteString> loadedKeys = new HashSet<>();
+    while (true) {
+      MemoryTransaction transaction = new MemoryTransaction(this, slot, loadedKeys);
+      try {
+        body.accept(transaction);
+      } catch (StateMiss miss) {
+        continue;
+      }
+      commit(transaction);
+      return;
+    }
+  }
+
+  private void commit(MemoryTransaction transaction) {
+    nextCounter = transaction.nextCounter;
+    statistics.transactionCount++;
+    statistics.readCount += transaction.readKeys.size();
+    statistics.maxMutationCount = Math.max(statistics.maxMutationCount, transaction.writes.size());
+    transaction.deletedRanges.forEach(range -> store.subMap(range.start(), range.end()).clear());
+    transaction.writes.forEach((key, value) -> {
+      statistics.writtenBytes += key.size() + (value == null ? 0 : value.size());
+      if (value == null) {
+        statistics.deleteCount++;
+        store.remove(key);
+      } else {
+        statistics.putCount++;
+        store.put(key, value);
+      }
+    });
+    transaction.actions.forEach(Runnable::run);
+  }
+
+  /** One term of one partition. */
+  final class Partition implements EngineHost {
+    final Engine engine = new WorkflowEngine(this, PROCESSES);
+
+    private final int index;
+    private final long term = ++termCount;
+
+    Partition(int index) {
+      this.index = index;
+    }
+
+    void start() {
+      IntStream.of(0, 1)
+          .filter(half -> owners[half] == index)
+          .forEach(half -> engine.onSlotsAcquired(getSlots(half)));
+    }
+
+    @Override
+    public long getTerm() {
+      return term;
+    }
+
+    @Override
+    public long getTimeMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getPurgeWatermarkMillis() {
+      return watermarkMillis;
+    }
+
+    @Override
+    public boolean ownsSlot(int slot) {
+      return getOwner(slot) == this;
+    }
+
+    @Override
+    public void submitTask(int slot, Task task) {
+      schedule(
+          drawLocalDelayMillis(),
+          () -> {
+            if (ownsSlot(slot)) {
+              execute(slot, task::execute);
+            }
+          });
+    }
+
+    @Override
+    public void scan(List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+      List<List<KeyValue>> pages = new ArrayList<>();
+      for (KeyRange range : ranges) {
+        List<KeyValue> page = new ArrayList<>();
+        for (var entry : store.subMap(range.start(), range.end()).entrySet()) {
+          if (page.size() == maxCount) {
+            break;
+          }
+          page.add(new KeyValue(entry.getKey(), entry.getValue()));
+        }
+        pages.add(page);
+      }
+      schedule(
+          drawLocalDelayMillis(),
+          () -> {
+            if (partitions.get(index) == this) {
+              callback.accept(pages);
+            }
+          });
+    }
+
+    @Override
+    public void sendResponse(GatewayId gateway, Response response) {
+      responses.put(response.getCallId(), response);
+    }
+
+    @Override
+    public void sendJobEvent(GatewayId gateway, JobEvent event) {
+      jobEventListener.accept(gateway, event);
+    }
+
+    @Override
+    public void sendSlotCommand(int slot, ByteString payload) {
+      statistics.slotCommandCount++;
+      int copyCount = random.nextDouble() < lossProbability ? 0 : 1;
+      copyCount += random.nextDouble() < duplicationProbability ? 1 : 0;
+      for (int copy = 0; copy < copyCount; copy++) {
+        // A duplicate may arrive long after the commands that followed the original.
+        schedule(
+            random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
+            () ->
+                execute(
+                    slot,
+                    transaction -> getOwner(slot).engine.executeSlotCommand(payload, transaction)));
+      }
+    }
+
+    private int drawLocalDelayMillis() {
+      return maxDelayMillis > 0 && random.nextInt(4) == 0 ? 1 : 0;
+    }
+  }
+}

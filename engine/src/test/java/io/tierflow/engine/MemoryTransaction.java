@@ -1,0 +1,109 @@
+package io.tierflow.engine;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.runtime.KeyRange;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/** A transaction on a sorted map that buffers its writes and may miss on a key's first read. */
+final class MemoryTransaction implements Transaction {
+  final Set<ByteString> readKeys = new LinkedHashSet<>();
+
+  /** A null value is a delete. */
+  final Map<ByteString, ByteString> writes = new LinkedHashMap<>();
+
+  final List<KeyRange> deletedRanges = new ArrayList<>();
+  final List<Runnable> actions = new ArrayList<>();
+  long nextCounter;
+
+  private final MemoryCluster cluster;
+  private final int slot;
+  private final Set<ByteString> loadedKeys;
+
+  /** {@code loadedKeys} is shared by the runs of one task, so that each key misses at most once. */
+  MemoryTransaction(MemoryCluster cluster, int slot, Set<ByteString> loadedKeys) {
+    this.cluster = cluster;
+    this.slot = slot;
+    this.loadedKeys = loadedKeys;
+    this.nextCounter = cluster.nextCounter;
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return cluster.nowMillis;
+  }
+
+  @Override
+  public long generateKey() {
+    return Keys.createKey(slot, nextCounter++);
+  }
+
+  @Override
+  public ByteString get(ByteString key) {
+    if (writes.containsKey(key)) {
+      return writes.get(key);
+    }
+    if (StorageKeys.getSlotOrNamespace(key) != StorageKeys.DEFINITION_NAMESPACE) {
+      checkSlot(key);
+      readKeys.add(key);
+    }
+    if (loadedKeys.add(key) && cluster.random.nextDouble() < cluster.missProbability) {
+      throw new StateMiss();
+    }
+    return cluster.store.get(key);
+  }
+
+  @Override
+  public void prefetch(ByteString key) {
+    loadedKeys.add(key);
+  }
+
+  @Override
+  public <T> T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder) {
+    ByteString value = get(key);
+    return value == null
+        ? null
+        : type.cast(cluster.decoded.computeIfAbsent(key, _ -> decoder.apply(value)));
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    checkSlot(key);
+    writes.put(key, value);
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    put(key, null);
+  }
+
+  @Override
+  public void deleteRange(ByteString start, ByteString end) {
+    checkSlot(start);
+    checkSlot(end);
+    deletedRanges.add(new KeyRange(start, end));
+  }
+
+  @Override
+  public void afterSuccess(Runnable action) {
+    actions.add(action);
+  }
+
+  private void checkSlot(ByteString key) {
+    if (StorageKeys.getSlotOrNamespace(key) != slot) {
+      throw new AssertionError("A transaction of slot " + slot + " used a key of another slot");
+    }
+  }
+}

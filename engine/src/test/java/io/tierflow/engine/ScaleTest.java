@@ -1,0 +1,224 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connect;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createJobType;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMappings;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Large inputs cost a constant number of records per item, in transactions of bounded size. */
+class ScaleTest extends EngineFixture {
+  private static final int COUNT = Integer.getInteger("itemCount", 10_000);
+  private static final int MAX_MUTATIONS_PER_TRANSACTION = 4_000;
+
+  @BeforeEach
+  void disableMisses() {
+    cluster.missProbability = 0;
+  }
+
+  @Test
+  void endlessLoopYieldsAndCanBeCancelled() {
+    long key =
+        deployAndStart(
+            "{'n':0}",
+            connect(
+                START,
+                createScript("add", "n", "=n + 1"),
+                createNode("exclusiveGateway", "again"),
+                "add"));
+    cluster.runFor(200);
+    assertThat(Long.parseLong(client.getVariables(key).get("n"))).isBetween(1_000L, 10_000L);
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void tokenExplosionCanBeCancelled() {
+    long key =
+        deployAndStart(
+            "",
+            connect(
+                START,
+                createNode("exclusiveGateway", "merge"),
+                createNode("parallelGateway", "fork"),
+                createNode("task", "a"),
+                "merge"),
+            connect("fork", createNode("task", "b"), "merge"));
+    assertThat(cluster.countRecords().get(RecordKind.DUE_TASK)).isGreaterThan(100);
+    client.cancelInstance(key);
+    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.ELEMENT));
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void wideMultiInstance() {
+    String loop = createLoop(false, "outputCollection='results' outputElement='=item'", "");
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(COUNT) + "}",
+            connect(
+                START,
+                createNode("serviceTask", "each", createExtensions(createJobType("each")), loop),
+                END));
+    int completedCount = 0;
+    while (completedCount < COUNT) {
+      cluster.runFor(200);
+      client.sendDemand(
+          TestClient.GATEWAY,
+          1,
+          TestClient.createSubscription("each", COUNT).addFetchVariables("item"));
+      for (LeasedJob job : client.takePushedJobs()) {
+        client.completeJob(job, "");
+        completedCount++;
+      }
+    }
+    assertThat(client.awaitResult(key)).containsEntry("results", formatRange(COUNT));
+    assertLinearCost("multi-instance job", 24, 1_500);
+  }
+
+  @Test
+  void terminatedElementsStopReactingBeforeTheyAreRemoved() {
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(COUNT) + "}",
+            connect(
+                START,
+                createNode(
+                    "serviceTask",
+                    "each",
+                    createExtensions(createJobType("each")),
+                    createLoop(false, "", "")),
+                END));
+    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.DUE_TASK));
+    client.cancelInstance(key);
+    assertThat(cluster.countRecords()).containsKey(RecordKind.BACKLOG);
+    assertThat(client.activateJobs("each")).isEmpty();
+    assertThat(client.send(client.createAwaitRequest(key)).getStatus())
+        .isEqualTo(Response.Status.NOT_FOUND);
+    assertLinearCost("cancelled multi-instance job", 20, 2_000);
+  }
+
+  @Test
+  void manyBufferedMessagesBehindManyExpiredOnes() {
+    for (int index = 0; index < COUNT; index++) {
+      client.publish("scan", "k", index < COUNT / 2 ? 0 : TestClient.TTL_MILLIS, "{'value':1}");
+    }
+    client.publish("stop", "k", TestClient.TTL_MILLIS, "");
+    long key =
+        deployAndStart(
+            "{'key':'k','sum':0}",
+            connect(
+                START,
+                createCatch(
+                    "receive",
+                    createExtensions(createMappings("output sum=sum + value")),
+                    createMessage("scan")),
+                createNode("exclusiveGateway", "more"),
+                "=sum = " + COUNT / 2,
+                END),
+            connect("more", "=sum < " + COUNT / 2, "receive"));
+    assertThat(client.awaitResult(key)).containsEntry("sum", Integer.toString(COUNT / 2));
+    assertLinearCost("buffered message", 10, 5_000);
+  }
+
+  @Test
+  void manySubscribersOnOneKey() {
+    client.deploy(
+        createProcess(PROCESS, connect(START, createCatch("receive", createMessage("scan")), END)));
+    List<Long> keys =
+        IntStream.range(0, COUNT)
+            .mapToObj(index -> client.createInstance(PROCESS, "slot" + index, "{'key':'k'}"))
+            .toList();
+    IntStream.range(0, COUNT)
+        .forEach(index -> client.publish("scan", "k", 0, "{'value':" + index + "}"));
+    assertThat(client.awaitResult(keys.getLast()))
+        .containsEntry("value", Integer.toString(COUNT - 1));
+    assertLinearCost("subscriber", 50, 12_000);
+  }
+
+  @Test
+  void manyTimersDueAtOnceAndManyJobsWithoutWorkers() {
+    client.deploy(
+        createProcess(
+            PROCESS,
+            connect(
+                START,
+                createCatch("wait", createTimer("timeDuration", "PT1M")),
+                createTask("work"),
+                END)));
+    IntStream.range(0, COUNT)
+        .forEach(
+            index -> client.createInstance(PROCESS, index % 2 == 0 ? "k" : "slot" + index, ""));
+    cluster.advanceTime(60_000);
+    cluster.restartPartition(0);
+    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.DUE_TASK));
+    List<LeasedJob> jobs = client.activateJobs("work");
+    assertThat(jobs).hasSize(COUNT);
+    jobs.forEach(job -> client.completeJob(job, ""));
+    assertLinearCost("timer and job", 32, 1_200);
+  }
+
+  @Test
+  void outboxBeyondItsHeapBoundIsResentAndHoldsTheWatermark() {
+    cluster.lossProbability = 1;
+    int count = 70_000;
+    long startMillis = cluster.nowMillis;
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(count) + "}",
+            connect(
+                START,
+                createNode(
+                    "receiveTask",
+                    "each messageRef='scan'",
+                    createExtensions(createMappings("input key=item")),
+                    createLoop(false, "", "")),
+                END));
+    cluster.runFor(4_000);
+    assertThat(cluster.countRecords().get(RecordKind.OUTBOX)).isGreaterThan(count - 100);
+    assertThat(cluster.getOwner(Keys.getSlot(key)).engine.getPurgeBoundMillis())
+        .isEqualTo(startMillis);
+    cluster.lossProbability = 0;
+    cluster.runFor(6_000);
+    assertThat(cluster.countRecords())
+        .doesNotContainKey(RecordKind.OUTBOX)
+        .containsEntry(RecordKind.MAILBOX, count + 1);
+    assertThat(cluster.getOwner(Keys.getSlot(key)).engine.getPurgeBoundMillis())
+        .isEqualTo(cluster.nowMillis);
+  }
+
+  private void assertLinearCost(String item, int maxOperationsPerItem, int maxBytesPerItem) {
+    cluster.assertNoRecordRemains();
+    MemoryCluster.Statistics statistics = cluster.statistics;
+    long operationCount = statistics.readCount + statistics.putCount + statistics.deleteCount;
+    System.out.printf(
+        "%s x %d: %.1f operations and %d bytes each, at most %d mutations per transaction%n",
+        item,
+        COUNT,
+        (double) operationCount / COUNT,
+        statistics.writtenBytes / COUNT,
+        statistics.maxMutationCount);
+    assertThat(operationCount / COUNT).isLessThanOrEqualTo(maxOperationsPerItem);
+    assertThat(statistics.writtenBytes / COUNT).isLessThanOrEqualTo(maxBytesPerItem);
+    assertThat(statistics.maxMutationCount).isLessThanOrEqualTo(MAX_MUTATIONS_PER_TRANSACTION);
+  }
+}
