@@ -2,11 +2,10 @@ package io.tierflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.control.state.ClusterState;
 import io.tierflow.protocol.Slots;
-import java.time.Duration;
+import io.tierflow.protocol.schema.GroupReport;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PurgeWatermarkTest {
   @Test
@@ -53,22 +52,41 @@ class PurgeWatermarkTest {
         .isGreaterThan(cluster.ledger.getTimeMillis() - 20_000);
   }
 
-  /** A delivery passes its match time from slot to slot, and the reports sample at other times. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void keepsABoundThatPassesBetweenPartitions(long seed) {
-    TestCluster cluster = TestCluster.startCluster(seed, 3, 2);
-    cluster.network.setLossProbability(0.05);
-    long heldMillis = cluster.ledger.getTimeMillis();
-    cluster.ledger.heldBoundBySlot.put(0, heldMillis);
-    for (int slot = 0, count = 0; count < 12; count++) {
-      cluster.scheduler.runFor(
-          Duration.ofMillis(cluster.scheduler.getRandom().nextInt(13_000, 18_000)));
-      cluster.ledger.heldBoundBySlot.remove(slot);
-      slot = Slots.COUNT - 1 - slot;
-      cluster.ledger.heldBoundBySlot.put(slot, heldMillis);
-    }
+  /** A delivery matched at time 50 passes that time from partition 1 to an open in partition 2. */
+  @Test
+  void keepsABoundThatPassesBetweenTwoReports() {
+    TestCluster cluster = TestCluster.startCluster(4, 1, 2);
+    TestNode node = cluster.nodes.getFirst();
+    ClusterState state = new ClusterState(cluster.getMetadata());
+    PurgeWatermark watermark =
+        new PurgeWatermark(state, new ControlChannel(node.context, node.settings));
+    runRound(watermark, 50, 90);
+    long earlierRound = watermark.getRound();
+    // Partition 2 reports before the delivery, and partition 1 after it.
+    runRound(watermark, 110, 100);
+    // That report of partition 2 is repeated into the next round.
+    watermark.addReport(createReport(1, 120), watermark.getRound());
+    watermark.addReport(createReport(2, 100), earlierRound);
+    watermark.onTick(5_000);
+    runRound(watermark, 120, 50);
+    assertThat(state.getHeader().getPurgeWatermarkMillis()).isEqualTo(50);
 
-    assertThat(cluster.getMetadata().getPurgeWatermarkMillis()).isEqualTo(heldMillis);
+    runRound(watermark, 130, 130);
+    runRound(watermark, 140, 140);
+    assertThat(state.getHeader().getPurgeWatermarkMillis()).isEqualTo(130);
+  }
+
+  private static void runRound(
+      PurgeWatermark watermark, long firstBoundMillis, long secondBoundMillis) {
+    watermark.addReport(createReport(1, firstBoundMillis), watermark.getRound());
+    watermark.addReport(createReport(2, secondBoundMillis), watermark.getRound());
+    watermark.onTick(5_000);
+  }
+
+  private static GroupReport createReport(int partitionId, long boundMillis) {
+    return GroupReport.newBuilder()
+        .setGroupId(partitionId)
+        .setPurgeBoundMillis(boundMillis)
+        .build();
   }
 }

@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** An index of the target replicas by node. All changes of targets go through it. */
 final class ReplicaLayout {
+  /** Counts the partition replicas of all nodes that name the same zone. */
+  private static final class Zone {
+    int replicaCount;
+  }
+
   /** One member and the partition replicas that it is meant to have. */
   static final class Node {
     final Member member;
+    private final Zone zone;
     final Set<Integer> partitionIds = new TreeSet<>();
 
     /** The partitions whose preferred leader this node is. */
@@ -35,7 +42,8 @@ final class ReplicaLayout {
     /** The groups that are copying their state to this node. */
     final Set<Integer> incomingGroupIds = new TreeSet<>();
 
-    Node(Member member) {
+    private Node(Member member, Zone zone) {
+      this.zone = zone;
       this.member = member;
     }
 
@@ -65,7 +73,12 @@ final class ReplicaLayout {
   ReplicaLayout(ClusterState state, ClusterStatistics statistics) {
     this.state = state;
     this.statistics = statistics;
-    state.getMembers().forEach(member -> nodeById.put(member.getNodeId(), new Node(member)));
+    Map<String, Zone> zoneByName = new HashMap<>();
+    for (Member member : state.getMembers()) {
+      nodeById.put(
+          member.getNodeId(),
+          new Node(member, zoneByName.computeIfAbsent(member.getZone(), _ -> new Zone())));
+    }
     availableNodes = nodeById.values().stream().filter(Node::isAvailable).toList();
     state.getLiveGroups().forEach(this::indexGroup);
   }
@@ -113,18 +126,28 @@ final class ReplicaLayout {
    * nodes the emptiest zone wins, so that the last idle nodes are not all in one zone.
    */
   @Nullable Node selectNode(int groupId, List<ReplicaId> peers) {
-    Map<String, Integer> replicaCountByZone = new HashMap<>();
-    availableNodes.forEach(node ->
-        replicaCountByZone.merge(node.member.getZone(), node.getReplicaCount(), Integer::sum));
-    List<Integer> peerIds = peers.stream().map(ReplicaId::getNodeId).toList();
-    return availableNodes.stream()
-        .filter(node -> !peerIds.contains(node.getId()) && hasDiskSpace(node, groupId))
-        .min(
-            Comparator.<Node>comparingInt(node -> countInZone(peers, node.member.getZone()))
-                .thenComparingInt(Node::getReplicaCount)
-                .thenComparingInt(node -> replicaCountByZone.getOrDefault(node.member.getZone(), 0))
-                .thenComparingLong(node -> computeTieBreak(groupId, node.getId())))
-        .orElse(null);
+    Node[] peerNodes = peers.stream().map(this::getNode).toArray(Node[]::new);
+    Node best = null;
+    long[] bestRank = {Long.MAX_VALUE};
+    long[] rank = new long[4];
+    // A resize runs this loop for each new replica and each node, on the control leader's thread.
+    for (Node node : availableNodes) {
+      boolean isPeer = false;
+      int sameZoneCount = 0;
+      for (Node peer : peerNodes) {
+        isPeer |= peer.getId() == node.getId();
+        sameZoneCount += peer.zone.equals(node.zone) ? 1 : 0;
+      }
+      rank[0] = node.member.getZone().isEmpty() ? 0 : sameZoneCount;
+      rank[1] = node.getReplicaCount();
+      rank[2] = node.zone.replicaCount;
+      rank[3] = computeTieBreak(groupId, node.getId());
+      if (!isPeer && Arrays.compare(rank, bestRank) < 0 && hasDiskSpace(node, groupId)) {
+        best = node;
+        bestRank = rank.clone();
+      }
+    }
+    return best;
   }
 
   /** Creates the group with the next id. Requires {@code replicaCount} available nodes. */
@@ -182,7 +205,7 @@ final class ReplicaLayout {
     Integer groupId = group.getGroupId();
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
       Node node = getNode(replica);
-      node.partitionIds.remove(groupId);
+      node.zone.replicaCount -= node.partitionIds.remove(groupId) ? 1 : 0;
       node.ledPartitionIds.remove(groupId);
       node.incomingGroupIds.remove(groupId);
     }
@@ -200,6 +223,7 @@ final class ReplicaLayout {
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
       if (groupId != CONTROL_GROUP_ID) {
         getNode(replica).partitionIds.add(groupId);
+        getNode(replica).zone.replicaCount++;
       }
       if (changing && !group.getCommitted().getReplicasList().contains(replica)) {
         getNode(replica).incomingGroupIds.add(groupId);

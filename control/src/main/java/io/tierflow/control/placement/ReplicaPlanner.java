@@ -114,16 +114,15 @@ public final class ReplicaPlanner {
 
   private void evacuateReplica(Group group) {
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
-      if (!mustLeave(replica) || !state.hasQuorum(group)) {
+      // A change that waits for a learner on a dead node never finishes, so it is superseded.
+      boolean mayChange =
+          Groups.isSettled(group) || !group.getCommitted().getReplicasList().contains(replica);
+      if (!mustLeave(replica) || !mayChange || !state.hasQuorum(group)) {
         continue;
       }
-      // A change that waits for a learner on a dead node never finishes, so it is superseded.
-      boolean isLearner = !group.getCommitted().getReplicasList().contains(replica);
       Node destination =
           layout.selectNode(group.getGroupId(), ReplicaLayout.getPeers(group, replica));
-      if ((isLearner || Groups.isSettled(group))
-          && destination != null
-          && destination.incomingGroupIds.size() < MAX_REPAIRS_PER_NODE) {
+      if (destination != null && destination.incomingGroupIds.size() < MAX_REPAIRS_PER_NODE) {
         layout.replaceReplica(group, replica, destination);
         return;
       }
