@@ -62,6 +62,8 @@ leave until they carry under 5% of the load. These thresholds are reasoned, not 
   in one zone, which forced a spread of two replicas (1 of 40 seeds). The emptiest zone now wins ties.
 - Reverting a stuck replica change to the old replica's identity, to save a copy. The group may
   already have removed that replica, so an identity that has left the target never returns.
+- Letting the second rank succeed a replaced preferred leader. In a real wipe, two groups then took
+  the leadership from the replica that had just won the election. The recorded leader now succeeds it.
 - Selecting nodes with a stream and chained comparators. Placing 2,048 partitions on 1,000 nodes took
   1.4 s of real time on the control leader's thread, above the election timeout; a plain loop takes
   0.3 s (single runs on a busy machine). At that size an idle planning pass took 14 to 42 ms, and one

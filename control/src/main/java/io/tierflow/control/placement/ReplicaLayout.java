@@ -22,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An index of the target replicas by node. All changes of targets go through it. */
 final class ReplicaLayout {
@@ -64,6 +66,8 @@ final class ReplicaLayout {
       return member.getState() == Member.State.UP;
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLayout.class);
 
   final ClusterState state;
   private final ClusterStatistics statistics;
@@ -184,8 +188,21 @@ final class ReplicaLayout {
     setReplicas(group, replicas);
   }
 
+  /** If the preferred leader leaves, the recorded leader succeeds it, which saves a transfer. */
   void setReplicas(Group group, List<ReplicaId> replicas) {
-    setTarget(group, group.getTarget().getEpoch() + 1, replicas);
+    List<ReplicaId> ranked = new ArrayList<>(replicas);
+    List<ReplicaId> previous = group.getTarget().getReplicasList();
+    if (!ranked.contains(previous.getFirst())) {
+      ranked.sort(
+          Comparator.comparing(replica ->
+              replica.getNodeId() != group.getLeaderNodeId() || !previous.contains(replica)));
+    }
+    LOG.info(
+        "Group {}: changing the replicas from nodes {} to {}",
+        group.getGroupId(),
+        Groups.getNodeIds(group.getTarget()),
+        ranked.stream().map(ReplicaId::getNodeId).toList());
+    setTarget(group, group.getTarget().getEpoch() + 1, ranked);
   }
 
   void setPreferredLeader(Group group, ReplicaId leader) {

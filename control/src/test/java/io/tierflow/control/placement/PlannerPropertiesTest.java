@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -134,6 +135,18 @@ class PlannerPropertiesTest {
                   .isBetween(
                       Slots.COUNT / partitionCount, Math.ceilDiv(Slots.COUNT, partitionCount)));
     }
+  }
+
+  @Test
+  void recordedLeaderSucceedsAPreferredLeaderThatLostItsDisk() {
+    ClusterState state = createState(3, 0, 1, 3);
+    List<Integer> nodeIds = Groups.getNodeIds(state.getGroup(1).getTarget());
+    state.putGroup(
+        state.getGroup(1).toBuilder().setLeaderTerm(3).setLeaderNodeId(nodeIds.get(2)).build());
+    state.putMember(state.findMember(nodeIds.getFirst()).toBuilder().setDiskId(99).build());
+    ReplicaPlanner.planReplicas(state, statistics, _ -> false);
+
+    assertThat(Groups.getNodeIds(state.getGroup(1).getTarget())).isEqualTo(nodeIds.reversed());
   }
 
   private static void assertMoveLimits(ClusterState state) {
