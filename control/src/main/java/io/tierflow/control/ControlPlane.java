@@ -129,6 +129,11 @@ public final class ControlPlane {
     heartbeats.setDiskUsage(usableBytes, totalBytes);
   }
 
+  /** Publishes the flag in this node's member record, with the next heartbeat. */
+  public void setDiskNearlyFull(boolean isNearlyFull) {
+    heartbeats.setDiskNearlyFull(isNearlyFull);
+  }
+
   private @Nullable ControlLeader getLeader() {
     return lifecycle == null ? null : lifecycle.getLeader();
   }

@@ -54,6 +54,10 @@ final class HeartbeatSender {
     trigger.requestRun();
   }
 
+  void setDiskNearlyFull(boolean isNearlyFull) {
+    template.getMemberBuilder().setDiskNearlyFull(isNearlyFull);
+  }
+
   void setDiskUsage(long usableBytes, long totalBytes) {
     template.setUsableBytes(usableBytes).setTotalBytes(totalBytes);
   }

@@ -45,4 +45,9 @@ public interface Engine {
    * match time of the oldest pending delivery in the owned slots, or 0 while any is unknown.
    */
   long getPurgeBoundMillis();
+
+  /** Estimates the jobs that wait for a worker, without a scan. For metrics. */
+  default long estimateJobBacklog() {
+    return 0;
+  }
 }

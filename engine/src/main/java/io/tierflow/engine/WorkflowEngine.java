@@ -110,6 +110,11 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
+  public long estimateJobBacklog() {
+    return services.jobDispatcher().estimateBacklog();
+  }
+
+  @Override
   public void onTick() {
     services.outbox().onTick();
     services.jobDispatcher().onTick();

@@ -17,12 +17,18 @@ final class DiskMonitor {
   private final long minFreeBytes;
   private final NodeCore core;
   private boolean nearlyFull;
+  private volatile long usableBytes;
 
   DiskMonitor(LoopContext context, FileStore files, long minFreeBytes, NodeCore core) {
     this.context = context;
     this.files = files;
     this.minFreeBytes = minFreeBytes;
     this.core = core;
+  }
+
+  /** Thread-safe. */
+  long getUsableBytes() {
+    return usableBytes;
   }
 
   /** Repeats itself until the loop stops. */
@@ -33,7 +39,10 @@ final class DiskMonitor {
   }
 
   private void publishUsage(Usage usage) {
-    if (nearlyFull != (usage.usableBytes() < minFreeBytes)) {
+    usableBytes = usage.usableBytes();
+    // The margin keeps compactions, which borrow space, from toggling the state.
+    long thresholdBytes = nearlyFull ? minFreeBytes + minFreeBytes / 8 : minFreeBytes;
+    if (nearlyFull != (usage.usableBytes() < thresholdBytes)) {
       nearlyFull = !nearlyFull;
       LOG.warn(
           "The disk has {} MiB free; new instances and messages are {}",

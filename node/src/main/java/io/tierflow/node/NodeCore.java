@@ -18,6 +18,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
+import io.tierflow.protocol.schema.Traffic;
 import io.tierflow.raft.LeaderSession;
 import io.tierflow.raft.ReplicaHost;
 import io.tierflow.raft.ReplicaObserver;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * All deterministic components of one node, and the dispatch of messages and metadata among them.
@@ -45,6 +47,7 @@ public final class NodeCore implements Network.Listener {
   private final Map<Integer, Group> reconciledGroups = new HashMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
   private boolean diskNearlyFull;
+  private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
 
   public NodeCore(
       LoopContext context,
@@ -101,11 +104,18 @@ public final class NodeCore implements Network.Listener {
     return metadata;
   }
 
-  /** While the disk is nearly full, this node's leaders refuse new instances and messages. */
+  /**
+   * While the disk is nearly full, the partitions on this node refuse new instances and messages.
+   */
   public void setDiskUsage(long usableBytes, long totalBytes, boolean nearlyFull) {
     diskNearlyFull = nearlyFull;
     control.setDiskUsage(usableBytes, totalBytes);
+    control.setDiskNearlyFull(nearlyFull);
     partitions.setDiskNearlyFull(nearlyFull);
+  }
+
+  public void setTrafficSource(Supplier<Traffic> source) {
+    trafficSource = source;
   }
 
   public void collectClusterView(ClusterViewRequest request, Consumer<ClusterView> callback) {
@@ -180,7 +190,8 @@ public final class NodeCore implements Network.Listener {
         NodeStatus.newBuilder()
             .setQueryId(query.getQueryId())
             .setNodeId(context.nodeId())
-            .setDiskNearlyFull(diskNearlyFull);
+            .setDiskNearlyFull(diskNearlyFull)
+            .setTraffic(trafficSource.get());
     for (ReplicaStatus replica : replicas.getStatuses()) {
       status
           .addReplicasBuilder()

@@ -7,8 +7,10 @@ import io.tierflow.gateway.ClientServerSettings;
 import io.tierflow.gateway.ControlClient;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.config.NodeConfig;
+import io.tierflow.node.console.ConsoleFiles;
+import io.tierflow.node.monitoring.EventMetrics;
+import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
-import io.tierflow.partition.PartitionObserver;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
@@ -21,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +36,7 @@ public final class NodeProcess {
   private final DataDirectory directory;
   private final NettyNetwork network;
   private final NodeCore core;
+  private final Monitoring monitoring;
   private final ClientServer clientServer;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
@@ -59,13 +63,25 @@ public final class NodeProcess {
     NodeDisk disk =
         new NodeDisk(
             directory.getLogStorage(), directory.getStateStorage(), directory.getMetadataFiles());
-    core = new NodeCore(context, settings.core(), disk, processes, new PartitionObserver() {});
-    clientServer = startClientServer(settings, context, core, processes);
+    EventMetrics events = new EventMetrics();
+    directory.getLogStorage().setSyncListener(events::recordFsync);
+    core = new NodeCore(context, settings.core(), disk, processes, events);
+    core.getGateway().setCallObserver(events);
+    core.setTrafficSource(() -> events.summarizeTraffic(core.getGateway().getStats()));
+    DiskMonitor diskMonitor =
+        new DiskMonitor(context, disk.metadataFiles(), settings.minFreeDiskBytes(), core);
+    monitoring = new Monitoring(context.loop(), core, events);
+    monitoring.addGauge("disk.free.bytes", diskMonitor::getUsableBytes);
+    if (security != null) {
+      monitoring.addGauge(
+          "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);
+    }
+    clientServer = startClientServer(settings, context, core, processes, monitoring);
     threads.loop.execute(() -> {
       network.start(core);
       core.start();
-      new DiskMonitor(context, disk.metadataFiles(), settings.minFreeDiskBytes(), core)
-          .measureUsage();
+      diskMonitor.measureUsage();
+      monitoring.sampleNode();
     });
   }
 
@@ -106,6 +122,7 @@ public final class NodeProcess {
   /** Hands over all leaderships, finishes the clients' calls, and closes the files. */
   public void stop() {
     LOG.info("Stopping: handing over leaderships");
+    monitoring.reportStopping();
     CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
     threads.loop.execute(
         () -> core.getReplicaHost().handOverLeadership(() -> handedOver.complete(true)));
@@ -123,7 +140,11 @@ public final class NodeProcess {
   }
 
   private static ClientServer startClientServer(
-      NodeSettings settings, LoopContext context, NodeCore core, ProcessCache processes)
+      NodeSettings settings,
+      LoopContext context,
+      NodeCore core,
+      ProcessCache processes,
+      Monitoring monitoring)
       throws IOException {
     NodeSecurity security = settings.security();
     ClientServerSettings serverSettings =
@@ -134,9 +155,11 @@ public final class NodeProcess {
             Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8),
             security == null ? null : security.grpcContext(),
             security == null ? null : security.httpContext(),
-            List.of(AdminService.createService(context.loop(), core)),
+            List.of(
+                AdminService.createService(context.loop(), core), monitoring.getHealthService()),
             security == null ? List.of() : List.of(security.accessControl()),
-            List.of(),
+            Stream.concat(monitoring.createRoutes().stream(), ConsoleFiles.createRoutes().stream())
+                .toList(),
             security == null ? _ -> null : security.accessControl());
     ControlClient control =
         (request, timeoutMillis, callback) ->

@@ -58,7 +58,8 @@ final class ActivePartition {
         state.getPartitionId(),
         state.leader.getTerm(),
         state.directory.getServingSlotCount(),
-        state.scheduler.getCommandCount());
+        state.scheduler.getCommandCount(),
+        engine.estimateJobBacklog());
   }
 
   void onMessage(int fromNodeId, Envelope envelope) {

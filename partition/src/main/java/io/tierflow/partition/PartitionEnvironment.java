@@ -5,9 +5,11 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.LoopContext;
+import java.util.BitSet;
 import java.util.function.Function;
 
 /** What the partition leaders of one event loop share. Confined to that loop. */
@@ -26,6 +28,8 @@ final class PartitionEnvironment {
   Metadata metadata = Metadata.getDefaultInstance();
   boolean diskNearlyFull;
 
+  private final BitSet partitionsWithFullReplica = new BitSet();
+
   PartitionEnvironment(
       LoopContext context,
       PartitionSettings settings,
@@ -41,6 +45,25 @@ final class PartitionEnvironment {
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger =
         new BatchTrigger(context.loop(), settings.batchIntervalNanos(), proposeBatches);
+  }
+
+  void setMetadata(Metadata updated) {
+    metadata = updated;
+    partitionsWithFullReplica.clear();
+    for (Member member : updated.getMembersList()) {
+      if (member.getDiskNearlyFull() && member.getState() != Member.State.DOWN) {
+        updated.getGroupsList().stream()
+            .filter(group ->
+                group.getTarget().getReplicasList().stream()
+                    .anyMatch(replica -> replica.getNodeId() == member.getNodeId()))
+            .forEach(group -> partitionsWithFullReplica.set(group.getGroupId()));
+      }
+    }
+  }
+
+  /** A follower stores all that its leader accepts, so its disk counts as much as the leader's. */
+  boolean hasNearlyFullDisk(int partitionId) {
+    return diskNearlyFull || partitionsWithFullReplica.get(partitionId);
   }
 
   long getMonotonicMillis() {

@@ -90,7 +90,7 @@ public final class PartitionHost {
   }
 
   public void onMetadata(Metadata metadata) {
-    environment.metadata = metadata;
+    environment.setMetadata(metadata);
     if (environment.routingTable.mergeMetadata(metadata)) {
       notifyRoutingChanged(false);
     }

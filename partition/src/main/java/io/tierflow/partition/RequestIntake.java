@@ -95,7 +95,9 @@ final class RequestIntake {
           default -> 100;
         };
     // A retry may only be asking for its stored result.
-    if (queueSharePercent < 100 && state.environment.diskNearlyFull && !request.getIsRetry()) {
+    if (queueSharePercent < 100
+        && state.environment.hasNearlyFullDisk(state.getPartitionId())
+        && !request.getIsRetry()) {
       return Response.Status.DISK_FULL;
     }
     return exceedsQueueShare(queueSharePercent) ? Response.Status.OVERLOADED : null;

@@ -5,7 +5,6 @@ import static io.tierflow.storage.DiskFileStore.runIo;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tierflow.raft.LogStorage;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.log.WriteAheadLog;
@@ -92,7 +91,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  public LogStorage getLogStorage() {
+  public WriteAheadLog getLogStorage() {
     return disk.log();
   }
 

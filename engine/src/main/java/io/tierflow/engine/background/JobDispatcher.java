@@ -29,6 +29,7 @@ public final class JobDispatcher {
   private static final long DEMAND_TIMEOUT_MILLIS = 3_000;
   private static final long QUEUE_RETENTION_MILLIS = 300_000;
   private static final int MAX_SLOTS_PER_PROBE = 1_024;
+  private static final int MAX_UNSERVED_TYPES = 1_024;
 
   /** Leases the job of a backlog entry to {@code consumer}, unless the entry is stale. */
   @FunctionalInterface
@@ -44,6 +45,9 @@ public final class JobDispatcher {
 
   /** The owned slots that have had a backlog of any type. A new queue scans only these. */
   private final BitSet backlogSlots = new BitSet();
+
+  /** For metrics: the backlog of types without a queue, as far as this term has seen it. */
+  private final Map<String, Integer> unservedJobCounts = new HashMap<>();
 
   private int outstandingProbeCount;
 
@@ -86,8 +90,21 @@ public final class JobDispatcher {
       JobQueue queue = queues.get(type);
       if (queue != null) {
         queue.addEntry(slot, entry);
+      } else {
+        countUnservedJobs(type, 1);
       }
     });
+  }
+
+  public long estimateBacklog() {
+    return queues.values().stream().mapToLong(JobQueue::estimateBacklog).sum()
+        + unservedJobCounts.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  private void countUnservedJobs(String type, int jobCount) {
+    if (jobCount > 0 && unservedJobCounts.size() < MAX_UNSERVED_TYPES) {
+      unservedJobCounts.merge(type, jobCount, Integer::sum);
+    }
   }
 
   public void updateDemand(GatewayId gateway, JobDemand demand) {
@@ -136,7 +153,15 @@ public final class JobDispatcher {
         queue.lastUsedMillis = nowMillis;
       }
     }
-    queues.values().removeIf(queue -> nowMillis - queue.lastUsedMillis > QUEUE_RETENTION_MILLIS);
+    queues
+        .entrySet()
+        .removeIf(entry -> {
+          boolean isExpired = nowMillis - entry.getValue().lastUsedMillis > QUEUE_RETENTION_MILLIS;
+          if (isExpired) {
+            countUnservedJobs(entry.getKey(), entry.getValue().estimateBacklog());
+          }
+          return isExpired;
+        });
     answerSyncRequests();
   }
 
@@ -193,6 +218,7 @@ public final class JobDispatcher {
       queue.lastUsedMillis = host.getMonotonicMillis();
       backlogSlots.stream().forEach(queue::addSlot);
       queues.put(type, queue);
+      unservedJobCounts.remove(type);
     }
     return queue;
   }

@@ -124,6 +124,11 @@ final class JobQueue {
     dispatch();
   }
 
+  /** Counts one job for each slot with entries beyond the window. */
+  int estimateBacklog() {
+    return window.size() + leasingKeys.size() + cursors.size();
+  }
+
   /** Returns whether the consumers know if there is a backlog. */
   boolean isBacklogKnown() {
     return !window.isEmpty() || !leasingKeys.isEmpty() || cursors.isEmpty();

@@ -57,6 +57,10 @@ final class Call {
     return callId >>> ATTEMPT_BITS;
   }
 
+  Request.CommandCase getCommand() {
+    return request.getCommandCase();
+  }
+
   int getSlot() {
     return request.getSlot();
   }

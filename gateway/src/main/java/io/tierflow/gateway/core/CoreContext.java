@@ -17,6 +17,7 @@ final class CoreContext {
   long unknownOutcomeCount;
   long deliveredJobCount;
   long returnedJobCount;
+  CallObserver callObserver = (_, _, _) -> {};
 
   private final BatchTrigger flushTrigger;
   private List<Runnable> callbacks = new ArrayList<>();

@@ -196,6 +196,10 @@ public final class GatewayCore {
     return router.getLeader(partitionId);
   }
 
+  public void setCallObserver(CallObserver observer) {
+    context.callObserver = observer;
+  }
+
   public GatewayStats getStats() {
     return new GatewayStats(
         router.getCallCount(),

@@ -283,6 +283,8 @@ final class RequestRouter {
     if (!call.isResultWait()) {
       pending.removeCall(call);
     }
+    context.callObserver.onCallFinished(
+        call.getCommand(), result.outcome(), context.getNanos() - call.submittedNanos);
     context.unknownOutcomeCount += result.outcome() == Outcome.UNKNOWN ? 1 : 0;
     context.deferCallback(() -> call.callback.accept(result));
   }

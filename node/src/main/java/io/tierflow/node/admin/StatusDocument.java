@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.protocol.schema.SlotMove;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -63,6 +64,16 @@ public final class StatusDocument {
           .put("end", owner.getSlots().getEnd())
           .put("partition", owner.getPartitionId());
     }
+    ArrayNode moves = root.putArray("slotMoves");
+    for (SlotMove move : metadata.getMovesList()) {
+      moves
+          .addObject()
+          .put("start", move.getSlots().getStart())
+          .put("end", move.getSlots().getEnd())
+          .put("source", move.getSourcePartitionId())
+          .put("target", move.getTargetPartitionId())
+          .put("phase", move.getPhase().name());
+    }
     root.set("operations", renderOperations());
     root.set("problems", problems);
     return root;
@@ -100,7 +111,7 @@ public final class StatusDocument {
         .put("zone", member.getZone());
     if (status != null && status.getDiskNearlyFull()) {
       problems.add(
-          "The disk of node %d is nearly full; its leaders refuse new instances and messages"
+          "The disk of node %d is nearly full; its partitions refuse new instances and messages"
               .formatted(member.getNodeId()));
     }
   }

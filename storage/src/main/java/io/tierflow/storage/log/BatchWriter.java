@@ -4,6 +4,7 @@ import io.tierflow.storage.log.LogFormat.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Appends batches to the last segment, with one write and one fsync each. Confined to the writer.
@@ -11,6 +12,8 @@ import java.util.List;
 final class BatchWriter {
   /** A batch is larger only if it holds a single record. */
   private static final int MAX_BATCH_BODY_BYTES = 4 << 20;
+
+  volatile LongConsumer syncListener = _ -> {};
 
   private final LogIndex index;
   private final SegmentPool pool;
@@ -81,8 +84,10 @@ final class BatchWriter {
     int checksum = LogFormat.computeChecksum(buffer.flip(), LogFormat.BATCH_HEADER_BYTES);
     LogFormat.encodeBatchHeader(
         buffer, segment.header, offset, new BatchHeader(bodyBytes, checksum, successor != null));
+    long startNanos = System.nanoTime();
     segment.file.write(offset, buffer.limit(batchBytes));
     segment.file.sync();
+    syncListener.accept(System.nanoTime() - startNanos);
 
     segment.endOffset += batchBytes;
     index.applyRecords(records, segment.toPosition(offset + LogFormat.BATCH_HEADER_BYTES));

@@ -7,6 +7,7 @@ import io.tierflow.storage.DamagedDiskException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /**
  * One log for all groups and event loops of a node. It has no thread or clock of its own, so the
@@ -17,6 +18,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private final long diskId;
   private final LogIndex index;
   private final SegmentPool pool;
+  private final BatchWriter batchWriter;
   private final CommitQueue commitQueue;
   private final Executor readPool;
   private final GroupOwners owners = new GroupOwners();
@@ -38,7 +40,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
             executors.backgroundPool(),
             index.getLastSegment().getSequence() + 1,
             recovered.unusedSegment());
-    BatchWriter batchWriter = new BatchWriter(index, pool);
+    batchWriter = new BatchWriter(index, pool);
     LogCompactor compactor =
         new LogCompactor(
             index, batchWriter, pool, executors, files.settings().retentionBytes(), owners);
@@ -65,6 +67,11 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
     return new WriteAheadLog(
         new SegmentFiles(files, settings, diskId),
         new LogExecutors(writer, readPool, backgroundPool));
+  }
+
+  /** For metrics: {@code listener} gets the nanoseconds of each write and fsync, on the writer. */
+  public void setSyncListener(LongConsumer listener) {
+    batchWriter.syncListener = listener;
   }
 
   /** Returns whether {@code files} has a segment. After the first {@link #open} it always has. */

@@ -1,0 +1,172 @@
+package io.tierflow.node.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.grpc.ServerServiceDefinition;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.node.NodeCore;
+import io.tierflow.node.admin.StatusDocument;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.Traffic;
+import io.tierflow.runtime.EventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves metrics, health and status. The core's loop only copies its state a few times per second;
+ * rendering has its own thread, and metrics and health still answer when the loop is stuck.
+ */
+public final class Monitoring {
+  private static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
+  private static final int MAX_PENDING_CALLS = 32;
+  private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final EventLoop loop;
+  private final NodeCore core;
+  private final EventMetrics events;
+  private final Health health = new Health();
+  private final Semaphore scrapePermits = new Semaphore(MAX_PENDING_CALLS);
+  private final Semaphore statusPermits = new Semaphore(MAX_PENDING_CALLS);
+  private final Executor renderer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("monitoring").daemon().factory());
+  private volatile @Nullable NodeSample latestSample;
+
+  /** Created by the first scrape, so that neither the start nor an unwatched node pays for it. */
+  private @Nullable SampledMetrics sampledMetrics;
+
+  public Monitoring(EventLoop loop, NodeCore core, EventMetrics events) {
+    this.loop = loop;
+    this.core = core;
+    this.events = events;
+  }
+
+  /** {@code value} must be thread-safe. */
+  public void addGauge(String name, Supplier<Number> value) {
+    Gauge.builder("tierflow." + name, value).register(events.registry);
+  }
+
+  /** Call on the core's loop. Repeats itself until the loop stops. */
+  public void sampleNode() {
+    NodeSample sample = NodeSample.create(core, events);
+    latestSample = sample;
+    health.onSample(sample);
+    loop.schedule(SAMPLE_INTERVAL_NANOS, this::sampleNode);
+  }
+
+  public void reportStopping() {
+    health.reportStopping();
+  }
+
+  public ServerServiceDefinition getHealthService() {
+    return health.getGrpcService();
+  }
+
+  public List<HttpRoute> createRoutes() {
+    return List.of(
+        new HttpRoute("GET", "/metrics", this::serveMetrics),
+        new HttpRoute("GET", "/status", this::serveStatus),
+        new HttpRoute(
+            "GET", "/health/live", call -> serveHealth(call, health.findLivenessObstacle())),
+        new HttpRoute(
+            "GET", "/health/ready", call -> serveHealth(call, health.findReadinessObstacle())));
+  }
+
+  private static void serveHealth(HttpCall call, @Nullable String obstacle) {
+    if (obstacle == null) {
+      call.respond(new HttpReply(200, "text/plain", "OK\n".getBytes(UTF_8), Map.of()));
+    } else {
+      call.respondWithProblem(503, "UNAVAILABLE", obstacle);
+    }
+  }
+
+  private void serveMetrics(HttpCall call) {
+    if (acquirePermit(call, scrapePermits)) {
+      renderReply(call, scrapePermits, this::renderMetrics);
+    }
+  }
+
+  private void serveStatus(HttpCall call) {
+    if (acquirePermit(call, statusPermits)) {
+      loop.execute(() ->
+          core.collectClusterView(
+              ClusterViewRequest.getDefaultInstance(),
+              view -> renderReply(call, statusPermits, () -> renderStatus(view))));
+    }
+  }
+
+  private static boolean acquirePermit(HttpCall call, Semaphore permits) {
+    boolean isAcquired = permits.tryAcquire();
+    if (!isAcquired) {
+      call.respondWithProblem(
+          503, "RESOURCE_EXHAUSTED", MAX_PENDING_CALLS + " such requests are pending; retry later");
+    }
+    return isAcquired;
+  }
+
+  private void renderReply(HttpCall call, Semaphore permits, Supplier<HttpReply> reply) {
+    renderer.execute(() -> {
+      try {
+        call.respond(reply.get());
+      } finally {
+        permits.release();
+        call.respondWithProblem(500, "INTERNAL", "Rendering failed; see the node's log");
+      }
+    });
+  }
+
+  private HttpReply renderMetrics() {
+    NodeSample sample = latestSample;
+    if (sample != null) {
+      if (sampledMetrics == null) {
+        sampledMetrics = new SampledMetrics(events.registry, sample);
+        List.<MeterBinder>of(
+                new JvmMemoryMetrics(),
+                new JvmGcMetrics(),
+                new ProcessorMetrics(),
+                new FileDescriptorMetrics(),
+                new UptimeMetrics())
+            .forEach(binder -> binder.bindTo(events.registry));
+      }
+      sampledMetrics.updateMeters(sample);
+    }
+    return new HttpReply(200, PROMETHEUS_TEXT, events.registry.scrape().getBytes(UTF_8), Map.of());
+  }
+
+  private static HttpReply renderStatus(ClusterView view) {
+    ObjectNode status = StatusDocument.renderJson(view);
+    ArrayNode bounds = status.putArray("latencyBoundsMillis");
+    EventMetrics.LATENCY_BOUNDS.forEach(bound -> bounds.add((double) bound.toNanos() / 1e6));
+    ArrayNode gateways = status.putArray("traffic");
+    for (NodeStatus node : view.getNodesList()) {
+      Traffic traffic = node.getTraffic();
+      ArrayNode latencyCounts =
+          gateways
+              .addObject()
+              .put("node", node.getNodeId())
+              .put("uptimeMillis", traffic.getUptimeMillis())
+              .put("callCount", traffic.getCallCount())
+              .put("refusalCount", traffic.getRefusalCount())
+              .putArray("latencyCounts");
+      traffic.getLatencyCountsList().forEach(latencyCounts::add);
+    }
+    return HttpReply.createJson(status);
+  }
+}

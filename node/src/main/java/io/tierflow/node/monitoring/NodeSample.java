@@ -1,0 +1,47 @@
+package io.tierflow.node.monitoring;
+
+import io.tierflow.gateway.core.GatewayStats;
+import io.tierflow.node.NodeCore;
+import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.raft.ReplicaStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An immutable copy of the core's state, for other threads.
+ *
+ * @param recordLagSeconds by partition, how long the local engine has run without being recorded
+ */
+record NodeSample(
+    long sampledNanos,
+    Metadata metadata,
+    List<ReplicaStatus> replicas,
+    List<EngineStatus> engines,
+    Map<Integer, Double> recordLagSeconds,
+    GatewayStats gateway) {
+
+  /** Call on the core's loop. */
+  static NodeSample create(NodeCore core, EventMetrics events) {
+    List<EngineStatus> engines = core.getEngineStatuses();
+    Map<Integer, Long> recordedTerms = new HashMap<>();
+    for (Group group : core.getMetadata().getGroupsList()) {
+      recordedTerms.put(group.getGroupId(), group.getLeaderTerm());
+    }
+    Map<Integer, Double> recordLagSeconds = new HashMap<>();
+    for (EngineStatus engine : engines) {
+      int id = engine.partitionId();
+      boolean isRecorded = recordedTerms.getOrDefault(id, 0L) >= engine.term();
+      recordLagSeconds.put(id, isRecorded ? 0 : events.getEngineAgeSeconds(id));
+    }
+    return new NodeSample(
+        System.nanoTime(),
+        core.getMetadata(),
+        core.getReplicaHost().getStatuses(),
+        engines,
+        recordLagSeconds,
+        core.getGateway().getStats());
+  }
+}

@@ -1,0 +1,106 @@
+package io.tierflow.node.monitoring;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import io.tierflow.gateway.core.GatewayStats;
+import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.raft.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/** The meters that are read from a {@link NodeSample}. Confined to the monitoring thread. */
+final class SampledMetrics {
+  private final MeterRegistry registry;
+  private final Counter elections;
+  private final List<Runnable> rowUpdates = new ArrayList<>();
+  private Map<Integer, Long> electionCountByGroup = Map.of();
+  private NodeSample sample;
+
+  SampledMetrics(MeterRegistry registry, NodeSample firstSample) {
+    this.registry = registry;
+    sample = firstSample;
+    elections = registry.counter("tierflow.elections");
+    addGatewayCounter("refusals", GatewayStats::refusedCallCount);
+    addGatewayCounter("resends", GatewayStats::resentCallCount);
+    addGatewayCounter("jobs.delivered", GatewayStats::deliveredJobCount);
+    addGauge("pending.requests", node -> node.gateway().pendingCallCount());
+    addGauge("workers", node -> node.gateway().workerCount());
+    addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
+    addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());
+    addGauge("resize.moved.bytes", node -> (double) node.metadata().getResize().getMovedBytes());
+    addEngineGauge("engine.term", engine -> (double) engine.term());
+    addEngineGauge("engine.slots", EngineStatus::slotCount);
+    addEngineGauge("engine.queued.commands", EngineStatus::queuedCommandCount);
+    addEngineGauge("job.backlog", engine -> (double) engine.jobBacklogCount());
+    addEngineGauge(
+        "leader.record.lag.seconds",
+        engine -> sample.recordLagSeconds().getOrDefault(engine.partitionId(), 0.0));
+    addReplicaGauge("replica.admitted", replica -> replica.admitted() ? 1 : 0);
+    addReplicaGauge(
+        "replica.unapplied.entries",
+        replica -> (double) (replica.commitIndex() - replica.appliedIndex()));
+    addMemberGauge("member.up", member -> member.getState() == Member.State.DOWN ? 0 : 1);
+    addMemberGauge("member.disk.nearly.full", member -> member.getDiskNearlyFull() ? 1 : 0);
+  }
+
+  void updateMeters(NodeSample newSample) {
+    sample = newSample;
+    rowUpdates.forEach(Runnable::run);
+    // A replica's count restarts when it is deleted and created again.
+    Map<Integer, Long> counts = new HashMap<>();
+    for (ReplicaStatus replica : sample.replicas()) {
+      long previousCount = electionCountByGroup.getOrDefault(replica.groupId(), 0L);
+      elections.increment((double) Math.max(0, replica.electionCount() - previousCount));
+      counts.put(replica.groupId(), replica.electionCount());
+    }
+    electionCountByGroup = counts;
+  }
+
+  private void addGatewayCounter(String name, ToDoubleFunction<GatewayStats> value) {
+    FunctionCounter.builder("tierflow." + name, this, _ -> value.applyAsDouble(sample.gateway()))
+        .register(registry);
+  }
+
+  private void addGauge(String name, ToDoubleFunction<NodeSample> value) {
+    Gauge.builder("tierflow." + name, () -> value.applyAsDouble(sample)).register(registry);
+  }
+
+  private void addEngineGauge(String name, ToDoubleFunction<EngineStatus> value) {
+    addRows(name, NodeSample::engines, "partition", EngineStatus::partitionId, value);
+  }
+
+  private void addReplicaGauge(String name, ToDoubleFunction<ReplicaStatus> value) {
+    addRows(name, NodeSample::replicas, "group", ReplicaStatus::groupId, value);
+  }
+
+  private void addMemberGauge(String name, ToDoubleFunction<Member> value) {
+    addRows(name, node -> node.metadata().getMembersList(), "node", Member::getNodeId, value);
+  }
+
+  private <T> void addRows(
+      String name,
+      Function<NodeSample, List<T>> items,
+      String label,
+      Function<T, Integer> id,
+      ToDoubleFunction<T> value) {
+    MultiGauge gauge = MultiGauge.builder("tierflow." + name).register(registry);
+    rowUpdates.add(() -> {
+      List<MultiGauge.Row<?>> rows = new ArrayList<>();
+      for (T item : items.apply(sample)) {
+        rows.add(
+            MultiGauge.Row.of(
+                Tags.of(label, id.apply(item).toString()), value.applyAsDouble(item)));
+      }
+      gauge.register(rows, true);
+    });
+  }
+}
