@@ -67,16 +67,29 @@ final class Admission {
   }
 
   private boolean isBehindAnswers(LogPosition position) {
-    for (AdmissionAnswer answer : answers.values()) {
-      if (position.isBehind(new LogPosition(answer.getLastTerm(), answer.getLastIndex()))) {
-        return true;
-      }
-    }
-    return false;
+    return !answers.isEmpty() && !getVotersAheadOf(position).isEmpty();
   }
 
+  private List<ReplicaId> getVotersAheadOf(LogPosition position) {
+    return answers.entrySet().stream()
+        .filter(entry ->
+            position.isBehind(
+                new LogPosition(entry.getValue().getLastTerm(), entry.getValue().getLastIndex())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * An admitted replica still depends on the voters that reported a longer log than its own, until
+   * a leader has brought it up to date.
+   */
   List<Integer> getAwaitedNodeIds() {
-    return admitted ? List.of() : Configurations.getNodeIds(getAwaitedVoters());
+    if (!admitted) {
+      return Configurations.getNodeIds(getAwaitedVoters());
+    }
+    return replica.getLeaderId() == null
+        ? Configurations.getNodeIds(getVotersAheadOf(log.getLastPosition()))
+        : List.of();
   }
 
   Configuration getNewestCommitted() {
@@ -119,6 +132,7 @@ final class Admission {
     } else if (replica.getLeaderId() == null) {
       // The best reported log may have lost an unsynced tail, which no candidate would then have.
       answers.keySet().forEach(this::sendQuery);
+      logLongWait();
     }
   }
 
@@ -143,7 +157,7 @@ final class Admission {
         && ++waitingTicks % ticker.toTicks(WARNING_INTERVAL_MILLIS)
             == ticker.toTicks(FIRST_WARNING_MILLIS)) {
       LOG.warn(
-          "{} does not vote until nodes {} answer its admission query. If they cannot return"
+          "{} awaits admission by nodes {}. If they cannot return"
               + " and this node's disk was not restored from a copy, run `tierflow node confirm-disk` for node {}",
           replica,
           nodeIds,
@@ -210,7 +224,13 @@ final class Admission {
     }
   }
 
-  void admitWithoutAnswers(String reason) {
+  /** The disk is not an old copy, so no reported log can hold an entry that this one has lost. */
+  void confirmDisk() {
+    answers.clear();
+    admitWithoutAnswers("an operator confirmed the disk");
+  }
+
+  private void admitWithoutAnswers(String reason) {
     if (!admitted) {
       answers.clear();
       admit(reason);

@@ -70,7 +70,7 @@ final class ReplicaLifecycle {
 
   void confirmDisk() {
     if (replica != null) {
-      replica.admission.admitWithoutAnswers("an operator confirmed the disk");
+      replica.admission.confirmDisk();
     } else {
       diskConfirmed = busy;
     }

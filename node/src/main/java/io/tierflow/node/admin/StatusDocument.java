@@ -178,7 +178,7 @@ public final class StatusDocument {
 
   private void checkReplica(Group group, int nodeId, NodeStatus.Replica replica, long commitIndex) {
     String subject = "%s: the replica on node %d".formatted(formatGroup(group), nodeId);
-    if (replica.getAwaitedNodeIdsCount() > 0 && !replica.getAdmitted()) {
+    if (replica.getAwaitedNodeIdsCount() > 0) {
       problems.add(
           "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
               .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
