@@ -76,13 +76,18 @@ final class Call {
 
   Request startAttempt(long partitionTimeMillis) {
     attempt = isResultWait() ? 1 : attempt + 1;
-    if (firstAbandonedAttempt == 0) {
-      // No earlier attempt can have left a record, so the issue time may still change.
+    // The issue time is part of the record's key. It stays the same after a refusal too, so that a
+    // duplicate of the refused attempt cannot apply the command a second time.
+    if (request.getIssuedAtMillis() == 0) {
       request.setIssuedAtMillis(partitionTimeMillis);
-    } else {
-      request.setIsRetry(request.hasRequestId());
     }
+    request.setIsRetry(mayBeApplied());
     return request.setCallId(getLatestCallId()).build();
+  }
+
+  /** The partition refuses this issue time for good, so the next attempt takes a new one. */
+  void discardIssueTime() {
+    request.clearIssuedAtMillis();
   }
 
   /** Records that the attempt in flight will not be waited for, although it may still execute. */

@@ -267,6 +267,9 @@ final class RequestRouter {
     } else if (status == Response.Status.REQUEST_EXPIRED && call.mayBeApplied()) {
       finishCall(call, UNKNOWN);
     } else {
+      if (status == Response.Status.REQUEST_EXPIRED) {
+        call.discardIssueTime();
+      }
       call.refusalOutcome =
           status == Response.Status.OVERLOADED ? Outcome.OVERLOADED : Outcome.UNAVAILABLE;
       // After NOT_LEADER the link is suspended or has a new leader, which paces the next attempt.
