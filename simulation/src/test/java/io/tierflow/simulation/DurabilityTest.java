@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -102,6 +103,33 @@ class DurabilityTest {
 
     assertThat(scenario.readRegister(restarted, registerKey)).isEqualTo(1);
     scenario.finishAndVerify(dead);
+  }
+
+  @Test
+  void confirmDiskReleasesReplicaThatWasAdmittedByALeaderWithAnUncommittedEntry() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long registerKey = scenario.createRegister();
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine restarted = scenario.getFollowers(PARTITION_ID).getFirst();
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope -> envelope.getRaft().hasAppend());
+    scenario.startCall(leader, Commands.setVariable(registerKey, "value", 1));
+    scenario.runForMillis(20);
+    restarted.stop(Termination.KILL);
+    restarted.start();
+    scenario.runForMillis(150);
+    leader.stop(Termination.KILL);
+    scenario.network.removeFilter(filter);
+    scenario.runForMillis(5_000);
+    assertThat(scenario.cluster.findLeader(PARTITION_ID)).isNull();
+    assertThat(restarted.getNode().findReplica(PARTITION_ID).admitted()).isTrue();
+    assertThat(restarted.getNode().findReplica(PARTITION_ID).awaitedNodeIds())
+        .containsExactly(leader.getNodeId());
+
+    restarted.getNode().confirmDisk();
+
+    scenario.writeRegister(restarted, registerKey, 2);
+    scenario.finishAndVerify(leader);
   }
 
   @Test

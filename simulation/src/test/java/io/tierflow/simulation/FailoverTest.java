@@ -7,6 +7,9 @@ import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestBatch;
+import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -15,6 +18,7 @@ import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload.CaseType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -211,6 +215,39 @@ class FailoverTest {
 
     // A second execution would answer NOT_FOUND.
     assertThat(scenario.waitForResult(cancellation).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void duplicateOfARefusedAttemptAppliesAtMostOnce() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long registerKey = scenario.createRegister();
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    List<Envelope> attempts = new ArrayList<>();
+    scenario.dropMessages(envelope ->
+        envelope.getRequests().getRequestsList().stream().anyMatch(Request::hasSetVariables)
+            && attempts.isEmpty()
+            && attempts.add(envelope));
+    List<CallResult> write =
+        scenario.startCall(gateway, Commands.setVariable(registerKey, "value", 1));
+    scenario.runForMillis(20);
+    RequestBatch batch = attempts.getFirst().getRequests();
+    Envelope.Builder refusal = Envelope.newBuilder();
+    refusal
+        .getResponsesBuilder()
+        .setPartitionId(PARTITION_ID)
+        .setGatewayIncarnation(batch.getGatewayIncarnation())
+        .addResponsesBuilder()
+        .setCallId(batch.getRequests(0).getCallId())
+        .setStatus(Response.Status.OVERLOADED);
+
+    scenario.deliverMessage(leader, gateway, refusal.build());
+    assertThat(scenario.waitForResult(write).outcome()).isEqualTo(Outcome.OK);
+    scenario.writeRegister(gateway, registerKey, 2);
+    scenario.deliverMessage(gateway, leader, attempts.getFirst());
+    scenario.runForMillis(100);
+
+    assertThat(scenario.readRegister(gateway, registerKey)).isEqualTo(2);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.fault.FaultInjector;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.invariant.ConvergenceCheck;
+import io.tierflow.simulation.invariant.LeakCheck;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload;
 import io.tierflow.simulation.workload.Workload.CaseType;
@@ -40,9 +41,10 @@ final class RandomSimulation {
   private RandomSimulation(long seed, List<FaultType> requiredFaultTypes) {
     scheduler = new Scheduler(seed);
     random = scheduler.getRandom().split();
-    faultTypes = selectSubset(FaultType.values(), random.nextDouble(0.05, 0.5));
+    faultTypes =
+        selectSubset(FaultType.values(), random.nextDouble(random.nextBoolean() ? 0.15 : 0.5));
     faultTypes.addAll(requiredFaultTypes);
-    caseTypes = selectSubset(CaseType.values(), 0.6);
+    caseTypes = selectSubset(CaseType.values(), 0.5);
     cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(random));
     workload = new Workload(cluster, !faultTypes.contains(FaultType.CLOCK_SKEW));
     faults = new FaultInjector(cluster);
@@ -64,8 +66,9 @@ final class RandomSimulation {
     if (random.nextInt(5) > 0) {
       workload.waitForDeployment();
     }
-    faults.startFaults(faultTypes, Duration.ofMillis(random.nextLong(200, 2_500)));
-    workload.startArrivals(caseTypes, random.nextDouble(1, 12));
+    faults.startFaults(
+        faultTypes, Duration.ofMillis(random.nextLong(60, random.nextBoolean() ? 400 : 2_500)));
+    workload.startArrivals(caseTypes, random.nextDouble(1, 8));
     cluster.runFor(Duration.ofSeconds(random.nextInt(5, 30)));
 
     faults.healFaults();
@@ -74,12 +77,15 @@ final class RandomSimulation {
     if (cluster.getNewestMetadata().getDeploymentCount() > 0 && random.nextInt(3) == 0) {
       brokenNodeIds = Set.of(faults.breakMinority());
     }
+    // A single worker may need longer than the timeout for the backlog.
+    workload.startWorkers(4, WorkerProfile.createUnreliable());
     cluster.runFor(Duration.ofSeconds(1));
     workload.finishAndVerify(PROGRESS_TIMEOUT);
     cluster.waitUntilEmpty(
         "convergence",
         new ConvergenceCheck(cluster, brokenNodeIds)::findProblems,
         PROGRESS_TIMEOUT);
+    LeakCheck.verifyCleanup(cluster, PROGRESS_TIMEOUT);
     return new Summary(
         scheduler.getTraceHash(),
         scheduler.getEventCount(),

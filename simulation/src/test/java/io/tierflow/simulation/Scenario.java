@@ -94,6 +94,11 @@ final class Scenario {
     return filter;
   }
 
+  void deliverMessage(Machine sender, Machine receiver, Envelope envelope) {
+    RunningNode node = receiver.getNode();
+    node.loop().execute(() -> node.core().onMessage(sender.getNodeId(), envelope));
+  }
+
   /** Starts one call through {@code gateway}. The list receives its result. */
   List<CallResult> startCall(Machine gateway, Request.Builder request) {
     List<CallResult> results = new ArrayList<>();

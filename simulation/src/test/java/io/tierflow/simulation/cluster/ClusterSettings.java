@@ -18,6 +18,7 @@ public record ClusterSettings(
     int nodeCount,
     int partitionCount,
     int replicationFactor,
+    int zoneCount,
     Latency networkLatency,
     Latency diskLatency,
     Tuning tuning) {
@@ -39,6 +40,7 @@ public record ClusterSettings(
         nodeCount,
         partitionCount,
         3,
+        0,
         Latency.ofMicros(100, 500),
         SimulatedProcess.DEFAULT_DISK_LATENCY,
         new Tuning(
@@ -87,6 +89,7 @@ public record ClusterSettings(
         nodeCount,
         random.nextInt(1, 5),
         nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3,
+        pickValue(random, 0, 0, 2, 3),
         Latency.ofMicros(50, pickValue(random, 500, 500, 10_000)),
         Latency.ofMicros(20, pickValue(random, 200, 1_000, 10_000)),
         new Tuning(
@@ -112,6 +115,7 @@ public record ClusterSettings(
                 "node" + nodeId + ":26500",
                 "node" + nodeId + ":26501",
                 initialMembers)
+            .withZone(zoneCount == 0 ? "" : "zone" + nodeId % zoneCount)
             .withInitialPartitions(partitionCount, replicationFactor)
             .withReplacementDelayMillis(tuning.replacementDelayMillis)
             .withMoveBytesPerSecond(tuning.moveBytesPerSecond)

@@ -90,6 +90,10 @@ final class DiskFaults {
   }
 
   static void rollBackDisk(FaultInjector injector) {
+    if (injector.cluster.getNewestMetadata().getIndex() <= 1) {
+      // The cluster may still be created again, and a backup would then belong to another cluster.
+      return;
+    }
     Machine machine = injector.pickMachine();
     MachineDisk backup = machine.getDisk().createCopy();
     LOG.info("  node {} is backed up", machine.getNodeId());

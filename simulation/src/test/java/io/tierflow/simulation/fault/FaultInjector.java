@@ -38,6 +38,10 @@ public final class FaultInjector {
   final Machine wrongClockMachine;
 
   private final List<Runnable> pendingUndos = new ArrayList<>();
+
+  /** In some runs all faults are short, so that the cluster keeps recovering into the next one. */
+  private final int durationClassCount;
+
   private boolean stopped;
 
   public FaultInjector(SimulatedCluster cluster) {
@@ -45,6 +49,7 @@ public final class FaultInjector {
     network = cluster.getNetwork();
     client = new ClusterClient(cluster);
     random = cluster.getScheduler().getRandom().split();
+    durationClassCount = random.nextInt(2, DURATIONS.size() + 1);
     damage = new DamageTracker(cluster);
     wrongClockMachine = pickElement(cluster.getMachines());
   }
@@ -119,7 +124,7 @@ public final class FaultInjector {
   }
 
   void scheduleUndo(String description, Runnable undo) {
-    long durationNanos = pickElement(DURATIONS).sampleNanos(random);
+    long durationNanos = DURATIONS.get(random.nextInt(durationClassCount)).sampleNanos(random);
     LOG.info("  {} for {} ms", description, durationNanos / 1_000_000);
     Runnable pending = undo::run;
     pendingUndos.add(pending);

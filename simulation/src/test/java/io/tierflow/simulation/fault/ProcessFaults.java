@@ -60,7 +60,11 @@ final class ProcessFaults {
                   .cluster
                   .getScheduler()
                   .schedule(0, () -> node.process().terminate(Termination.KILL));
-      node.loop().execute(() -> node.core().getReplicaHost().handOverLeadership(exit));
+      node.loop()
+          .execute(() -> {
+            node.core().getGateway().stopJobDelivery();
+            node.core().getReplicaHost().handOverLeadership(exit);
+          });
       // A node that has handed over never campaigns again, so it must not outlive the faults.
       injector.scheduleUndo(
           "shutdown of node " + node.getNodeId(),

@@ -67,14 +67,14 @@ class InvariantTest {
   void rejectsRecordThatGoesBack() {
     RunningNode node = startCluster().findLeader(0);
     LeaderRecordInvariant invariant = new LeaderRecordInvariant();
-    invariant.onMetadataChanged(node, createMetadata(1, 4));
-    invariant.onMetadataChanged(node, createMetadata(2, 5));
+    invariant.onMetadataChanged(node, createMetadata(2, 4));
+    invariant.onMetadataChanged(node, createMetadata(3, 5));
 
     assertViolates(
-        "one metadata per index", () -> invariant.onMetadataChanged(node, createMetadata(2, 6)));
+        "one metadata per index", () -> invariant.onMetadataChanged(node, createMetadata(3, 6)));
     assertViolates(
         "the record never goes back",
-        () -> invariant.onMetadataChanged(node, createMetadata(3, 4)));
+        () -> invariant.onMetadataChanged(node, createMetadata(4, 4)));
   }
 
   @Test

@@ -22,6 +22,10 @@ public final class LeaderRecordInvariant implements ClusterObserver {
         previousIndex == null || previousIndex <= index,
         "a node's metadata never goes back",
         () -> "node %d went from index %d to %d".formatted(node.getNodeId(), previousIndex, index));
+    if (index == 1) {
+      // If the creator loses its disk before any other node has joined, it creates a new cluster.
+      return;
+    }
     Metadata metadata = copy.toBuilder().clearDeployments().build();
     Metadata sameIndex = metadataByIndex.putIfAbsent(index, metadata);
     if (sameIndex != null) {

@@ -31,6 +31,7 @@ public final class ClusterClient {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private int pendingStepCount;
 
   public ClusterClient(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -102,7 +103,22 @@ public final class ClusterClient {
   }
 
   void retryLater(Runnable retry) {
-    scheduler.schedule(RETRY_DELAY.sampleNanos(random), retry);
+    runLater(RETRY_DELAY.sampleNanos(random), retry);
+  }
+
+  void runLater(long delayNanos, Runnable step) {
+    pendingStepCount++;
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          pendingStepCount--;
+          step.run();
+        });
+  }
+
+  /** Returns whether no call is in progress and no step is scheduled. */
+  boolean isIdle() {
+    return pendingStepCount == 0;
   }
 
   private CallResult checkResult(Request.Builder request, CallResult result) {
@@ -133,11 +149,13 @@ public final class ClusterClient {
       return;
     }
     long timeoutMillis = random.nextInt(4) == 0 ? random.nextLong(20, 1_000) : 4_000;
+    pendingStepCount++;
     AtomicBoolean ended = new AtomicBoolean();
     Consumer<T> endCall =
         result -> {
           if (!ended.getAndSet(true)) {
-            scheduler.schedule(CLIENT_LATENCY.sampleNanos(random), () -> callback.accept(result));
+            pendingStepCount--;
+            runLater(CLIENT_LATENCY.sampleNanos(random), () -> callback.accept(result));
           }
         };
     scheduler.schedule(

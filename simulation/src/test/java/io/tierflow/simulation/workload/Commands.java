@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.protocol.schema.BroadcastSignal;
 import io.tierflow.protocol.schema.CancelInstance;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -61,6 +62,12 @@ public final class Commands {
                 .setCorrelationKey(correlationKey)
                 .setTimeToLiveMillis(timeToLiveMillis)
                 .setVariables(toBytes(variables)));
+  }
+
+  static Request.Builder broadcastSignal(String name, ObjectNode variables) {
+    return Request.newBuilder()
+        .setBroadcastSignal(
+            BroadcastSignal.newBuilder().setName(name).setVariables(toBytes(variables)));
   }
 
   public static Request.Builder getInstance(long instanceKey) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,9 +17,12 @@ import java.util.function.Consumer;
 final class MessageStreamCase extends ReportingCase {
   private static final long SHORT_TTL_MILLIS = 3_000;
 
-  private final boolean keepsSubscription = random.nextBoolean();
+  private final String processId =
+      List.of("message-loop", "message-boundary", "message-race").get(random.nextInt(3));
+  private final boolean keepsSubscription = processId.equals("message-boundary");
+  private final boolean isBurst = random.nextInt(30) == 0;
   private final String correlationKey = random.nextBoolean() ? id : id + "-reference";
-  private final int messageCount = random.nextInt(2, 16);
+  private final int messageCount = random.nextInt(2, isBurst ? 200 : 16);
   private final int bufferedCount = random.nextInt(3) == 0 ? random.nextInt(messageCount + 1) : 0;
   private final WriteHistory history = new WriteHistory(id);
   private boolean subscriptionSeen;
@@ -48,8 +52,8 @@ final class MessageStreamCase extends ReportingCase {
     ObjectNode variables =
         Commands.createVariables(id).put("key", correlationKey).put("closed", false);
     variables.putArray("received");
-    return Commands.createInstance(
-        keepsSubscription ? "message-boundary" : "message-loop", variables);
+    variables.put("interval", Duration.ofMillis(random.nextLong(20, 1_000)).toString());
+    return Commands.createInstance(processId, variables);
   }
 
   private void continueAfter(int sentCount) {
@@ -65,6 +69,8 @@ final class MessageStreamCase extends ReportingCase {
       finishAfterEnd();
     } else if (keepsSubscription && instanceKey != 0 && !subscriptionSeen && random.nextBoolean()) {
       waitForBacklog(() -> publishMessage(sentCount + 1));
+    } else if (isBurst) {
+      publishMessage(sentCount + 1);
     } else {
       runAfterThinkTime(() -> publishMessage(sentCount + 1));
     }
@@ -118,7 +124,8 @@ final class MessageStreamCase extends ReportingCase {
       return 0;
     }
     // The instance is waiting, so the message must match however long the open is delayed.
-    boolean isWaiting = instanceKey != 0 && (keepsSubscription || value == 1);
+    boolean isWaiting =
+        instanceKey != 0 && (keepsSubscription || (value == 1 && processId.equals("message-loop")));
     return isWaiting && workload.areClocksCorrect() && random.nextBoolean()
         ? SHORT_TTL_MILLIS
         : LONG_TTL_MILLIS;

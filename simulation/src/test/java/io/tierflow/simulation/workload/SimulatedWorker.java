@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Streams or polls one job type from a random gateway, and changes gateways now and then. */
 final class SimulatedWorker {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedWorker.class);
+  private static final long POLL_DELAY_NANOS = 20_000_000;
   private static final Latency CONNECTION_LIFETIME = Latency.ofMillis(2_000, 10_000);
 
   private final Workload workload;
@@ -118,7 +119,8 @@ final class SimulatedWorker {
         handle =
             streaming
                 ? gateway.openJobStream(selection, this)
-                : gateway.pollJobs(selection, random.nextInt(1, 5), 2_000, this);
+                : gateway.pollJobs(
+                    selection, random.nextInt(1, 5), random.nextInt(8) == 0 ? -1 : 2_000, this);
       }
     }
 
@@ -135,8 +137,20 @@ final class SimulatedWorker {
         jobs.forEach(SimulatedWorker.this::handleJob);
       }
       if (!streaming) {
-        node.loop().execute(this::requestJobs);
+        node.loop().schedule(jobs.isEmpty() ? POLL_DELAY_NANOS : 0, this::requestJobs);
       }
+    }
+
+    @Override
+    public void onStreamClosed() {
+      closed = true;
+      workload
+          .getClient()
+          .retryLater(() -> {
+            if (connection == this) {
+              reconnect();
+            }
+          });
     }
   }
 }

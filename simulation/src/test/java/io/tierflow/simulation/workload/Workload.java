@@ -25,6 +25,10 @@ public final class Workload {
   public enum CaseType {
     MESSAGE_STREAM(MessageStreamCase::new),
     MESSAGE_START(MessageStartCase::new),
+    COMPETING_SUBSCRIBERS(CompetingSubscribersCase::new),
+    CALL_ACTIVITY(CallActivityCase::new),
+    SIGNAL_START(SignalStartCase::new),
+    TIMER_START((workload, _) -> new TimerStartCase(workload)),
     JOBS(JobsCase::new),
     TIMER(TimerCase::new),
     REGISTER(RegisterCase::new),
@@ -38,7 +42,17 @@ public final class Workload {
   }
 
   private static final List<String> PROCESS_IDS =
-      List.of("message-loop", "message-boundary", "message-start", "jobs", "timers", "register");
+      List.of(
+          "message-loop",
+          "message-boundary",
+          "message-race",
+          "message-start",
+          "signal-start",
+          "parent",
+          "child",
+          "jobs",
+          "timers",
+          "register");
 
   private final SimulatedCluster cluster;
   private final ClusterClient client;
@@ -94,8 +108,9 @@ public final class Workload {
     String id =
         type.name().toLowerCase(Locale.ROOT) + "-" + cases.size() + "-" + random.nextInt(1 << 16);
     WorkloadCase started = type.factory.apply(this, id);
-    cases.put(id, started);
-    started.start();
+    if (cases.putIfAbsent(started.id, started) == null) {
+      started.start();
+    }
   }
 
   /** Starts cases of random {@code types} as a Poisson process, until {@link #stopArrivals}. */
@@ -123,6 +138,7 @@ public final class Workload {
     waitForDeployment();
     stopArrivals();
     cluster.waitUntilEmpty("the workload", this::getUnfinishedCases, timeout);
+    cluster.waitUntil("the last calls", client::isIdle, timeout);
     cases.values().forEach(WorkloadCase::verifyResult);
   }
 

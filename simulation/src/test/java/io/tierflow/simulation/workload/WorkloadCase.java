@@ -5,8 +5,8 @@ import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.Latency;
 import io.tierflow.simulation.invariant.Violation;
-import java.time.Duration;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -62,7 +62,15 @@ abstract class WorkloadCase {
 
   void runAfterThinkTime(Runnable next) {
     long maxMillis = random.nextBoolean() ? 5 : 600;
-    workload.getScheduler().schedule(Duration.ofMillis(random.nextLong(maxMillis)), next);
+    client.runLater(Latency.ofMillis(0, maxMillis).sampleNanos(random), next);
+  }
+
+  /** Applies a command exactly once. */
+  void sendCommand(Request.Builder request, String idempotencyKey) {
+    client.sendUntilAnswered(
+        request,
+        idempotencyKey,
+        result -> requireOutcome(result, Outcome.OK, "no false rejection"));
   }
 
   /** Creates exactly one instance, and shows that a repeat through any gateway returns the same. */
