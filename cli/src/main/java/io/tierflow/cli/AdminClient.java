@@ -100,6 +100,9 @@ final class AdminClient implements AutoCloseable {
     if (!address.matches("\\S+:\\d{1,5}")) {
       throw new CommandException("--address must be HOST:PORT, but is '" + address + "'");
     }
-    return credentials.configureChannel(NettyChannelBuilder.forTarget("dns:///" + address)).build();
+    return credentials
+        .configureChannel(NettyChannelBuilder.forTarget("dns:///" + address))
+        .maxInboundMessageSize(Integer.MAX_VALUE)
+        .build();
   }
 }

@@ -26,6 +26,10 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       ResizeCommand.class,
       CertificatesCommand.class,
+      DeployCommand.class,
+      InstanceCommand.class,
+      MessageCommand.class,
+      IncidentCommand.class,
       BenchCommand.class,
       AutoComplete.GenerateCompletion.class
     })

@@ -20,6 +20,7 @@ import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
+import io.tierflow.gateway.grpc.QueryService;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
@@ -87,6 +88,7 @@ public final class ClientServer {
             .keepAliveTime(SERVER_PING_SECONDS, SECONDS)
             .addService(new GatewayService(api, deployer).createDefinition())
             .addService(feed.createDefinition())
+            .addService(QueryService.createDefinition(api))
             .addServices(settings.grpcServices());
     settings.grpcInterceptors().forEach(builder::intercept);
     grpcServer = builder.build();

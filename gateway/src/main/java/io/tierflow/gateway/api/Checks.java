@@ -31,6 +31,14 @@ public final class Checks {
     }
   }
 
+  public static long parseLong(String name, String text) {
+    try {
+      return Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw new InvalidRequestException(name + " must be a 64-bit integer");
+    }
+  }
+
   static void requireAbsent(String field, boolean isPresent) {
     if (isPresent) {
       throw new InvalidRequestException(field + " is not supported");

@@ -82,7 +82,7 @@ final class JsonBody {
 
   /** Returns 0 if the field is absent. */
   long takeLong(String name) {
-    return hasField(name) ? parseLong(prefix + name, takeString(name, "an integer")) : 0;
+    return hasField(name) ? Checks.parseLong(prefix + name, takeString(name, "an integer")) : 0;
   }
 
   private String takeString(String name, String expectedType) {
@@ -120,14 +120,6 @@ final class JsonBody {
             EMPTY_VALUES.contains(new String(value, UTF_8).replaceAll("\\s", "")),
             "The field " + prefix + name + " is not supported"));
     children.forEach(JsonBody::rejectUnreadFields);
-  }
-
-  static long parseLong(String name, String text) {
-    try {
-      return Long.parseLong(text);
-    } catch (NumberFormatException e) {
-      throw new InvalidRequestException(name + " must be a 64-bit integer");
-    }
   }
 
   private JsonNode takeNode(String name) {

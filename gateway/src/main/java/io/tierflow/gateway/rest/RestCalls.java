@@ -2,6 +2,7 @@ package io.tierflow.gateway.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.InvalidRequestException;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
@@ -40,7 +41,7 @@ final class RestCalls {
   }
 
   static long getPathKey(HttpCall call) {
-    return JsonBody.parseLong("The key in the path", call.getPathParameter(0));
+    return Checks.parseLong("The key in the path", call.getPathParameter(0));
   }
 
   static Consumer<CallResult> createResponder(

@@ -1,7 +1,6 @@
 package io.tierflow.gateway.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.Commands;
@@ -14,13 +13,12 @@ import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.util.List;
 import java.util.function.Function;
 
 /** The REST endpoints that read. All of them see committed, current state. */
-final class RestQueries {
+public final class RestQueries {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 1000;
 
@@ -52,12 +50,25 @@ final class RestQueries {
   List<HttpRoute> createRoutes() {
     return List.of(
         RestCalls.createRoute("GET", "/topology", this::getTopology),
-        RestCalls.createRoute("GET", "/process-instances/{}", this::getInstance),
-        RestCalls.createRoute("POST", "/process-instances/search", this::searchInstances),
-        RestCalls.createRoute(
-            "POST", "/incidents/search", call -> searchRecords(call, RecordKind.INCIDENT)),
-        RestCalls.createRoute(
-            "POST", "/user-tasks/search", call -> searchRecords(call, RecordKind.USER_TASK)));
+        createRoute(
+            "GET", "/process-instances/{}", call -> getInstance(RestCalls.getPathKey(call))),
+        createRoute("POST", "/process-instances/search", call -> searchInstances(call.getBody())),
+        createRoute("POST", "/incidents/search", call -> searchIncidents(call.getBody())),
+        createRoute(
+            "POST",
+            "/user-tasks/search",
+            call -> searchRecords(call.getBody(), RecordKind.USER_TASK)));
+  }
+
+  private HttpRoute createRoute(String method, String path, Function<HttpCall, JsonQuery> parser) {
+    return RestCalls.createRoute(
+        method,
+        path,
+        call -> {
+          JsonQuery query = parser.apply(call);
+          query.submit(
+              api, RestCalls.getOptions(call), RestCalls.createResponder(call, query.view()));
+        });
   }
 
   private void getTopology(HttpCall call) {
@@ -66,28 +77,32 @@ final class RestQueries {
         failure -> RestCalls.sendFailure(call, failure));
   }
 
-  private void getInstance(HttpCall call) {
-    submitQuery(
-        call,
-        Commands.getInstance(RestCalls.getPathKey(call)),
+  public static JsonQuery getInstance(long instanceKey) {
+    return new JsonQuery(
+        Commands.getInstance(instanceKey),
+        false,
         response -> RestViews.describeInstance(response.getInstance()));
   }
 
-  private void searchInstances(HttpCall call) {
-    JsonBody body = new JsonBody(call.getBody());
+  public static JsonQuery searchInstances(byte[] document) {
+    JsonBody body = new JsonBody(document);
     String correlationKey = body.takeObject("filter").takeCondition("correlationKey");
     int limit = takeLimit(body.takeObject("page"));
     body.rejectUnreadFields();
-    submitQuery(
-        call,
+    return new JsonQuery(
         Commands.findInstances(correlationKey, limit),
+        false,
         response ->
             RestViews.describePage(
                 response.getPage(), response.getPage().getInstanceKeysCount() >= limit));
   }
 
-  private void searchRecords(HttpCall call, RecordKind kind) {
-    JsonBody body = new JsonBody(call.getBody());
+  public static JsonQuery searchIncidents(byte[] document) {
+    return searchRecords(document, RecordKind.INCIDENT);
+  }
+
+  private static JsonQuery searchRecords(byte[] document, RecordKind kind) {
+    JsonBody body = new JsonBody(document);
     JsonBody filter = body.takeObject("filter");
     JsonBody page = body.takeObject("page");
     String instanceKeyText = filter.takeCondition("processInstanceKey");
@@ -99,18 +114,15 @@ final class RestQueries {
     int limit = takeLimit(page);
     body.rejectUnreadFields();
     if (!instanceKeyText.isEmpty()) {
-      long instanceKey = JsonBody.parseLong("filter.processInstanceKey", instanceKeyText);
+      long instanceKey = Checks.parseLong("filter.processInstanceKey", instanceKeyText);
       // An instance's records are in its slot and have higher keys.
-      submitQuery(
-          call,
+      return new JsonQuery(
           kind.createRequest(Math.max(startKey, instanceKey), MAX_LIMIT),
+          false,
           response -> describeRecords(selectRecords(response.getPage(), instanceKey, limit)));
-    } else {
-      api.listRecords(
-          kind.createRequest(startKey, limit),
-          RestCalls.getOptions(call),
-          RestCalls.createResponder(call, response -> describeRecords(response.getPage())));
     }
+    return new JsonQuery(
+        kind.createRequest(startKey, limit), true, response -> describeRecords(response.getPage()));
   }
 
   private static JsonNode describeRecords(Page page) {
@@ -144,12 +156,5 @@ final class RestQueries {
     int limit = page.hasField("limit") ? page.takeInt("limit") : DEFAULT_LIMIT;
     Checks.require(limit >= 1 && limit <= MAX_LIMIT, "page.limit must be from 1 to " + MAX_LIMIT);
     return limit;
-  }
-
-  private void submitQuery(HttpCall call, Request query, Function<Response, JsonNode> view) {
-    api.submitCommand(
-        query,
-        new CallOptions(RestCalls.getOptions(call).timeoutMillis(), null),
-        RestCalls.createResponder(call, view));
   }
 }

@@ -64,7 +64,7 @@ public final class AccessControl implements ServerInterceptor, HttpFilter {
   private static @Nullable Role getServiceRole(@Nullable String serviceName) {
     return switch (serviceName) {
       case "grpc.health.v1.Health" -> null;
-      case "gateway_protocol.Gateway", "tierflow.v1.Feed" -> Role.CLIENT;
+      case "gateway_protocol.Gateway", "tierflow.v1.Feed", "tierflow.v1.Query" -> Role.CLIENT;
       case null, default -> Role.OPERATOR;
     };
   }

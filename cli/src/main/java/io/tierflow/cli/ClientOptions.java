@@ -1,0 +1,104 @@
+package io.tierflow.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.StringValue;
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyRequest;
+import io.grpc.MethodDescriptor;
+import io.grpc.protobuf.ProtoUtils;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The connection and the output of the commands that use the client API: a picocli mixin. */
+@SuppressWarnings("NullAway.Init") // picocli injects the spec.
+final class ClientOptions {
+  static final long CALL_TIMEOUT_MILLIS = 30_000;
+  static final String INSTANCE_KEY = "processInstanceKey";
+
+  private static final long PROBE_TIMEOUT_MILLIS = 5000;
+
+  /** Keeps every digit of the numbers in variables. */
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
+  @Mixin ConnectionOptions connection = new ConnectionOptions();
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean printsJson;
+
+  static ObjectNode createObject() {
+    return JSON.createObjectNode();
+  }
+
+  static JsonNode parseJson(String text) throws JsonProcessingException {
+    return JSON.readTree(text);
+  }
+
+  <Q, R> R callGateway(MethodDescriptor<Q, R> method, Q request) {
+    return callGateway(method, request, CALL_TIMEOUT_MILLIS);
+  }
+
+  /** Sends the request to only one node, because a repeat after a lost response is a duplicate. */
+  <Q, R> R callGateway(MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+    try (AdminClient client = connectToReadyNode()) {
+      return client.callAnyNode(method, request, timeoutMillis);
+    }
+  }
+
+  /** Calls a method of tierflow.v1.Query. */
+  JsonNode runQuery(String methodName, Object request) throws JsonProcessingException {
+    var marshaller = ProtoUtils.marshaller(StringValue.getDefaultInstance());
+    MethodDescriptor<StringValue, StringValue> method =
+        MethodDescriptor.newBuilder(marshaller, marshaller)
+            .setType(MethodDescriptor.MethodType.UNARY)
+            .setFullMethodName("tierflow.v1.Query/" + methodName)
+            .build();
+    return parseJson(callGateway(method, StringValue.of(request.toString())).getValue());
+  }
+
+  /** Replaces control characters in {@code lines}, so that users' text cannot drive a terminal. */
+  void printResult(JsonNode json, List<String> lines) {
+    PrintWriter output = command.commandLine().getOut();
+    if (printsJson) {
+      output.println(json);
+    } else {
+      lines.forEach(line -> output.println(line.replaceAll("\\p{Cc}", " ")));
+    }
+    output.flush();
+  }
+
+  private AdminClient connectToReadyNode() {
+    List<String> failures = new ArrayList<>();
+    for (String address : connection.addresses) {
+      AdminClient client = connection.openClient(List.of(address));
+      try {
+        client.callAnyNode(
+            GatewayGrpc.getTopologyMethod(),
+            TopologyRequest.getDefaultInstance(),
+            PROBE_TIMEOUT_MILLIS);
+        return client;
+      } catch (CommandException failure) {
+        client.close();
+        failures.add(failure.getMessage());
+      }
+    }
+    throw new CommandException(String.join("\n", failures));
+  }
+}

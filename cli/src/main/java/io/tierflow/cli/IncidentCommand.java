@@ -1,0 +1,110 @@
+package io.tierflow.cli;
+
+import static io.tierflow.cli.ClientOptions.INSTANCE_KEY;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "incident", description = "Lists or resolves incidents.")
+final class IncidentCommand {
+  private static final String INCIDENT_KEY = "incidentKey";
+
+  @Command(name = "list", description = "Lists one page of open incidents, in key order.")
+  void listIncidents(
+      @Option(names = "--instance", paramLabel = "KEY", description = "Only this instance's.")
+          @Nullable String instanceKey,
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              defaultValue = "100",
+              description = "The page size, at most 1000. Default: ${DEFAULT-VALUE}.")
+          int limit,
+      @Option(names = "--after", paramLabel = "CURSOR", description = "From the previous page.")
+          long cursor,
+      @Mixin ClientOptions client)
+      throws IOException {
+    JsonNode page = searchIncidents(client, instanceKey, cursor, limit);
+    List<String> lines = new ArrayList<>();
+    page.path("items").forEach(incident -> lines.add(formatIncident(incident)));
+    JsonNode endCursor = page.path("page").path("endCursor");
+    if (endCursor.isTextual()) {
+      lines.add("For the next page, add --after " + endCursor.asText());
+    }
+    client.printResult(page, lines.isEmpty() ? List.of("No open incidents") : lines);
+  }
+
+  @Command(name = "resolve", description = "Sets any variables, then retries the failed step.")
+  void resolveIncident(
+      @Parameters(paramLabel = "KEY", description = "The incident's key.") long incidentKey,
+      @Option(
+              names = "--retries",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "For a job without retries left. Default: ${DEFAULT-VALUE}.")
+          int retries,
+      @Mixin VariableOptions variableOptions,
+      @Mixin ClientOptions client)
+      throws IOException {
+    String variables = variableOptions.readVariables();
+    // A cursor is the first key of its page.
+    JsonNode incident = searchIncidents(client, null, incidentKey, 1).path("items").path(0);
+    if (!incident.path(INCIDENT_KEY).asText().equals(Long.toString(incidentKey))) {
+      throw new CommandException(
+          "No open incident has the key " + incidentKey + "; see 'tierflow incident list'");
+    }
+    if (!variables.isEmpty()) {
+      client.callGateway(
+          GatewayGrpc.getSetVariablesMethod(),
+          SetVariablesRequest.newBuilder()
+              .setElementInstanceKey(incident.path("elementInstanceKey").asLong())
+              .setVariables(variables)
+              .build());
+    }
+    if (incident.path("errorType").asText().equals("JOB_NO_RETRIES")) {
+      client.callGateway(
+          GatewayGrpc.getUpdateJobRetriesMethod(),
+          UpdateJobRetriesRequest.newBuilder()
+              .setJobKey(incident.path("jobKey").asLong())
+              .setRetries(retries)
+              .build());
+    }
+    client.callGateway(
+        GatewayGrpc.getResolveIncidentMethod(),
+        ResolveIncidentRequest.newBuilder().setIncidentKey(incidentKey).build());
+    client.printResult(
+        ClientOptions.createObject().put(INCIDENT_KEY, Long.toString(incidentKey)),
+        List.of("Resolved incident " + incidentKey));
+  }
+
+  static String formatIncident(JsonNode incident) {
+    return "Incident %s in instance %s, at %s/%s: %s: %s"
+        .formatted(
+            incident.path(INCIDENT_KEY).asText(),
+            incident.path(INSTANCE_KEY).asText(),
+            incident.path("processDefinitionId").asText(),
+            incident.path("elementId").asText(),
+            incident.path("errorType").asText(),
+            incident.path("errorMessage").asText());
+  }
+
+  private static JsonNode searchIncidents(
+      ClientOptions client, @Nullable String instanceKey, long cursor, int limit)
+      throws IOException {
+    ObjectNode search = ClientOptions.createObject();
+    search.putObject("filter").put(INSTANCE_KEY, instanceKey);
+    search.putObject("page").put("after", cursor).put("limit", limit);
+    return client.runQuery("SearchIncidents", search);
+  }
+}
