@@ -122,11 +122,21 @@ public final class ReplicaPlanner {
       }
       Node destination =
           layout.selectNode(group.getGroupId(), ReplicaLayout.getPeers(group, replica));
-      if (destination != null && destination.incomingGroupIds.size() < MAX_REPAIRS_PER_NODE) {
+      if (destination == null || destination.incomingGroupIds.size() >= MAX_REPAIRS_PER_NODE) {
+        continue;
+      }
+      // A disk that still holds an outgoing voter takes a new replica only after the group has run
+      // with one voter less. While the learner is up, its change can finish first instead.
+      if (!hasCommittedReplica(group, destination) || !state.isReplicaUp(replica)) {
         layout.replaceReplica(group, replica, destination);
         return;
       }
     }
+  }
+
+  private static boolean hasCommittedReplica(Group group, Node node) {
+    return group.getCommitted().getReplicasList().stream()
+        .anyMatch(replica -> replica.getDiskId() == node.member.getDiskId());
   }
 
   private boolean mustLeave(ReplicaId replica) {
