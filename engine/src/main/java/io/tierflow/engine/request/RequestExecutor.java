@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Dispatches a request, unless an earlier attempt's response is stored, and answers it. */
 public final class RequestExecutor {
+  private static final long MAX_ISSUE_LEAD_MILLIS = 3_600_000;
+
   private final Execution execution;
   private final RequestRecords records;
   private final GatewayId gateway;
@@ -40,6 +42,15 @@ public final class RequestExecutor {
               Response.Status.REQUEST_EXPIRED,
               "The request was issued at %d, more than %d ms ago"
                   .formatted(request.getIssuedAtMillis(), Limits.REQUEST_RETENTION_MILLIS))
+          .toResponse();
+    }
+    if (request.getIssuedAtMillis() > execution.getTimeMillis() + MAX_ISSUE_LEAD_MILLIS) {
+      // A gateway without a sample of partition time uses its own clock, which may be wrong. The
+      // record would outlive its retention by that error. The response carries the right time.
+      return new Rejection(
+              Response.Status.REQUEST_EXPIRED,
+              "The request was issued at %d, more than %d ms in the future"
+                  .formatted(request.getIssuedAtMillis(), MAX_ISSUE_LEAD_MILLIS))
           .toResponse();
     }
     prefetchTarget();
