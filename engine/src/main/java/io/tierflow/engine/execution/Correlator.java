@@ -79,11 +79,11 @@ public final class Correlator {
         .anyMatch(start -> !channel.getMailbox().isStartLocked(start.getProcessId()));
   }
 
-  /** Registers a subscriber. Repeating this has no effect while it is registered. */
-  public void addSubscriber(SubscriptionAddress address, OpenSubscription open) {
+  /** Registers a subscriber. Returns false, and has no effect, if it is registered. */
+  public boolean addSubscriber(SubscriptionAddress address, OpenSubscription open) {
     Channel channel = getChannel(address);
     if (channel.findSubscriber(address.getKey()) != null) {
-      return;
+      return false;
     }
     InstanceRef.Builder instance = address.getInstance().toBuilder();
     if (instance.getInstanceKey() == channel.getMailbox().getInstanceKey()) {
@@ -97,6 +97,7 @@ public final class Correlator {
             .setCalledInstanceKey(open.getCalledInstanceKey())
             .setWaitStartMillis(open.getWaitStartMillis()));
     requestMatch(channel, address);
+    return true;
   }
 
   /**

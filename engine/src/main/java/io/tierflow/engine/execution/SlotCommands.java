@@ -2,7 +2,9 @@ package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.schema.MessageRecord;
+import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
@@ -11,6 +13,7 @@ import io.tierflow.engine.state.Channel;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
+import java.util.function.LongPredicate;
 
 /** Executes commands from other slots, and carries thrown signals to the slot of their name. */
 public final class SlotCommands {
@@ -24,20 +27,20 @@ public final class SlotCommands {
     SubscriptionAddress address = command.getSubscription();
     Correlator correlator = execution.getCorrelator();
     switch (command.getCommandCase()) {
-      case OPEN -> {
-        correlator.addSubscriber(address, command.getOpen());
-        execution.sendSlotCommand(
-            Keys.getSlot(address.getKey()),
-            SlotCommand.newBuilder().setSubscription(address).setOpened(true));
-      }
-      case OPENED -> execution.getSubscriptions().onOpened(address);
+      case OPEN -> registerSubscriber(address, command.getOpen());
+      case OPENED -> execution.getSubscriptions().onOpened(address, command.getRegistrationKey());
+      case CONFIRMED -> removeOpened(address, key -> key == command.getRegistrationKey());
       case DELIVERY -> execution.getSubscriptions().onDelivery(address, command.getDelivery());
       case ACCEPTED_MESSAGE_KEY -> correlator.onAccepted(address, command.getAcceptedMessageKey());
       case CLOSE_AFTER_MESSAGE_KEY -> {
+        removeOpened(address, _ -> true);
         correlator.removeSubscriber(address, command.getCloseAfterMessageKey());
         acknowledge(address.getKey());
       }
-      case UNKNOWN -> correlator.removeSubscriber(address, 0);
+      case UNKNOWN -> {
+        removeOpened(address, _ -> true);
+        correlator.removeSubscriber(address, 0);
+      }
       case SIGNAL -> {
         publishOnce(command.getSignal());
         acknowledge(command.getSignal().getOutboxId());
@@ -48,6 +51,35 @@ public final class SlotCommands {
               .outbox()
               .remove(execution.getTransaction(), command.getSettledOutboxId());
       case COMMAND_NOT_SET -> {}
+    }
+  }
+
+  /**
+   * An open that arrives after its close recreates the subscriber, and nothing else would remove
+   * it. So the acknowledgement stays in the outbox until the instance has answered. A delivery
+   * replaces it there, because a delivery gets the same answer if the subscription has ended.
+   */
+  private void registerSubscriber(SubscriptionAddress address, OpenSubscription open) {
+    int instanceSlot = Keys.getSlot(address.getKey());
+    SlotCommand.Builder opened = SlotCommand.newBuilder().setSubscription(address).setOpened(true);
+    if (!execution.getCorrelator().addSubscriber(address, open)) {
+      execution.sendSlotCommand(instanceSlot, opened);
+      return;
+    }
+    Transaction transaction = execution.getTransaction();
+    opened.setRegistrationKey(transaction.generateKey());
+    OutboxRecord entry =
+        OutboxRecord.newBuilder().setTargetSlot(instanceSlot).setCommand(opened).build();
+    execution.getServices().outbox().put(transaction, address.getKey(), entry);
+  }
+
+  private void removeOpened(SubscriptionAddress address, LongPredicate matchesRegistration) {
+    Outbox outbox = execution.getServices().outbox();
+    OutboxRecord entry = outbox.find(execution.getTransaction(), address.getKey());
+    if (entry != null
+        && entry.getCommand().hasOpened()
+        && matchesRegistration.test(entry.getCommand().getRegistrationKey())) {
+      outbox.remove(execution.getTransaction(), address.getKey());
     }
   }
 

@@ -70,17 +70,24 @@ public final class Subscriptions {
   }
 
   /** Settles the open, or removes the subscriber that a late duplicate of it has recreated. */
-  public void onOpened(SubscriptionAddress address) {
+  public void onOpened(SubscriptionAddress address, long registrationKey) {
     Outbox outbox = execution.getServices().outbox();
     OutboxRecord entry = outbox.find(execution.getTransaction(), address.getKey());
     if (entry != null && entry.getCommand().hasOpen()) {
       outbox.remove(execution.getTransaction(), address.getKey());
-      return;
+    } else {
+      Instance instance = execution.getState().findInstance(address.getInstance());
+      if (instance == null || instance.findSubscription(address.getKey()) == null) {
+        answerUnknown(address);
+        return;
+      }
     }
-    Instance instance = execution.getState().findInstance(address.getInstance());
-    if (instance == null || instance.findSubscription(address.getKey()) == null) {
-      answerUnknown(address);
-    }
+    execution.sendSlotCommand(
+        getChannelSlot(address),
+        SlotCommand.newBuilder()
+            .setSubscription(address)
+            .setConfirmed(true)
+            .setRegistrationKey(registrationKey));
   }
 
   void open(Element owner, FlowNode event, String name, String correlationKey) {
