@@ -143,6 +143,15 @@ final class Scenario {
     return waitForResult(responses);
   }
 
+  void addNode(Machine machine) {
+    ControlRequest.Builder request = ControlRequest.newBuilder();
+    request
+        .getAddNodeBuilder()
+        .setNodeId(machine.getNodeId())
+        .setClusterAddress(ClusterSettings.getClusterAddress(machine.getNodeId()));
+    submitOperation(request);
+  }
+
   void startResize(int partitionCount) {
     submitOperation(
         ControlRequest.newBuilder()

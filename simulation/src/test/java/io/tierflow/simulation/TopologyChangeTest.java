@@ -14,7 +14,6 @@ import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
-import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import java.time.Duration;
@@ -137,12 +136,7 @@ class TopologyChangeTest {
     Machine added = scenario.cluster.addMachine();
     added.start();
 
-    scenario.submitOperation(
-        ControlRequest.newBuilder()
-            .setAddNode(
-                ControlRequest.AddNode.newBuilder()
-                    .setNodeId(3)
-                    .setClusterAddress(ClusterSettings.getClusterAddress(3))));
+    scenario.addNode(added);
     scenario.writeRegister(added, registerKey, 1);
     scenario.runForMillis(1_000);
     ControlResponse removal =
@@ -154,6 +148,35 @@ class TopologyChangeTest {
         .extracting(Member::getNodeId)
         .containsExactly(1, 2, 3);
     assertThat(added.getNode().getReplicas()).hasSize(4);
+  }
+
+  @Test
+  void reversedDrainNeverLeavesAGroupWithTwoVoters() {
+    Scenario scenario = new Scenario(1, 4, 1).startLoad(10);
+    Machine outgoing = scenario.getFollowers(1).getFirst();
+    Machine incoming =
+        scenario.cluster.getMachines().stream()
+            .filter(machine -> machine.getNode().findReplica(1) == null)
+            .findFirst()
+            .orElseThrow();
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope ->
+            envelope.getRaft().getGroupId() == 1
+                && envelope.getRaft().getReceiver().getNodeId() == incoming.getNodeId());
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(outgoing.getNodeId()));
+    scenario.runForMillis(1_000);
+    scenario.addNode(outgoing);
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(incoming.getNodeId()));
+
+    for (int step = 0; step < 1_000; step++) {
+      if (step == 100) {
+        scenario.network.removeFilter(filter);
+      }
+      assertThat(scenario.getFollowers(1)).hasSizeGreaterThanOrEqualTo(2);
+      scenario.runForMillis(10);
+    }
+    scenario.finishAndVerify();
+    assertThat(incoming.getNode().getReplicas()).isEmpty();
   }
 
   @Test
