@@ -59,7 +59,7 @@ public final class Counters {
     slowJobCount += other.slowJobCount;
   }
 
-  boolean isWithinLatencyLimit() {
+  public boolean isWithinLatencyLimit() {
     return requestCount > 0
         && slowRequestCount * 100 <= requestCount
         && slowJobCount * 100 <= jobCount;

@@ -39,14 +39,22 @@ public record StepReport(
     @Nullable Double generatorCpuMicrosPerMessage,
     List<Second> timeline) {
 
-  /** The work that was scheduled in one second of the window. */
+  /**
+   * The work that was scheduled in one second of the window.
+   *
+   * @param startEpochMillis relates the second to faults that are injected from outside
+   * @param withinLatencyLimit whether p99 of requests and of message to job is at most 50 ms
+   */
   public record Second(
       int second,
+      long startEpochMillis,
       long messages,
       long refusals,
       long errors,
       double maxWaitMs,
-      double maxFailoverWaitMs) {}
+      double maxFailoverWaitMs,
+      boolean withinLatencyLimit,
+      long timedOutJobs) {}
 
   /**
    * The raw results of a window.
@@ -89,17 +97,22 @@ public record StepReport(
     }
 
     private List<Second> listSeconds(Timeline timeline) {
+      long startEpochMillis =
+          System.currentTimeMillis() - (System.nanoTime() - startNanos) / 1_000_000;
       return IntStream.range(0, (int) ((endNanos - startNanos) / Timeline.SECOND_NANOS))
           .mapToObj(second -> {
             long fromNanos = startNanos + second * Timeline.SECOND_NANOS;
             Counters sum = timeline.sumInterval(fromNanos, fromNanos + Timeline.SECOND_NANOS);
             return new Second(
                 second,
+                startEpochMillis + second * 1000L,
                 sum.getMessageCount(),
                 sum.getRefusalCount(),
                 sum.getErrorCount(),
                 sum.getMaxWaitMs(),
-                sum.getMaxFailoverWaitMs());
+                sum.getMaxFailoverWaitMs(),
+                sum.isWithinLatencyLimit(),
+                sum.getTimedOutJobCount());
           })
           .toList();
     }
