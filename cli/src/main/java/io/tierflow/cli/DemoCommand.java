@@ -39,6 +39,12 @@ final class DemoCommand implements Callable<Integer> {
       description = "The first of 30 ports. Default: 26600.")
   int basePort = 26_600;
 
+  @Option(
+      names = "--hold",
+      paramLabel = "SECONDS",
+      description = "Keep the load running this long after the resize, to explore the console.")
+  int holdSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("tierflow-demo-");
@@ -51,6 +57,15 @@ final class DemoCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteCluster(cluster, directory)));
     printLine("Starting 3 nodes with 4 partitions");
     cluster.start();
+    ClusterUnderTest faults = new LocalClusterUnderTest(cluster);
+    int consoleNodeId = (faults.readStatus().partitions().getFirst().recordedLeader() + 1) % 3;
+    printLine(
+        "Watch it in the console: http://%s/"
+            .formatted(
+                cluster
+                    .getNode(consoleNodeId)
+                    .readConfig()
+                    .getAdvertisedAddress(Setting.HTTP_PORT)));
     LoadSettings settings =
         new LoadSettings(
             cluster.getAddresses(),
@@ -70,10 +85,13 @@ final class DemoCommand implements Callable<Integer> {
       printLine("Running shipments at %.0f messages/s".formatted(SCALE * 30_000));
       run.setScale(SCALE);
       run.holdLoad("load", STEP_DURATION.multipliedBy(2));
-      ClusterUnderTest faults = new LocalClusterUnderTest(cluster);
-      killLeader(run, faults);
+      killLeader(run, faults, consoleNodeId);
       cluster.start();
       addPartitions(run, faults);
+      if (holdSeconds > 0) {
+        printLine("Running shipments for another %d s".formatted(holdSeconds));
+        run.holdLoad("hold", Duration.ofSeconds(holdSeconds));
+      }
       printLine("Ending all shipments and checking the history");
       run.pauseAndSettle();
       Verdict verdict = run.drainAndVerify();
@@ -82,17 +100,29 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private void killLeader(LoadRun run, ClusterUnderTest faults)
+  private void killLeader(LoadRun run, ClusterUnderTest faults, int consoleNodeId)
       throws IOException, InterruptedException {
-    int leaderId = faults.readStatus().partitions().getFirst().recordedLeader();
-    printLine("Killing node %d, the leader of partition 1, with SIGKILL".formatted(leaderId));
+    List<ClusterStatus.Partition> partitions = faults.readStatus().partitions();
+    ClusterStatus.Partition partition =
+        partitions.stream()
+            .filter(each -> each.recordedLeader() != consoleNodeId)
+            .findFirst()
+            .orElse(partitions.getFirst());
+    int leaderId = partition.recordedLeader();
+    printLine(
+        "Killing node %d, the leader of partition %d, with SIGKILL"
+            .formatted(leaderId, partition.id()));
     long faultNanos = System.nanoTime();
     faults.killNodes(List.of(leaderId));
     run.holdLoad("failover", STEP_DURATION);
     printLine(
         "  Node %d took over. The slowest request waited %s ms. Restarting node %d"
             .formatted(
-                faults.readStatus().partitions().getFirst().recordedLeader(),
+                faults
+                    .readStatus()
+                    .partitions()
+                    .get(partitions.indexOf(partition))
+                    .recordedLeader(),
                 Reports.formatValue(
                     run.getTimeline().sumInterval(faultNanos, System.nanoTime()).getMaxWaitMs()),
                 leaderId));

@@ -1,13 +1,17 @@
 package io.tierflow.cli;
 
+import io.camunda.client.CamundaClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -15,6 +19,8 @@ import java.util.stream.IntStream;
 final class TestCluster implements AutoCloseable {
   /** The outcome of one run of the command line. */
   record CommandResult(int exitCode, String output, String errorOutput) {}
+
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final int PORT_COUNT = 100;
 
@@ -70,6 +76,24 @@ final class TestCluster implements AutoCloseable {
             .setErr(new PrintWriter(errorOutput, true))
             .execute(arguments);
     return new CommandResult(exitCode, output.toString(), errorOutput.toString());
+  }
+
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new AssertionError("Timeout while waiting until " + description);
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  CamundaClient openClient(int nodeId) {
+    return CamundaClient.newClientBuilder()
+        .grpcAddress(URI.create("http://127.0.0.1:" + getGrpcPort(nodeId)))
+        .preferRestOverGrpc(false)
+        .defaultRequestTimeout(TIMEOUT)
+        .build();
   }
 
   String getAddressList() {

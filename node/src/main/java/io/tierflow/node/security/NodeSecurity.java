@@ -15,10 +15,17 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +54,7 @@ public record NodeSecurity(
       Path directory = Path.of(config.getString(Setting.SECURITY_DIR));
       try {
         return readDirectory(directory);
-      } catch (IOException | CertificateException | IllegalArgumentException failure) {
+      } catch (IOException | GeneralSecurityException | IllegalArgumentException failure) {
         throw new ConfigException(
             "Cannot use the security-dir %s: %s. 'tierflow certificates' generates its files"
                 .formatted(directory, failure));
@@ -64,20 +71,49 @@ public record NodeSecurity(
     return null;
   }
 
-  public static X509Certificate readCertificate(Path file)
+  /** Returns the one or more certificates of a PEM file. */
+  public static List<X509Certificate> readCertificates(Path file)
       throws IOException, CertificateException {
     try (InputStream input = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      List<X509Certificate> certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (certificates.isEmpty()) {
+        throw new CertificateException(file + " has no certificate");
+      }
+      return certificates;
     }
   }
 
+  /** A node that its peers would reject fails at its start, where the cause is visible. */
+  private static X509Certificate validateChain(Path directory)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> chain = readCertificates(directory.resolve(CERTIFICATE_FILE_NAME));
+    PKIXParameters parameters =
+        new PKIXParameters(
+            readCertificates(directory.resolve(CA_FILE_NAME)).stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()));
+    parameters.setRevocationEnabled(false);
+    try {
+      CertPathValidator.getInstance("PKIX")
+          .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
+    } catch (CertPathValidatorException failure) {
+      throw new CertificateException(
+          "%s has expired or was not issued by %s (%s)"
+              .formatted(CERTIFICATE_FILE_NAME, CA_FILE_NAME, failure.getMessage()),
+          failure);
+    }
+    return chain.getFirst();
+  }
+
   private static NodeSecurity readDirectory(Path directory)
-      throws IOException, CertificateException {
+      throws IOException, GeneralSecurityException {
     File authority = directory.resolve(CA_FILE_NAME).toFile();
     File chain = directory.resolve(CERTIFICATE_FILE_NAME).toFile();
     File key = directory.resolve(KEY_FILE_NAME).toFile();
-    X509Certificate certificate = readCertificate(chain.toPath());
-    certificate.checkValidity();
+    X509Certificate certificate = validateChain(directory);
     return new NodeSecurity(
         new TlsContexts(
             SslContextBuilder.forServer(chain, key)

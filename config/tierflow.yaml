@@ -1,0 +1,69 @@
+# The settings of a Tierflow node, with their defaults: tierflow node start --config FILE
+# Flags and TIERFLOW_NODE_* variables override this file. An unknown setting is an error.
+# Remove the '#' before a setting to change it.
+
+# This node's id, unique in the cluster. (N)
+#id: 0
+
+# The directory for the log and the state. (DIR)
+#data-dir: data
+
+# The address that all three listeners bind to. (HOST)
+#host: 127.0.0.1
+
+# The name by which clients and nodes reach this node. Default: host. (HOST)
+#advertised-host:
+
+# The port for gRPC clients and operator commands. (PORT)
+#grpc-port: 26500
+
+# The port for REST, the console and metrics. (PORT)
+#http-port: 26501
+
+# The port for traffic between nodes. (PORT)
+#cluster-port: 26502
+
+# The cluster addresses of the initial members, the same on every node. Default: this node alone. (ID=HOST:PORT,...)
+#members:
+
+# The certificates and tokens from 'tierflow certificates'. Turns TLS on for all ports. (DIR)
+#security-dir:
+
+# Allow a host beyond loopback without security-dir. Only for a trusted network. (true|false)
+#insecure: false
+
+# The failure domain. Replicas are spread over zones. (NAME)
+#zone:
+
+# The partition count of a new cluster. Ignored afterwards. (N)
+#partitions: 4
+
+# The replication factor of a new cluster. Default: 3, or all of fewer nodes. (N)
+#replicas:
+
+# The off-heap memory for state: caches, indexes and write buffers. (SIZE)
+#state-memory: 1GiB
+
+# How much log is kept for replicas that fall behind. (SIZE)
+#log-retention: 1GiB
+
+# Below this free space, new instances and messages are refused. (SIZE)
+#min-free-disk: 1GiB
+
+# The silence after which followers replace their leader. (TIME)
+#election-timeout: 450ms
+
+# The shortest time between two batches. An idle node does not wait. (TIME)
+#batch-interval: 2ms
+
+# How long a node is down before its replicas are replaced. (TIME)
+#replace-after: 5m
+
+# Bytes per second of all slot moves that write to one node. (SIZE)
+#move-rate: 48MiB
+
+# Bytes per second of all snapshots that this node sends. (SIZE)
+#snapshot-rate: 64MiB
+
+# Trust the disk after a restart. Unsafe if a disk is ever restored. (true|false)
+#plain-restarts: false
