@@ -49,5 +49,11 @@
       <groupId>io.grpc</groupId>
       <artifactId>grpc-services</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <!-- Netty uses it when present: a third of the JDK's CPU per handshake. See journal/security.md. -->
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>
