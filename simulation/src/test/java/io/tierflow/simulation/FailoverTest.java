@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.JobEvent;
@@ -287,6 +288,38 @@ class FailoverTest {
     scenario.workload.startArrivals(List.of(CaseType.MESSAGE_STREAM), 30);
     scenario.runForMillis(3_000);
     scenario.finishAndVerify();
+  }
+
+  @Test
+  void messageOutlivesItsTimeToLiveWhileTheOpenIsDelayed() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    Machine gateway = scenario.cluster.getMachine(0);
+    SimulatedNetwork.Filter loss = scenario.dropMessages(Envelope::hasSlotCommands);
+    Request.Builder creation =
+        Commands.createInstance("child", Commands.createVariables("").put("key", "parcel"));
+    List<CallResult> created = new ArrayList<>();
+    // The instance is in the other half of the slots, and so in the other partition.
+    Request request =
+        creation
+            .setSlot((Slots.getSlotOfCorrelationKey("parcel") + Slots.COUNT / 2) % Slots.COUNT)
+            .build();
+    gateway
+        .getNode()
+        .loop()
+        .execute(
+            () -> gateway.getNode().core().getGateway().submit(request, 5_000, null, created::add));
+    Request.Builder query =
+        Commands.getInstance(
+            scenario.waitForResult(created).response().getInstance().getInstanceKey());
+    scenario.callGateway(
+        gateway, Commands.publishMessage("event", "parcel", 1_000, Commands.createVariables("")));
+
+    scenario.runForMillis(200_000);
+    assertThat(scenario.callGateway(gateway, query).outcome()).isEqualTo(Outcome.OK);
+    scenario.network.removeFilter(loss);
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.callGateway(gateway, query).outcome()).isEqualTo(Outcome.NOT_FOUND);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tierflow.simulation.workload.Workload;
 import io.tierflow.simulation.workload.Workload.CaseType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -44,9 +45,16 @@ final class RandomSimulation {
     faultTypes =
         selectSubset(FaultType.values(), random.nextDouble(random.nextBoolean() ? 0.15 : 0.5));
     faultTypes.addAll(requiredFaultTypes);
+    if (faultTypes.contains(FaultType.TIME_LEAP)) {
+      // A duplicate that arrives after the request retention is beyond every guarantee.
+      faultTypes.removeIf(FaultType.DUPLICATION::equals);
+    }
     caseTypes = selectSubset(CaseType.values(), 0.5);
     cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(random));
-    workload = new Workload(cluster, !faultTypes.contains(FaultType.CLOCK_SKEW));
+    workload =
+        new Workload(
+            cluster,
+            Collections.disjoint(faultTypes, List.of(FaultType.CLOCK_SKEW, FaultType.TIME_LEAP)));
     faults = new FaultInjector(cluster);
     LOG.info("Seed {}: {}, {}, {}", seed, faultTypes, caseTypes, cluster.getSettings());
   }

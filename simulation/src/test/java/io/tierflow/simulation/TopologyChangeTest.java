@@ -16,12 +16,14 @@ import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Workload.CaseType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +87,65 @@ class TopologyChangeTest {
     }
     scenario.runForMillis(20_000);
     scenario.finishAndVerify();
+  }
+
+  @Test
+  void chunksOfAnEarlierAttemptDoNotDisturbALaterOne() {
+    Scenario scenario = new Scenario(1, 3, 1).startLoad(20);
+    List<Envelope> oldChunks = new ArrayList<>();
+    SimulatedNetwork.Filter recorder =
+        scenario.dropMessages(
+            envelope -> envelope.getHandoff().hasChunk() && oldChunks.add(envelope));
+    scenario.startResize(2);
+    scenario.runForMillis(1_000);
+    Machine source = scenario.getLeader(1);
+    source.stop(Termination.KILL);
+    source.start();
+    scenario.network.removeFilter(recorder);
+
+    scenario.network.addFilter((_, toNodeId, envelope) -> {
+      if (envelope.getHandoff().hasChunk()) {
+        oldChunks.forEach(
+            old -> scenario.deliverMessage(source, scenario.cluster.getMachine(toNodeId), old));
+      }
+      return SimulatedNetwork.Filter.PASS;
+    });
+    long moveEpoch = oldChunks.getFirst().getHandoff().getChunk().getAttempt().getMoveEpoch();
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.cluster.getNewestMetadata().getSlotMapList())
+        .anyMatch(assignment -> assignment.getEpoch() == moveEpoch);
+    scenario.finishAndVerify();
+    assertEvenSlotCounts(scenario, 2);
+  }
+
+  @Test
+  void deploymentsDuringAMoveReachTheTargetBeforeItsSlots() {
+    Scenario scenario = new Scenario(1, 6, 2).startLoad(5);
+    List<Envelope> acks = new ArrayList<>();
+    SimulatedNetwork.Filter ackLoss =
+        scenario.dropMessages(envelope -> envelope.getHandoff().hasAck() && acks.add(envelope));
+    scenario.startResize(1);
+    scenario.runForMillis(500);
+    int sourceId = acks.getFirst().getHandoff().getToPartitionId();
+    Machine target = scenario.getLeader(sourceId == 1 ? 2 : 1);
+    SimulatedNetwork.Filter deploymentLoss =
+        (_, toNodeId, envelope) ->
+            toNodeId == target.getNodeId() && envelope.getControl().hasDeploymentChunk()
+                ? SimulatedNetwork.Filter.DROP
+                : SimulatedNetwork.Filter.PASS;
+    scenario.network.addFilter(deploymentLoss);
+    long movedEpoch = scenario.cluster.getNewestMetadata().getMoves(0).getEpoch();
+    IntStream.range(0, 4).forEach(_ -> scenario.workload.startCase(CaseType.DEPLOYMENT));
+    scenario.runForMillis(500);
+    scenario.network.removeFilter(ackLoss);
+    scenario.runForMillis(3_000);
+
+    assertThat(scenario.cluster.getNewestMetadata().getSlotMapList())
+        .noneMatch(assignment -> assignment.getEpoch() == movedEpoch);
+    scenario.network.removeFilter(deploymentLoss);
+    scenario.finishAndVerify();
+    assertEvenSlotCounts(scenario, 1);
   }
 
   @Test

@@ -12,6 +12,7 @@ public final class Scheduler {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long nowNanos;
+  private long wallClockLeapMillis;
   private long nextSequence;
   private long eventCount;
   private long traceHash;
@@ -28,6 +29,15 @@ public final class Scheduler {
   /** Returns the true time since the start of the run. */
   public long getNowNanos() {
     return nowNanos;
+  }
+
+  /** Advances the true time of day and all wall clocks at once. Monotonic clocks do not notice. */
+  public void leapWallClocks(Duration leap) {
+    wallClockLeapMillis += leap.toMillis();
+  }
+
+  public long getWallClockLeapMillis() {
+    return wallClockLeapMillis;
   }
 
   public long getEventCount() {

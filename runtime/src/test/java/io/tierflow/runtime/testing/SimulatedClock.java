@@ -16,7 +16,7 @@ public final class SimulatedClock {
   }
 
   public static long getTrueWallClockMillis(Scheduler scheduler) {
-    return START_MILLIS + scheduler.getNowNanos() / 1_000_000;
+    return START_MILLIS + scheduler.getWallClockLeapMillis() + scheduler.getNowNanos() / 1_000_000;
   }
 
   /** Sets the speed of the wall clock and the monotonic clock; 1.01 runs 1% fast. */
@@ -32,7 +32,10 @@ public final class SimulatedClock {
   }
 
   public long getWallClockMillis() {
-    return START_MILLIS + getElapsedNanos() / 1_000_000 + wallOffsetMillis;
+    return START_MILLIS
+        + scheduler.getWallClockLeapMillis()
+        + getElapsedNanos() / 1_000_000
+        + wallOffsetMillis;
   }
 
   long getElapsedNanos() {

@@ -156,12 +156,6 @@ public final class SimulatedCluster {
     return duplicatedMessages;
   }
 
-  /** Advances all wall clocks together, after which the true time is no reference any more. */
-  public void setAllClockSkews(Duration skew) {
-    observers.removeIf(PartitionTimeInvariant.class::isInstance);
-    machines.forEach(machine -> machine.getClock().setSkewMillis(skew.toMillis()));
-  }
-
   public void addObserver(ClusterObserver observer) {
     observers.add(observer);
   }

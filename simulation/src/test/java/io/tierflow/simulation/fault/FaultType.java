@@ -25,6 +25,7 @@ public enum FaultType {
   LOOP_STALL(ProcessFaults::stallLoop),
   CLOCK_SKEW(ProcessFaults::skewClock),
   CLOCK_DRIFT(ProcessFaults::driftClock),
+  TIME_LEAP(ProcessFaults::leapTime),
   SLOW_DISK(DiskFaults::slowDisk),
   DISK_STALL(DiskFaults::stallDisk),
   FULL_DISK(DiskFaults::fillDisk),

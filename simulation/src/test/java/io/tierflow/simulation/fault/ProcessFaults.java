@@ -2,11 +2,13 @@ package io.tierflow.simulation.fault;
 
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -16,6 +18,9 @@ final class ProcessFaults {
   private static final List<Long> MAX_SKEWS_MILLIS =
       List.of(900L, 10_000L, 7_200_000L, 400 * 86_400_000L);
   private static final Latency TRIGGER_DELAY = Latency.ofMicros(0, 5_000);
+
+  /** Below the TTL of the workload's buffered messages. */
+  private static final long MAX_TOTAL_LEAP_MILLIS = 1_500_000;
 
   private ProcessFaults() {}
 
@@ -158,6 +163,15 @@ final class ProcessFaults {
             machine.getClock().setSkewMillis(0);
           }
         });
+  }
+
+  /** Lets request records and messages expire while calls and commands are still in flight. */
+  static void leapTime(FaultInjector injector) {
+    Scheduler scheduler = injector.cluster.getScheduler();
+    long leapMillis = injector.random.nextLong(100_000, 800_000);
+    if (scheduler.getWallClockLeapMillis() + leapMillis <= MAX_TOTAL_LEAP_MILLIS) {
+      scheduler.leapWallClocks(Duration.ofMillis(leapMillis));
+    }
   }
 
   static void driftClock(FaultInjector injector) {

@@ -6,6 +6,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -24,12 +25,11 @@ public final class LeakCheck {
 
   /** Steps all wall clocks forward, so it must be the last part of a run. */
   public static void verifyCleanup(SimulatedCluster cluster, Duration timeout) {
+    Scheduler scheduler = cluster.getScheduler();
     // A purge that finds the watermark behind is repeated minutes later, so one step is not enough.
-    for (int step = 1; step <= STEP_COUNT; step++) {
-      Duration skew = CLOCK_STEP.multipliedBy(step);
-      cluster
-          .getScheduler()
-          .schedule(STEP_INTERVAL.multipliedBy(step - 1), () -> cluster.setAllClockSkews(skew));
+    for (int step = 0; step < STEP_COUNT; step++) {
+      scheduler.schedule(
+          STEP_INTERVAL.multipliedBy(step), () -> scheduler.leapWallClocks(CLOCK_STEP));
     }
     cluster.waitUntilEmpty("the cleanup", () -> findRecords(cluster), timeout);
   }

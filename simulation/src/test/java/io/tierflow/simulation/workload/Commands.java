@@ -28,7 +28,7 @@ public final class Commands {
 
   private Commands() {}
 
-  static ObjectNode createVariables(String caseId) {
+  public static ObjectNode createVariables(String caseId) {
     return JSON.createObjectNode().put("id", caseId);
   }
 
@@ -44,7 +44,7 @@ public final class Commands {
     return array.valueStream().map(JsonNode::asInt).toList();
   }
 
-  static Request.Builder createInstance(String processId, ObjectNode variables) {
+  public static Request.Builder createInstance(String processId, ObjectNode variables) {
     return Request.newBuilder()
         .setCreateInstance(
             CreateInstance.newBuilder()
@@ -53,7 +53,7 @@ public final class Commands {
                 .setVariables(toBytes(variables)));
   }
 
-  static Request.Builder publishMessage(
+  public static Request.Builder publishMessage(
       String name, String correlationKey, long timeToLiveMillis, ObjectNode variables) {
     return Request.newBuilder()
         .setPublishMessage(
