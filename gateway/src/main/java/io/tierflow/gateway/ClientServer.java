@@ -10,6 +10,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,6 +27,7 @@ import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
 import io.tierflow.protocol.Limits;
 import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.WakeUpPacer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -67,7 +69,7 @@ public final class ClientServer {
         new MultiThreadIoEventLoopGroup(
             settings.threadCount(),
             new DefaultThreadFactory("gateway-io", true),
-            EpollIoHandler.newFactory());
+            EpollIoHandler.newFactory(0, ClientServer::createSelectStrategy));
     bridge = new CoreBridge(core, context.loop(), ioThreads);
     ClientApi api = new ClientApi(bridge, processCache, context.backgroundPool());
     Deployer deployer = new Deployer(processCache, context.backgroundPool(), control::submit);
@@ -125,6 +127,17 @@ public final class ClientServer {
               .formatted(listener, Throwables.getRootCause(e).getMessage()),
           e);
     }
+  }
+
+  private static SelectStrategy createSelectStrategy() {
+    WakeUpPacer pacer = new WakeUpPacer();
+    return (pollNow, hasTasks) -> {
+      if (hasTasks) {
+        return pollNow.get();
+      }
+      pacer.pauseIfBusy();
+      return SelectStrategy.SELECT;
+    };
   }
 
   public int getGrpcPort() {

@@ -14,6 +14,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.WakeUpPacer;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -116,6 +117,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Netty checks its own quantum only after every 64th task, which is too late for long tasks. */
   private static final class IoLoop extends SingleThreadIoEventLoop {
+    private final WakeUpPacer pacer = new WakeUpPacer();
     private long quantumEndNanos;
     private boolean firstTask;
 
@@ -128,6 +130,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     protected int runIo() {
+      if (!hasTasks()) {
+        pacer.pauseIfBusy();
+      }
       firstTask = true;
       return super.runIo();
     }
