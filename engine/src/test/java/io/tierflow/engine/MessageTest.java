@@ -12,6 +12,7 @@ import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -204,6 +205,27 @@ class MessageTest extends EngineFixture {
     client.deploy(createProcess("orders", connect(START, createTask("work"))));
     client.publish("order", "", TTL, "");
     assertThat(client.activateJobs("work")).hasSize(2);
+  }
+
+  @Test
+  void emptyKeyStartsEachInstanceOnceInAnySlot() {
+    client.deploy(createOrderProcess("work"));
+    cluster.lossProbability = 0.5;
+    cluster.maxDelayMillis = 200;
+    for (int number = 0; number < 40; number++) {
+      client.publish("order", "", 0, "{'number':" + number + "}");
+      cluster.restartPartition(number % 2);
+    }
+    cluster.runFor(5_000);
+    cluster.lossProbability = 0;
+    cluster.maxDelayMillis = 0;
+    cluster.runFor(60_000);
+    List<LeasedJob> jobs = client.activateJobs("work");
+    assertThat(jobs).map(LeasedJob::getVariables).hasSize(40).doesNotHaveDuplicates();
+    assertThat(jobs.stream().map(job -> Keys.getSlot(job.getInstanceKey())).distinct())
+        .hasSizeGreaterThan(30);
+    jobs.forEach(job -> client.completeJob(job, ""));
+    cluster.assertNoRecordRemains();
   }
 
   @Test

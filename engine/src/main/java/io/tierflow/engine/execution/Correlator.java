@@ -27,6 +27,9 @@ import java.util.List;
  * Changes only queue a group for matching, so that delivering never recurses.
  */
 public final class Correlator {
+  /** Bounds the search for an older message, which would be quadratic in a fan-out. */
+  private static final int MAX_COMPARED_REQUESTS = 16;
+
   private final Execution execution;
   private final Deque<MatchRequest> requests = new ArrayDeque<>();
 
@@ -34,6 +37,9 @@ public final class Correlator {
   private long publishedKey;
 
   private long startedInstanceKey;
+
+  /** Set if the response names the started instance, which must then be in this slot. */
+  private boolean startsLocally;
 
   /** {@code subscriberKey} restricts the matching of a signal group to one subscriber, unless 0. */
   private record MatchRequest(Channel channel, GroupRecord.Builder group, long subscriberKey) {}
@@ -66,6 +72,10 @@ public final class Correlator {
       requests.add(new MatchRequest(channel, group, 0));
     }
     return publishedKey;
+  }
+
+  public void requireLocalStart() {
+    startsLocally = true;
   }
 
   /** Returns the instance that the published message has started, or 0. */
@@ -164,6 +174,10 @@ public final class Correlator {
   private boolean matchMessages(Channel channel, GroupRecord.Builder group) {
     Deliveries deliveries = new Deliveries(execution, channel, group);
     while (group.getFirstSubscriberKey() != 0) {
+      if (!requests.isEmpty() && isOlderMessageQueued(deliveries.peekLocalMessageKey())) {
+        requests.add(new MatchRequest(channel, group, 0));
+        return true;
+      }
       Deliveries.Outcome outcome =
           deliveries.deliverNext(channel.getSubscriber(group.getFirstSubscriberKey()));
       if (outcome != Deliveries.Outcome.DELIVERED) {
@@ -171,6 +185,20 @@ public final class Correlator {
       }
     }
     return matchStartEvent(channel, group);
+  }
+
+  /**
+   * Lets an instance that waits for several names in this slot take its buffered messages in
+   * publication order. The request with the oldest message never yields, so matching ends.
+   */
+  private boolean isOlderMessageQueued(long messageKey) {
+    return messageKey != Deliveries.NO_MESSAGE
+        && requests.stream()
+            .limit(MAX_COMPARED_REQUESTS)
+            .filter(other -> !other.channel().isSignal())
+            .anyMatch(other ->
+                new Deliveries(execution, other.channel(), other.group()).peekLocalMessageKey()
+                    < messageKey);
   }
 
   private boolean matchSignals(Channel channel, GroupRecord.Builder group, long subscriberKey) {
@@ -233,6 +261,10 @@ public final class Correlator {
   }
 
   private void startByMessage(StartSubscription start, Mailbox mailbox, MessageRecord message) {
+    if (mailbox.getCorrelationKey().isEmpty() && !startsLocally) {
+      new SlotCommands(execution).startInOtherSlot(start, message.getVariables());
+      return;
+    }
     Instance instance = startInstance(start, mailbox.getCorrelationKey(), message.getVariables());
     if (!mailbox.getCorrelationKey().isEmpty()) {
       mailbox.lockStart(start.getProcessId());
@@ -243,8 +275,7 @@ public final class Correlator {
     }
   }
 
-  private Instance startInstance(
-      StartSubscription start, String placementKey, ByteString variables) {
+  Instance startInstance(StartSubscription start, String placementKey, ByteString variables) {
     Definition definition =
         execution.getState().getDefinitions().getDefinition(start.getDefinitionKey());
     return execution

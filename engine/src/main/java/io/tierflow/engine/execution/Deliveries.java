@@ -25,6 +25,9 @@ import io.tierflow.protocol.Keys;
  * reserves those messages, and blocks the cursor, until the batch is settled.
  */
 final class Deliveries {
+  /** Above every message key. */
+  static final long NO_MESSAGE = Long.MAX_VALUE;
+
   private static final int MAX_BATCH_COUNT = 128;
   private static final int MAX_BATCH_BYTES = 64 * 1024;
 
@@ -54,6 +57,21 @@ final class Deliveries {
       outcome = subscriber == null ? Outcome.WAITING : deliverNext(subscriber);
     }
     return outcome == Outcome.WAITING;
+  }
+
+  /** Returns the key of the next message for the first subscriber, if that is in this slot. */
+  long peekLocalMessageKey() {
+    long subscriberKey = group.getFirstSubscriberKey();
+    if (subscriberKey == 0 || Keys.getSlot(subscriberKey) != execution.getTransaction().getSlot()) {
+      return NO_MESSAGE;
+    }
+    SubscriberRecord.Builder subscriber = channel.getSubscriber(subscriberKey);
+    ConsumerCursor.Builder cursor = channel.getCursor(group, subscriber);
+    MessageRecord message =
+        cursor.getPendingSubscriberKey() == 0
+            ? searchFromCursor(cursor, subscriber).message()
+            : null;
+    return message == null ? NO_MESSAGE : message.getKey();
   }
 
   Outcome deliverNext(SubscriberRecord.Builder subscriber) {

@@ -7,6 +7,7 @@ import io.tierflow.engine.schema.MessageRecord;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.Channel;
@@ -41,10 +42,7 @@ public final class SlotCommands {
         removeOpened(address, _ -> true);
         correlator.removeSubscriber(address, 0);
       }
-      case SIGNAL -> {
-        publishOnce(command.getSignal());
-        acknowledge(command.getSignal().getOutboxId());
-      }
+      case SIGNAL -> receiveSignal(command.getSignal());
       case SETTLED_OUTBOX_ID ->
           execution
               .getServices()
@@ -85,21 +83,42 @@ public final class SlotCommands {
 
   /** Broadcasts a signal exactly once. It goes through the outbox even within one slot. */
   public void throwSignal(String name, ByteString variables) {
-    Transaction transaction = execution.getTransaction();
-    ThrownSignal.Builder signal =
-        ThrownSignal.newBuilder()
-            .setOutboxId(transaction.generateKey())
-            .setName(name)
-            .setVariables(variables)
-            .setThrowTimeMillis(execution.getTimeMillis());
+    long outboxId = execution.getTransaction().generateKey();
+    sendSignal(ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name), variables);
+  }
+
+  /**
+   * Starts an instance exactly once in a pseudo-random slot. All messages without a correlation key
+   * share one slot, and their instances must not. The start travels as a signal whose name no model
+   * can contain.
+   */
+  void startInOtherSlot(StartSubscription start, ByteString variables) {
+    long outboxId = execution.getTransaction().generateKey();
+    sendSignal(
+        ThrownSignal.newBuilder().setOutboxId(outboxId).setName("\0" + outboxId).setStart(start),
+        variables);
+  }
+
+  private void sendSignal(ThrownSignal.Builder signal, ByteString variables) {
+    signal.setVariables(variables).setThrowTimeMillis(execution.getTimeMillis());
     OutboxRecord entry =
         OutboxRecord.newBuilder()
-            .setTargetSlot(Slots.getSlotOfCorrelationKey(name))
+            .setTargetSlot(Slots.getSlotOfCorrelationKey(signal.getName()))
             .setCommand(SlotCommand.newBuilder().setSignal(signal))
             .setPurgeBoundMillis(execution.getTimeMillis())
             .build();
     execution.getState().getBudget().chargeBytes(variables.size());
-    execution.getServices().outbox().put(transaction, signal.getOutboxId(), entry);
+    execution.getServices().outbox().put(execution.getTransaction(), signal.getOutboxId(), entry);
+  }
+
+  /** A start whose deployment has not reached this partition gets no answer, and is resent. */
+  private void receiveSignal(ThrownSignal signal) {
+    if (!signal.hasStart()
+        || execution.getState().getDefinitions().findByKey(signal.getStart().getDefinitionKey())
+            != null) {
+      publishOnce(signal);
+      acknowledge(signal.getOutboxId());
+    }
   }
 
   /**
@@ -116,7 +135,7 @@ public final class SlotCommands {
     MessageRecord.Builder message =
         MessageRecord.newBuilder()
             .setPublishTimeMillis(nowMillis)
-            .setVariables(signal.getVariables())
+            .setVariables(signal.hasStart() ? ByteString.EMPTY : signal.getVariables())
             .setRequestId(id)
             .setRequestRetentionMillis(
                 Math.max(0, retainedUntilMillis - nowMillis) + Limits.REQUEST_RETENTION_MILLIS);
@@ -125,6 +144,9 @@ public final class SlotCommands {
     if (channel.getLog().findDuplicateCandidates(message.build()).stream()
         .noneMatch(candidate -> candidate.getRequestId().equals(id))) {
       execution.getCorrelator().publish(channel, message);
+      if (signal.hasStart()) {
+        execution.getCorrelator().startInstance(signal.getStart(), "", signal.getVariables());
+      }
     }
   }
 

@@ -99,6 +99,7 @@ final class MessageCommands {
           "Expected to find a subscription for the message with name '%s' and correlation key '%s', but none was found"
               .formatted(channel.getName(), channel.getMailbox().getCorrelationKey()));
     }
+    correlator.requireLocalStart();
     Response.Builder response = Response.newBuilder().setKey(correlator.publish(channel, message));
     execution.runUntilIdle();
     long startedKey = correlator.getStartedInstanceKey();
