@@ -30,6 +30,7 @@
     <module>loadtest</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>audit</module>
   </modules>
 
   <properties>

@@ -1,0 +1,57 @@
+package io.tierflow.audit;
+
+import io.tierflow.audit.history.HistoryFiles;
+import io.tierflow.audit.recorder.Recorder;
+import io.tierflow.audit.recorder.RecorderSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options that {@code record} and {@code local} share. */
+final class RecordingOptions {
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "DIR",
+      description = "A new directory for the history.")
+  Path outputDirectory = Path.of("");
+
+  @Option(names = "--rate", description = "Messages per second. Default: ${DEFAULT-VALUE}.")
+  double messagesPerSecond = 500;
+
+  @Option(
+      names = "--workers",
+      description = "Workers, each with its own connection. Default: ${DEFAULT-VALUE}.")
+  int workerCount = 20;
+
+  @Option(
+      names = "--duration",
+      defaultValue = "5m",
+      description = "Time under load. Default: ${DEFAULT-VALUE}.")
+  Duration duration = Duration.ZERO;
+
+  @Option(names = "--job-timeout", defaultValue = "10s", description = "Default: ${DEFAULT-VALUE}.")
+  Duration jobTimeout = Duration.ZERO;
+
+  @Option(
+      names = "--drain-timeout",
+      defaultValue = "3m",
+      description = "Time for all instances to end after the load. Default: ${DEFAULT-VALUE}.")
+  Duration drainTimeout = Duration.ZERO;
+
+  Recorder startRecorder(List<String> addresses) throws IOException {
+    if (messagesPerSecond <= 0 || workerCount < 1) {
+      throw new IllegalArgumentException("--rate and --workers must be positive");
+    }
+    Recorder recorder =
+        new Recorder(
+            new RecorderSettings(
+                addresses, messagesPerSecond, workerCount, jobTimeout, drainTimeout),
+            new HistoryFiles(outputDirectory));
+    recorder.deployModels();
+    recorder.startLoad();
+    return recorder;
+  }
+}

@@ -1,0 +1,55 @@
+package io.tierflow.audit.checker;
+
+import io.tierflow.audit.history.Event;
+import io.tierflow.audit.history.HistoryFiles;
+import io.tierflow.audit.history.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Checks a history from its files alone. */
+public final class HistoryChecker {
+  private HistoryChecker() {}
+
+  public static Report checkHistory(HistoryFiles files, Duration clockTolerance)
+      throws IOException {
+    Manifest manifest = files.readManifest();
+    Report total = Report.createEmpty();
+    new StatusChecks(total).checkSamples(files.readStatusSamples());
+    manifest.faultCounts().forEach((fault, count) -> total.addCount("fault " + fault, count));
+    long faultCount = manifest.faultCounts().values().stream().mapToLong(Long::longValue).sum();
+    manifest
+        .recoveryFailures()
+        .forEach(failure -> total.addCheck(Promise.RECOVERY, false, () -> failure));
+    total.getTally(Promise.RECOVERY).checkCount = faultCount;
+
+    // Four threads bound the number of shards in memory.
+    int threadCount = 4;
+    IntStream.range(0, threadCount)
+        .parallel()
+        .forEach(firstShard -> {
+          Report report = Report.createEmpty();
+          for (int shard = firstShard; shard < HistoryFiles.SHARD_COUNT; shard += threadCount) {
+            files
+                .readShard(shard)
+                .values()
+                .forEach(events ->
+                    checkCase(
+                        events, report, manifest.jobTimeoutMillis(), clockTolerance.toMillis()));
+          }
+          total.addReport(report);
+        });
+    return total;
+  }
+
+  static void checkCase(
+      List<Event> events, Report report, long jobTimeoutMillis, long clockToleranceMillis) {
+    CaseHistory history = new CaseHistory(events);
+    events.forEach(event -> report.addCount(event.getKind() + " " + event.getOutcome(), 1));
+    new EffectChecks(history, report).checkEffects();
+    new RejectionChecks(history, report).checkRejections();
+    new JobChecks(history, report, jobTimeoutMillis, clockToleranceMillis).checkJobs();
+    new StateChecks(history, report).checkStates();
+  }
+}

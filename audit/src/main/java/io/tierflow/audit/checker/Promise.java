@@ -1,0 +1,38 @@
+package io.tierflow.audit.checker;
+
+/** What the documents promise to clients. */
+public enum Promise {
+  CREATION_DURABLE("An acknowledged creation survives"),
+  CREATION_ONCE("A creation starts at most one instance"),
+  MESSAGE_DURABLE("An acknowledged message correlates"),
+  MESSAGE_ONCE("A message correlates at most once"),
+  MESSAGE_ORDER("Messages of one name and key correlate in order"),
+  MESSAGE_ID("A repeated messageId has no effect"),
+  COMPLETION_DURABLE("An acknowledged completion survives"),
+  COMPLETION_ONCE("A job completes at most once"),
+  VARIABLES_DURABLE("Acknowledged variables survive"),
+  REFUSAL("A refused or rejected attempt is not applied"),
+  IDEMPOTENCY("A repeated idempotency key gets the first result and has no effect"),
+  JOB_ONCE("Each step creates exactly one job"),
+  JOB_LEASE("A job is not handed out before its deadline or after its completion"),
+  COMMITTED_STATE("Jobs and reads show only state that is never undone"),
+  FRESH_READ("A read sees every acknowledged command"),
+  TRUE_REJECTION("A rejection is true of the current state"),
+  TIMER_NOT_EARLY("A timer never fires early"),
+  TIMER_ONCE("A timer fires exactly once"),
+  RESULT("A creation with result returns its instance's final variables"),
+  INSTANCE_ENDS("Every acknowledged instance reaches its end"),
+  ONE_ENGINE("A partition has one engine and one recorded leader per term"),
+  RECORD_CATCHES_UP("Record and engines match within 5 s of an election"),
+  RECOVERY("The cluster becomes healthy after a fault, without an operator");
+
+  private final String description;
+
+  Promise(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

@@ -1,0 +1,57 @@
+package io.tierflow.audit.checker;
+
+import static io.tierflow.audit.checker.CaseHistory.filterEvents;
+import static io.tierflow.audit.checker.CaseHistory.mayBeAppliedBefore;
+
+import io.tierflow.audit.history.Deduplication;
+import io.tierflow.audit.history.Event;
+import io.tierflow.audit.history.Kind;
+import io.tierflow.audit.history.Outcome;
+import io.tierflow.audit.history.Step;
+
+/**
+ * Checks that the history has a cause for each rejection. The workload sends no invalid request.
+ */
+record RejectionChecks(CaseHistory history, Report report) {
+  static boolean isRejection(Event attempt) {
+    return switch (attempt.getOutcome()) {
+      case NOT_FOUND, ALREADY_EXISTS, REJECTED -> true;
+      default -> false;
+    };
+  }
+
+  void checkRejections() {
+    for (Event rejection : filterEvents(history.getEvents(), RejectionChecks::isRejection)) {
+      report.addCheck(
+          Promise.TRUE_REJECTION, hasCause(rejection), "no earlier attempt explains it", rejection);
+    }
+  }
+
+  private boolean hasCause(Event rejection) {
+    boolean isNotFound = rejection.getOutcome() == Outcome.NOT_FOUND;
+    long endMicros = rejection.getEndMicros();
+    return switch (rejection.getKind()) {
+      case PUBLISH ->
+          rejection.getOutcome() == Outcome.ALREADY_EXISTS
+              && rejection.getDeduplication() == Deduplication.MESSAGE_ID
+              && mayBeAppliedBefore(
+                  filterEvents(
+                      history.getEvents(Kind.PUBLISH),
+                      other -> other.getOperationId() == rejection.getOperationId()),
+                  endMicros);
+      case COMPLETE -> isNotFound && mayBeCompleted(rejection);
+      // A failure of a job whose lease has expired is a legitimate FAILED_PRECONDITION.
+      case FAIL -> !isNotFound || mayBeCompleted(rejection);
+      case READ, SET_VARIABLES ->
+          isNotFound && mayBeAppliedBefore(history.getEvents(Kind.COMPLETE, Step.CLOSE), endMicros);
+      default -> false;
+    };
+  }
+
+  private boolean mayBeCompleted(Event rejection) {
+    return mayBeAppliedBefore(
+        filterEvents(
+            history.getEvents(Kind.COMPLETE), other -> other.getKey() == rejection.getKey()),
+        rejection.getEndMicros());
+  }
+}

@@ -1,0 +1,94 @@
+package io.tierflow.audit.checker;
+
+import io.tierflow.audit.history.ClusterStatus;
+import io.tierflow.audit.history.StatusSample;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks the leader record and the engines in a sequence of status samples. */
+final class StatusChecks {
+  private static final long CATCH_UP_MILLIS = 5000;
+
+  /** After a longer gap between samples, nothing shows that the election stayed settled. */
+  private static final long MAX_GAP_MICROS = 3_000_000;
+
+  private record Term(int partitionId, long term) {}
+
+  /** Consecutive samples in which both groups kept their term, and record and engines differed. */
+  private record Mismatch(
+      long engineTerm, long controlTerm, long firstEndMicros, long lastStartMicros) {}
+
+  private final Report report;
+  private final Map<Term, Integer> leaderByTerm = new HashMap<>();
+  private final Map<Integer, Mismatch> mismatchByPartition = new HashMap<>();
+
+  StatusChecks(Report report) {
+    this.report = report;
+  }
+
+  void checkSamples(List<StatusSample> samples) {
+    for (StatusSample sample :
+        samples.stream().sorted(Comparator.comparingLong(StatusSample::startMicros)).toList()) {
+      for (ClusterStatus.Partition partition : sample.status().partitions()) {
+        partition
+            .engines()
+            .forEach(engine -> checkLeader(sample, partition, engine.term(), engine.node()));
+        Integer recordedLeader = partition.recordedLeader();
+        if (recordedLeader != null && recordedLeader >= 0) {
+          checkLeader(sample, partition, partition.recordedTerm(), recordedLeader);
+        }
+        checkCatchUp(sample, partition);
+      }
+      report.addMaximum("partitions", sample.status().partitions().size());
+      report.addCount(
+          "status samples with an operation in progress",
+          sample.status().operations().isEmpty() ? 0 : 1);
+    }
+    report.addCount("status samples", samples.size());
+    report.addCount("partition terms seen", leaderByTerm.size());
+  }
+
+  private void checkLeader(
+      StatusSample sample, ClusterStatus.Partition partition, long term, int nodeId) {
+    int firstNodeId = leaderByTerm.computeIfAbsent(new Term(partition.id(), term), _ -> nodeId);
+    report.addCheck(
+        Promise.ONE_ENGINE,
+        firstNodeId == nodeId,
+        () ->
+            "node %d also led term %d: %s at %d us"
+                .formatted(firstNodeId, term, partition, sample.startMicros()));
+  }
+
+  private void checkCatchUp(StatusSample sample, ClusterStatus.Partition partition) {
+    Mismatch previous = mismatchByPartition.remove(partition.id());
+    ClusterStatus.Control control = sample.status().control();
+    if (partition.engines().isEmpty()
+        || control == null
+        || sample.status().findControlLeader() < 0) {
+      return;
+    }
+    long lagMillis = 0;
+    if (!partition.matchesRecord()) {
+      long engineTerm =
+          partition.engines().stream().mapToLong(ClusterStatus.Engine::term).max().orElseThrow();
+      long firstEndMicros =
+          previous != null
+                  && previous.engineTerm() == engineTerm
+                  && previous.controlTerm() == control.term()
+                  && sample.startMicros() - previous.lastStartMicros() <= MAX_GAP_MICROS
+              ? previous.firstEndMicros()
+              : sample.endMicros();
+      mismatchByPartition.put(
+          partition.id(),
+          new Mismatch(engineTerm, control.term(), firstEndMicros, sample.startMicros()));
+      lagMillis = (sample.startMicros() - firstEndMicros) / 1000;
+    }
+    report.addMaximum("record and engines differed, ms", lagMillis);
+    report.addCheck(
+        Promise.RECORD_CATCHES_UP,
+        lagMillis <= CATCH_UP_MILLIS,
+        () -> "%s at %d us".formatted(partition, sample.startMicros()));
+  }
+}

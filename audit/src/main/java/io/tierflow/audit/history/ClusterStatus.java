@@ -1,0 +1,35 @@
+package io.tierflow.audit.history;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of {@code GET /status} that the audit uses. */
+public record ClusterStatus(
+    @Nullable Control control,
+    List<Node> nodes,
+    List<Partition> partitions,
+    List<JsonNode> operations,
+    List<JsonNode> problems) {
+
+  /** The leader is absent or negative while none is known. */
+  public record Control(@Nullable Integer leader, long term) {}
+
+  public record Node(int id, String state) {}
+
+  public record Engine(int node, long term) {}
+
+  public record Partition(
+      int id, @Nullable Integer recordedLeader, long recordedTerm, List<Engine> engines) {
+    /** Returns whether the recorded leader runs the only engine, in the recorded term. */
+    public boolean matchesRecord() {
+      return recordedLeader != null
+          && engines.equals(List.of(new Engine(recordedLeader, recordedTerm)));
+    }
+  }
+
+  /** Returns the control leader's node id, or -1. */
+  public int findControlLeader() {
+    return control == null || control.leader() == null ? -1 : control.leader();
+  }
+}

@@ -1,0 +1,5 @@
+/** The commands of the audit. */
+@NullMarked
+package io.tierflow.audit;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,208 @@
+package io.tierflow.audit.recorder;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
+import io.tierflow.audit.history.Deduplication;
+import io.tierflow.audit.history.Event;
+import io.tierflow.audit.history.Kind;
+import io.tierflow.audit.history.Outcome;
+import io.tierflow.audit.history.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** Drives one instance from its creation to its end, one operation at a time. */
+final class CaseDriver {
+  static final int MEAN_MESSAGE_COUNT = 64;
+  private static final long MESSAGE_TTL_MILLIS = 600_000;
+
+  /** Repeats stay well within the TTL, after which a message id may be used again. */
+  private static final long MAX_REPEAT_AGE_MICROS = MESSAGE_TTL_MILLIS * 1000 / 3;
+
+  private static final List<Integer> MEAN_GAPS_MILLIS = List.of(0, 30, 150, 400);
+
+  private record PastOperation(Operation operation, long startMicros) {}
+
+  private final Session session;
+  private final Caller caller;
+  private final int caseId;
+  private final CountDownLatch caseEnd = new CountDownLatch(1);
+  private final List<PastOperation> repeatableOperations = new ArrayList<>();
+  private final Random random = new Random();
+
+  CaseDriver(Session session, Caller caller, int caseId) {
+    this.session = session;
+    this.caller = caller;
+    this.caseId = caseId;
+  }
+
+  /** Cases with an even id run ledger.bpmn, and the others timer.bpmn. */
+  void startCase() {
+    session.openCases.put(caseId, caseEnd);
+    session.startTask(() -> {
+      try {
+        Event creation = caseId % 2 == 0 ? runLedger() : createTimer();
+        if (creation.getOutcome() == Outcome.OK) {
+          awaitEnd(creation.getInstanceKey());
+        }
+      } finally {
+        session.openCases.remove(caseId);
+      }
+    });
+  }
+
+  private Event runLedger() {
+    if (Session.drawPercent(20)) {
+      publishMessage(Session.drawPercent(50) ? Step.LOCAL : Step.REMOTE, "WAIT");
+    }
+    Event creation = createInstance("ledger", Deduplication.IDEMPOTENCY_KEY, 0);
+    if (creation.getOutcome() != Outcome.OK) {
+      return creation;
+    }
+    // A few instances live for minutes, through many faults and slot moves.
+    int meanGapMillis =
+        Session.drawPercent(3)
+            ? 10_000
+            : MEAN_GAPS_MILLIS.get(random.nextInt(MEAN_GAPS_MILLIS.size()));
+    for (int remainingCount = random.nextInt(2 * MEAN_MESSAGE_COUNT - 4);
+        remainingCount > 0 && !session.isDraining;
+        remainingCount--) {
+      publishMessage(
+          Session.drawPercent(25) ? Step.REMOTE : Step.LOCAL,
+          Session.drawPercent(8) ? "JOB" : "WAIT");
+      if (Session.drawPercent(4)) {
+        repeatPastOperation();
+      }
+      if (Session.drawPercent(3)) {
+        writeRegister(creation.getInstanceKey());
+        caller.readInstance(caseId, creation.getInstanceKey());
+      }
+      for (long gapMillis = (long) (meanGapMillis * random.nextExponential());
+          gapMillis > 0 && !session.isDraining;
+          gapMillis -= 1000) {
+        Session.sleepMillis(Math.min(gapMillis, 1000));
+      }
+    }
+    publishMessage(Step.LOCAL, "END");
+    publishMessage(Step.REMOTE, "END");
+    return creation;
+  }
+
+  private Event createTimer() {
+    Deduplication deduplication =
+        Session.drawPercent(30) ? Deduplication.IDEMPOTENCY_KEY : Deduplication.NONE;
+    if (Session.drawPercent(70)) {
+      return createInstance("timer", deduplication, random.nextInt(1, 16));
+    }
+    int delaySeconds = random.nextInt(1, 3);
+    return executeOperation(
+        Event.newBuilder().setKind(Kind.CREATE_WITH_RESULT).setDeduplication(deduplication),
+        (stub, attempt) -> {
+          var response =
+              stub.withDeadlineAfter(30, TimeUnit.SECONDS)
+                  .createProcessInstanceWithResult(
+                      CreateProcessInstanceWithResultRequest.newBuilder()
+                          .setRequestTimeout(25_000)
+                          .setRequest(buildCreation("timer", attempt.getToken(), delaySeconds))
+                          .build());
+          attempt
+              .setInstanceKey(response.getProcessInstanceKey())
+              .setState(Variables.parseState(Variables.parseJson(response.getVariables())));
+        });
+  }
+
+  private Event createInstance(String model, Deduplication deduplication, int delaySeconds) {
+    return executeOperation(
+        Event.newBuilder().setKind(Kind.CREATE).setDeduplication(deduplication),
+        (stub, attempt) ->
+            attempt.setInstanceKey(
+                stub.createProcessInstance(buildCreation(model, attempt.getToken(), delaySeconds))
+                    .getProcessInstanceKey()));
+  }
+
+  private CreateProcessInstanceRequest buildCreation(String model, int token, int delaySeconds) {
+    return CreateProcessInstanceRequest.newBuilder()
+        .setBpmnProcessId(model + "-" + session.runId)
+        .setVersion(-1)
+        .setVariables(Variables.formatStartVariables(session.runId, caseId, token, delaySeconds))
+        .build();
+  }
+
+  private void publishMessage(Step loop, String action) {
+    Deduplication deduplication =
+        Session.drawPercent(15) ? Deduplication.IDEMPOTENCY_KEY : Deduplication.MESSAGE_ID;
+    // The message that ends a loop must be repeatable.
+    if (!action.equals("END") && Session.drawPercent(20)) {
+      deduplication = Deduplication.NONE;
+    }
+    executeOperation(
+        Event.newBuilder()
+            .setKind(Kind.PUBLISH)
+            .setStep(loop)
+            .setDeduplication(deduplication)
+            .setCreatesJob(action.equals("JOB")),
+        (stub, attempt) -> {
+          var request =
+              PublishMessageRequest.newBuilder()
+                  .setName((loop == Step.LOCAL ? "local-" : "remote-") + session.runId)
+                  .setCorrelationKey(Variables.getCorrelationKey(session.runId, caseId, loop))
+                  .setTimeToLive(MESSAGE_TTL_MILLIS)
+                  .setVariables(Variables.formatItem(attempt.getToken(), action));
+          if (attempt.getDeduplication() == Deduplication.MESSAGE_ID) {
+            request.setMessageId("m" + attempt.getOperationId());
+          }
+          long messageKey = stub.publishMessage(request.build()).getKey();
+          if (attempt.getDeduplication() == Deduplication.IDEMPOTENCY_KEY) {
+            attempt.setKey(messageKey);
+          }
+        });
+  }
+
+  private void writeRegister(long instanceKey) {
+    executeOperation(
+        Event.newBuilder()
+            .setKind(Kind.SET_VARIABLES)
+            .setInstanceKey(instanceKey)
+            .setDeduplication(Deduplication.IDEMPOTENCY_KEY),
+        (stub, attempt) ->
+            stub.setVariables(
+                SetVariablesRequest.newBuilder()
+                    .setElementInstanceKey(instanceKey)
+                    .setVariables("{\"register\":" + attempt.getToken() + "}")
+                    .build()));
+  }
+
+  private Event executeOperation(Event.Builder template, Operation.Sender sender) {
+    Operation operation = caller.createOperation(template.setCaseId(caseId), sender);
+    if (operation.isRepeatable()) {
+      repeatableOperations.add(new PastOperation(operation, session.getMicros()));
+    }
+    return caller.executeOperation(operation);
+  }
+
+  private void repeatPastOperation() {
+    repeatableOperations.removeIf(
+        past -> session.getMicros() - past.startMicros() > MAX_REPEAT_AGE_MICROS);
+    if (!repeatableOperations.isEmpty()) {
+      caller.executeOperation(
+          repeatableOperations.get(random.nextInt(repeatableOperations.size())).operation());
+    }
+  }
+
+  private void awaitEnd(long instanceKey) {
+    while (caseEnd.getCount() > 0 && !session.isStopped) {
+      Session.sleepMillis(200);
+    }
+    if (Session.drawPercent(20)) {
+      repeatPastOperation();
+    }
+    while (caller.readInstance(caseId, instanceKey).getOutcome() == Outcome.UNKNOWN
+        && !session.isStopped) {
+      Session.sleepMillis(500);
+    }
+  }
+}

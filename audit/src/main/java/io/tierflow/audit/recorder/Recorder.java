@@ -1,0 +1,150 @@
+package io.tierflow.audit.recorder;
+
+import com.google.protobuf.ByteString;
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Resource;
+import io.grpc.StatusRuntimeException;
+import io.tierflow.audit.history.HistoryFiles;
+import io.tierflow.audit.history.HistoryWriter;
+import io.tierflow.audit.history.Manifest;
+import io.tierflow.audit.history.Outcome;
+import io.tierflow.audit.history.StatusSample;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs one recording: deploys its own models, applies load, and drives every instance to its end.
+ */
+public final class Recorder {
+  /** Bounds memory while the cluster does not answer. Further cases are skipped. */
+  private static final int MAX_OPEN_CASES = 30_000;
+
+  private static final long STATUS_PERIOD_MILLIS = 500;
+
+  private final Session session;
+  private final Gateways gateways;
+  private final HttpQueries queries;
+  private final Caller caller;
+  private final List<Worker> workers = new ArrayList<>();
+  private final Instant startTime = Instant.now();
+
+  public Recorder(RecorderSettings settings, HistoryFiles files) throws IOException {
+    session = new Session(settings, new HistoryWriter(files));
+    gateways = new Gateways(settings.addresses());
+    queries = new HttpQueries(settings.addresses());
+    caller = new Caller(session, gateways, queries);
+  }
+
+  /** Deploys the models, retrying for about two minutes. */
+  public void deployModels() throws IOException {
+    var request = DeployResourceRequest.newBuilder();
+    for (String name : List.of("ledger.bpmn", "timer.bpmn")) {
+      try (InputStream input = Objects.requireNonNull(Recorder.class.getResourceAsStream(name))) {
+        String model = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+        request.addResources(
+            Resource.newBuilder()
+                .setName(name)
+                .setContent(ByteString.copyFromUtf8(model.replace("RUN_ID", session.runId))));
+      }
+    }
+    while (true) {
+      try {
+        GatewayGrpc.newBlockingStub(gateways.getChannel(gateways.selectGateway()))
+            .withDeadlineAfter(20, TimeUnit.SECONDS)
+            .deployResource(request.build());
+        return;
+      } catch (StatusRuntimeException exception) {
+        if (Caller.classifyFailure(exception) == Outcome.REJECTED
+            || session.getMicros() > 120_000_000) {
+          throw new IOException("Deployment failed: " + exception.getMessage(), exception);
+        }
+        Session.sleepMillis(500);
+      }
+    }
+  }
+
+  /** Starts the workers, the status samples and the cases, and returns at once. */
+  public void startLoad() {
+    for (int index = 0; index < session.settings.workerCount(); index++) {
+      Worker worker = new Worker(session, gateways, caller, index % 2 == 0);
+      workers.add(worker);
+      session.startTask(worker);
+    }
+    session.startTask(this::sampleStatus);
+    session.startTask(this::startCases);
+  }
+
+  private void startCases() {
+    // Every second case publishes messages.
+    double periodMicros =
+        1e6 * CaseDriver.MEAN_MESSAGE_COUNT / 2 / session.settings.messagesPerSecond();
+    long startMicros = session.getMicros();
+    for (int caseId = 1; !session.isDraining; caseId++) {
+      if (session.openCases.size() < MAX_OPEN_CASES) {
+        new CaseDriver(session, caller, caseId).startCase();
+      }
+      Session.sleepMillis(
+          Math.max(0, (long) (startMicros + caseId * periodMicros - session.getMicros()) / 1000));
+    }
+  }
+
+  private void sampleStatus() {
+    for (int sampleCount = 1; !session.isStopped; sampleCount++) {
+      session.startTask(() -> {
+        int gatewayIndex = gateways.selectGateway();
+        long startMicros = session.getMicros();
+        queries
+            .fetchStatus(gatewayIndex)
+            .ifPresent(status ->
+                session.history.appendStatus(
+                    new StatusSample(startMicros, session.getMicros(), gatewayIndex, status)));
+      });
+      if (sampleCount % 20 == 0) {
+        System.err.printf(
+            "%d s: %d events, %d open instances%s%n",
+            session.getMicros() / 1_000_000,
+            session.history.getEventCount(),
+            session.openCases.size(),
+            session.isDraining ? ", draining" : "");
+      }
+      Session.sleepMillis(STATUS_PERIOD_MILLIS);
+    }
+  }
+
+  /** Ends all instances, stops the clients, and completes the history. */
+  public void finishRecording(Map<String, Long> faultCounts, List<String> recoveryFailures)
+      throws IOException {
+    session.isDraining = true;
+    long deadlineMicros = session.getMicros() + session.settings.drainTimeout().toNanos() / 1000;
+    while (!session.openCases.isEmpty() && session.getMicros() < deadlineMicros) {
+      Session.sleepMillis(100);
+    }
+    // An instance or a job that should not exist still has time to reach a worker.
+    Session.sleepMillis(3000);
+    session.isStopped = true;
+    Session.sleepMillis(STATUS_PERIOD_MILLIS);
+    workers.forEach(Worker::closeConnection);
+    session.executor.close();
+    gateways.close();
+    if (session.failure != null) {
+      throw new IllegalStateException(
+          "A client failed, so the history is invalid", session.failure);
+    }
+    session.history.finishHistory(
+        new Manifest(
+            Manifest.FORMAT_VERSION,
+            session.runId,
+            startTime.toString(),
+            session.settings.jobTimeout().toMillis(),
+            faultCounts,
+            recoveryFailures));
+  }
+}

@@ -1,0 +1,78 @@
+package io.tierflow.audit.recorder;
+
+import io.tierflow.audit.history.HistoryWriter;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** The clock, identifiers, threads and phase that all clients of one recording share. */
+final class Session {
+  final String runId = "r" + UUID.randomUUID().toString().substring(0, 8);
+  final RecorderSettings settings;
+  final HistoryWriter history;
+  final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Each latch opens when the last job of its case has a final result. */
+  final Map<Integer, CountDownLatch> openCases = new ConcurrentHashMap<>();
+
+  /** The first exception of any client. It invalidates the recording. */
+  volatile @Nullable RuntimeException failure;
+
+  /** Cases send only what they need to end. */
+  volatile boolean isDraining;
+
+  /** No further attempt starts. */
+  volatile boolean isStopped;
+
+  private final long originNanos = System.nanoTime();
+  private final AtomicInteger lastToken = new AtomicInteger();
+
+  Session(RecorderSettings settings, HistoryWriter history) {
+    this.settings = settings;
+    this.history = history;
+  }
+
+  long getMicros() {
+    return (System.nanoTime() - originNanos) / 1000;
+  }
+
+  /** Returns a positive number that is higher than all earlier ones. */
+  int createToken() {
+    return lastToken.incrementAndGet();
+  }
+
+  void startTask(Runnable task) {
+    if (isStopped) {
+      return;
+    }
+    Runnable guardedTask =
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException exception) {
+            if (failure == null) {
+              failure = exception;
+            }
+          }
+        };
+    executor.execute(guardedTask);
+  }
+
+  static boolean drawPercent(double percent) {
+    return ThreadLocalRandom.current().nextDouble(100) < percent;
+  }
+
+  static void sleepMillis(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException exception) {
+      throw new IllegalStateException("A recorder thread was interrupted", exception);
+    }
+  }
+}

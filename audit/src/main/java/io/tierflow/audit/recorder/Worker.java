@@ -1,0 +1,162 @@
+package io.tierflow.audit.recorder;
+
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc.GatewayBlockingStub;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.tierflow.audit.history.Deduplication;
+import io.tierflow.audit.history.Event;
+import io.tierflow.audit.history.Kind;
+import io.tierflow.audit.history.State;
+import io.tierflow.audit.history.Step;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker with its own connection. It abandons, fails, delays or repeats a few jobs, so that
+ * leases expire and completions conflict.
+ */
+final class Worker implements Runnable {
+  private final Session session;
+  private final Gateways gateways;
+  private final Caller caller;
+  private final boolean isStreaming;
+  private volatile @Nullable ManagedChannel channel;
+
+  Worker(Session session, Gateways gateways, Caller caller, boolean isStreaming) {
+    this.session = session;
+    this.gateways = gateways;
+    this.caller = caller;
+    this.isStreaming = isStreaming;
+  }
+
+  @Override
+  public void run() {
+    while (!session.isStopped) {
+      int gatewayIndex = gateways.selectGateway();
+      ManagedChannel connection = gateways.openChannel(gatewayIndex);
+      channel = connection;
+      try {
+        while (!session.isStopped) {
+          receiveJobs(GatewayGrpc.newBlockingStub(connection), gatewayIndex);
+        }
+      } catch (StatusRuntimeException exception) {
+        Session.sleepMillis(ThreadLocalRandom.current().nextLong(50, 300));
+      } finally {
+        connection.shutdownNow();
+      }
+    }
+  }
+
+  void closeConnection() {
+    ManagedChannel connection = channel;
+    if (connection != null) {
+      connection.shutdownNow();
+    }
+  }
+
+  private void receiveJobs(GatewayBlockingStub stub, int gatewayIndex) {
+    String jobType = "audit-" + session.runId;
+    long timeoutMillis = session.settings.jobTimeout().toMillis();
+    long startMicros = session.getMicros();
+    Consumer<ActivatedJob> receiver = job -> recordDelivery(job, gatewayIndex, startMicros);
+    if (isStreaming) {
+      stub.streamActivatedJobs(
+              StreamActivatedJobsRequest.newBuilder()
+                  .setType(jobType)
+                  .setWorker("audit")
+                  .setTimeout(timeoutMillis)
+                  .build())
+          .forEachRemaining(receiver);
+    } else {
+      stub.withDeadlineAfter(15, TimeUnit.SECONDS)
+          .activateJobs(
+              ActivateJobsRequest.newBuilder()
+                  .setType(jobType)
+                  .setWorker("audit")
+                  .setTimeout(timeoutMillis)
+                  .setMaxJobsToActivate(32)
+                  .setRequestTimeout(10_000)
+                  .build())
+          .forEachRemaining(response -> response.getJobsList().forEach(receiver));
+    }
+  }
+
+  private void recordDelivery(ActivatedJob job, int gatewayIndex, long startMicros) {
+    long endMicros = session.getMicros();
+    State state = Variables.parseState(Variables.parseJson(job.getVariables()));
+    Event jobFields =
+        Event.newBuilder()
+            .setCaseId(state.getCaseId())
+            .setKey(job.getKey())
+            .setInstanceKey(job.getProcessInstanceKey())
+            .setStep(Step.valueOf(job.getElementId()))
+            .build();
+    session.history.appendEvent(
+        jobFields.toBuilder()
+            .setKind(Kind.DELIVERY)
+            .setStartMicros(startMicros)
+            .setEndMicros(endMicros)
+            .setGatewayIndex(gatewayIndex)
+            .setDeadlineMillis(job.getDeadline())
+            .setState(state)
+            .build());
+    session.startTask(() -> handleJob(jobFields, gatewayIndex));
+  }
+
+  private void handleJob(Event jobFields, int gatewayIndex) {
+    if (!session.isDraining) {
+      if (Session.drawPercent(1)) {
+        return;
+      }
+      if (Session.drawPercent(0.5)) {
+        failJob(jobFields, gatewayIndex);
+        return;
+      }
+      // A job that is held until its deadline races with its next holder.
+      Session.sleepMillis(
+          Session.drawPercent(1)
+              ? session.settings.jobTimeout().toMillis()
+              : (long) (50 * ThreadLocalRandom.current().nextExponential()));
+    }
+    Operation completion =
+        caller.createOperation(
+            jobFields.toBuilder()
+                .setKind(Kind.COMPLETE)
+                .setDeduplication(
+                    Session.drawPercent(30) ? Deduplication.IDEMPOTENCY_KEY : Deduplication.NONE),
+            (stub, attempt) ->
+                stub.completeJob(
+                    CompleteJobRequest.newBuilder()
+                        .setJobKey(attempt.getKey())
+                        .setVariables(Variables.formatItem(attempt.getToken(), ""))
+                        .build()));
+    caller.executeOperation(completion, gatewayIndex);
+    CountDownLatch caseEnd = session.openCases.get(jobFields.getCaseId());
+    if (jobFields.getStep() == Step.CLOSE && caseEnd != null) {
+      caseEnd.countDown();
+    }
+    if (Session.drawPercent(3)) {
+      Session.sleepMillis(ThreadLocalRandom.current().nextLong(5000));
+      caller.executeOperation(completion);
+    }
+  }
+
+  private void failJob(Event jobFields, int gatewayIndex) {
+    caller.executeOperation(
+        caller.createOperation(
+            jobFields.toBuilder().setKind(Kind.FAIL),
+            (stub, attempt) ->
+                stub.failJob(
+                    FailJobRequest.newBuilder().setJobKey(attempt.getKey()).setRetries(3).build())),
+        gatewayIndex);
+  }
+}
