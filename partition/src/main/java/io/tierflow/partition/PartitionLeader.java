@@ -62,7 +62,7 @@ final class PartitionLeader implements LeaderSession.Listener {
     if (state == null) {
       state = createState(storedRecords.get(0), storedRecords.get(1));
     }
-    if (state == null || !state.clock.tryStart()) {
+    if (state == null || !state.clock.tryStart(state.directory.getServingSlotCount() > 0)) {
       return;
     }
     if (storedRecords.get(1) == null) {
