@@ -81,8 +81,8 @@ final class RandomSimulation {
 
     faults.healFaults();
     Set<Integer> brokenNodeIds = Set.of();
-    // A cluster is created only by all its initial members together.
-    if (cluster.getNewestMetadata().getDeploymentCount() > 0 && random.nextInt(3) == 0) {
+    // Creating a cluster takes all its initial members, and two clocks that agree.
+    if (workload.isDeployed() && random.nextInt(3) == 0) {
       brokenNodeIds = Set.of(faults.breakMinority());
     }
     // A single worker may need longer than the timeout for the backlog.

@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.ControlRequest.ResizeAction;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.testing.Latency;
@@ -186,6 +187,33 @@ class TopologyChangeTest {
       scenario.finishAndVerify();
       assertEvenSlotCounts(scenario, 3);
     }
+  }
+
+  @Test
+  void newPartitionDoesNotAdoptTheFastClockOfItsFirstLeader() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    scenario.runForMillis(10_000);
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope ->
+            envelope.getRaft().getGroupId() == 2 && envelope.getRaft().hasVoteRequest());
+    scenario.startResize(2);
+    scenario.runForMillis(100);
+    List<ReplicaId> voters =
+        scenario.cluster.getActiveGroups().getLast().getInitial().getReplicasList();
+    Machine dead = scenario.cluster.getMachine(voters.getLast().getNodeId());
+    dead.stop(Termination.KILL);
+    scenario
+        .cluster
+        .getMachine(voters.getFirst().getNodeId())
+        .getClock()
+        .setSkewMillis(Duration.ofDays(365).toMillis());
+    scenario.runForMillis(3_000);
+    scenario.network.removeFilter(filter);
+
+    scenario.startLoad(10).runForMillis(10_000);
+    scenario.finishAndVerify(dead);
+
+    assertEvenSlotCounts(scenario, 2);
   }
 
   @Test

@@ -86,6 +86,10 @@ public final class Workload {
         });
   }
 
+  public boolean isDeployed() {
+    return deployed;
+  }
+
   public void waitForDeployment() {
     cluster.waitUntil("the first deployment", () -> deployed, Duration.ofSeconds(60));
   }
