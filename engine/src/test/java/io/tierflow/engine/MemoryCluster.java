@@ -45,6 +45,10 @@ final class MemoryCluster {
   final Random random;
   final NavigableMap<ByteString, ByteString> store =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+
+  /** The same records as {@link #store}, for point reads. */
+  final Map<ByteString, ByteString> values = new HashMap<>();
+
   final Map<ByteString, Object> decoded = new HashMap<>();
   final Map<Long, Response> responses = new HashMap<>();
   final List<Partition> partitions = new ArrayList<>();
@@ -68,22 +72,6 @@ final class MemoryCluster {
   private long watermarkMillis;
 
   private record Event(long timeMillis, long number, Runnable action) {}
-
-  /** Counts the work of successful transactions, apart from reads of definitions. */
-  static final class Statistics {
-    long transactionCount;
-    long readCount;
-    long putCount;
-    long deleteCount;
-    long writtenBytes;
-    long slotCommandCount;
-    long maxMutationCount;
-
-    void reset() {
-      transactionCount = readCount = putCount = deleteCount = 0;
-      writtenBytes = slotCommandCount = maxMutationCount = 0;
-    }
-  }
 
   MemoryCluster(long seed) {
     random = new Random(seed);
@@ -195,7 +183,7 @@ final class MemoryCluster {
     while (true) {
       MemoryTransaction transaction = new MemoryTransaction(this, slot, loadedKeys);
       try {
-        body.accept(transaction);
+        statistics.measure(body, transaction);
       } catch (StateMiss miss) {
         continue;
       }
@@ -206,19 +194,14 @@ final class MemoryCluster {
 
   private void commit(MemoryTransaction transaction) {
     nextCounter = transaction.nextCounter;
-    statistics.transactionCount++;
-    statistics.readCount += transaction.readKeys.size();
-    statistics.maxMutationCount = Math.max(statistics.maxMutationCount, transaction.writes.size());
-    transaction.deletedRanges.forEach(range -> store.subMap(range.start(), range.end()).clear());
+    statistics.addTransaction(transaction);
+    for (KeyRange range : transaction.deletedRanges) {
+      store.subMap(range.start(), range.end()).keySet().forEach(values::remove);
+      store.subMap(range.start(), range.end()).clear();
+    }
     transaction.writes.forEach((key, value) -> {
-      statistics.writtenBytes += key.size() + (value == null ? 0 : value.size());
-      if (value == null) {
-        statistics.deleteCount++;
-        store.remove(key);
-      } else {
-        statistics.putCount++;
-        store.put(key, value);
-      }
+      store.compute(key, (_, _) -> value);
+      values.compute(key, (_, _) -> value);
     });
     transaction.actions.forEach(Runnable::run);
   }

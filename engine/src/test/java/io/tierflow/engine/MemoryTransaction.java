@@ -62,7 +62,7 @@ final class MemoryTransaction implements Transaction {
     if (loadedKeys.add(key) && cluster.random.nextDouble() < cluster.missProbability) {
       throw new StateMiss();
     }
-    return cluster.store.get(key);
+    return cluster.values.get(key);
   }
 
   @Override

@@ -208,7 +208,7 @@ class ScaleTest extends EngineFixture {
 
   private void assertLinearCost(String item, int maxOperationsPerItem, int maxBytesPerItem) {
     cluster.assertNoRecordRemains();
-    MemoryCluster.Statistics statistics = cluster.statistics;
+    Statistics statistics = cluster.statistics;
     long operationCount = statistics.readCount + statistics.putCount + statistics.deleteCount;
     System.out.printf(
         "%s x %d: %.1f operations and %d bytes each, at most %d mutations per transaction%n",

@@ -11,8 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** The reads and mutations of the benchmark's shipment process, which decide its CPU cost. */
 class StorageCostTest extends EngineFixture {
-  private static final Path MODEL =
-      Path.of("../loadtest/src/main/resources/io/tierflow/loadtest/shipment.bpmn");
+  private static final Path MODEL = ShipmentBenchmark.MODELS.resolve("shipment.bpmn");
   private static final String SHIPMENT_ID = "shipment-12345678";
   private static final String CUSTOMS_REFERENCE = "customs-12345678";
   private static final int MESSAGE_COUNT = 65;
@@ -92,16 +91,9 @@ class StorageCostTest extends EngineFixture {
   }
 
   private void assertCost(String item, double maxReads, double maxMutations, int maxBytes) {
-    MemoryCluster.Statistics statistics = cluster.statistics;
+    Statistics statistics = cluster.statistics;
     double count = MESSAGE_COUNT;
-    System.out.printf(
-        "%s: %.2f transactions, %.2f reads, %.2f puts, %.2f deletes, %.0f bytes%n",
-        item,
-        statistics.transactionCount / count,
-        statistics.readCount / count,
-        statistics.putCount / count,
-        statistics.deleteCount / count,
-        statistics.writtenBytes / count);
+    System.out.println(item + ": " + statistics.formatTotals(count));
     assertThat(statistics.readCount / count).isLessThanOrEqualTo(maxReads);
     assertThat((statistics.putCount + statistics.deleteCount) / count)
         .isLessThanOrEqualTo(maxMutations);

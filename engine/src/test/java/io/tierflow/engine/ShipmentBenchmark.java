@@ -1,0 +1,141 @@
+package io.tierflow.engine;
+
+import io.tierflow.protocol.schema.JobSubscription;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * Measures the engine's cost per message for the shipment workload, without a partition. Virtual
+ * time is scaled so that a small population has the message interval of a large one.
+ *
+ * <p>Argument: the seconds between two tracking messages of one shipment; 800 at 20 million live.
+ */
+final class ShipmentBenchmark {
+  static final Path MODELS = Path.of("../loadtest/src/main/resources/io/tierflow/loadtest");
+
+  private static final int POPULATION = 20_000;
+  private static final int DEPOT_COUNT = 4;
+  private static final int MESSAGES_PER_ROUND = 200_000;
+  private static final int MESSAGES_PER_SHIPMENT = 65;
+  private static final List<String> JOB_TYPES =
+      List.of("print-label", "customs-check", "notify-customer", "send-invoice");
+
+  private final MemoryCluster cluster = new MemoryCluster(1);
+  private final TestClient client = new TestClient(cluster);
+  private final Random random = new Random(1);
+  private final int[] shipments = new int[POPULATION];
+  private int shipmentCount;
+  private long messageCount;
+
+  private ShipmentBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    new ShipmentBenchmark().run(Double.parseDouble(arguments[0]) * 1_000 * 0.85 / POPULATION);
+  }
+
+  private void run(double millisPerMessage) throws IOException {
+    cluster.missProbability = 0;
+    client.deploy(Files.readString(MODELS.resolve("shipment.bpmn")));
+    client.deploy(Files.readString(MODELS.resolve("depot.bpmn")));
+    for (int depot = 0; depot < DEPOT_COUNT; depot++) {
+      create("depot", "depot-" + depot, "'depotId':'depot-" + depot + "','depotAction':0");
+    }
+    Arrays.setAll(shipments, _ -> createShipment(true));
+    long startMillis = cluster.nowMillis;
+    for (int round = 0; round < 8; round++) {
+      cluster.statistics.reset();
+      for (long end = messageCount + MESSAGES_PER_ROUND; messageCount < end; ) {
+        runStep();
+        long lagMillis = startMillis + (long) (messageCount * millisPerMessage) - cluster.nowMillis;
+        if (lagMillis >= MemoryCluster.TICK_MILLIS) {
+          cluster.advanceTime(lagMillis);
+        }
+      }
+      System.out.println(cluster.statistics.formatTotals(MESSAGES_PER_ROUND));
+    }
+    System.out.print(cluster.statistics.formatKinds(MESSAGES_PER_ROUND));
+    long storedBytes =
+        cluster.store.entrySet().stream()
+            .mapToLong(entry -> entry.getKey().size() + entry.getValue().size())
+            .sum();
+    System.out.println(storedBytes / POPULATION + " uncompressed bytes per live shipment");
+  }
+
+  private void runStep() {
+    if (messageCount % 20 == 0) {
+      client.sendDemand(
+          TestClient.GATEWAY,
+          1,
+          IntStream.range(0, JOB_TYPES.size())
+              .mapToObj(id ->
+                  TestClient.createSubscription(JOB_TYPES.get(id), Integer.MAX_VALUE)
+                      .setSubscriptionId(id))
+              .toArray(JobSubscription.Builder[]::new));
+    }
+    int index = random.nextInt(POPULATION);
+    int choice = random.nextInt(100);
+    int action = random.nextInt(10) == 0 ? 1 : 0;
+    if (random.nextInt(MESSAGES_PER_SHIPMENT - 1) == 0) {
+      publish("customs", "customs-" + shipments[index], -1);
+      publish("tracking", "shipment-" + shipments[index], -1);
+      shipments[index] = createShipment(false);
+    } else if (choice < 5) {
+      publish("depot", "depot-" + random.nextInt(DEPOT_COUNT), action);
+    } else if (choice < 14) {
+      publish("customs", "customs-" + shipments[index], action);
+    } else {
+      publish("tracking", "shipment-" + shipments[index], action);
+    }
+    while (!client.jobEvents.isEmpty()) {
+      for (LeasedJob job : client.takePushedJobs()) {
+        String reference = ",'reference':'customs-" + shipments[index] + "'";
+        client.completeJob(
+            job,
+            "{'receipt':5" + (job.getElementId().equals("customs-check") ? reference : "") + "}");
+      }
+    }
+  }
+
+  private int createShipment(boolean isResumed) {
+    int number = 10_000_000 + shipmentCount++;
+    String variables =
+        "'shipmentId':'shipment-%d','resumed':%s,'trackingAction':0,'customsCount':0,'customsChecksum':0,'customsAction':0"
+            .formatted(number, isResumed);
+    create(
+        "shipment",
+        "shipment-" + number,
+        variables + (isResumed ? ",'customsReference':'customs-" + number + "'" : ""));
+    return number;
+  }
+
+  private void create(String processId, String placementKey, String variables) {
+    String document =
+        "{%s,'count':0,'checksum':0,'receiptSum':0,'details':'%s'}"
+            .formatted(variables, "d".repeat(330));
+    Request.Builder request = client.createInstanceRequest(processId, placementKey, document);
+    request.getCreateInstanceBuilder().setStoreResult(false);
+    client.sendAndExpectOk(request);
+  }
+
+  private void publish(String name, String correlationKey, int action) {
+    String variables =
+        "{'value':"
+            + random.nextInt(1_000_000)
+            + ",'action':"
+            + action
+            + ",'note':'"
+            + "n".repeat(114)
+            + "'}";
+    Request.Builder request =
+        client.createPublishRequest(name, correlationKey, TestClient.TTL_MILLIS, variables);
+    request.getPublishMessageBuilder().setMessageId("m" + messageCount++);
+    client.sendAndExpectOk(request);
+  }
+}

@@ -1,0 +1,88 @@
+package io.tierflow.engine;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import io.tierflow.engine.state.RecordKind;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Counts the work of successful transactions, apart from reads of definitions. */
+final class Statistics {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  long transactionCount;
+  long readCount;
+  long putCount;
+  long deleteCount;
+  long writtenBytes;
+  long slotCommandCount;
+  long maxMutationCount;
+
+  private long elapsedNanos;
+  private long allocatedBytes;
+
+  /** Reads, puts, deletes and written bytes per kind. */
+  private final Map<RecordKind, long[]> countsByKind = new TreeMap<>();
+
+  void reset() {
+    transactionCount = readCount = putCount = deleteCount = 0;
+    writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
+    countsByKind.clear();
+  }
+
+  /** Runs one attempt of a transaction, and adds its time and allocation. */
+  void measure(Consumer<Transaction> body, Transaction transaction) {
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    long startNanos = System.nanoTime();
+    body.accept(transaction);
+    elapsedNanos += System.nanoTime() - startNanos;
+    allocatedBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  void addTransaction(MemoryTransaction transaction) {
+    transactionCount++;
+    readCount += transaction.readKeys.size();
+    maxMutationCount = Math.max(maxMutationCount, transaction.writes.size());
+    transaction.readKeys.forEach(key -> getCounts(key)[0]++);
+    transaction.writes.forEach((key, value) -> {
+      int byteCount = key.size() + (value == null ? 0 : value.size());
+      putCount += value == null ? 0 : 1;
+      deleteCount += value == null ? 1 : 0;
+      writtenBytes += byteCount;
+      getCounts(key)[value == null ? 2 : 1]++;
+      getCounts(key)[3] += byteCount;
+    });
+  }
+
+  String formatTotals(double itemCount) {
+    return "%.2f transactions, %.2f reads, %.2f puts, %.2f deletes, %.0f bytes written, %.1f us, %.0f bytes allocated"
+        .formatted(
+            transactionCount / itemCount,
+            readCount / itemCount,
+            putCount / itemCount,
+            deleteCount / itemCount,
+            writtenBytes / itemCount,
+            elapsedNanos / itemCount / 1_000,
+            allocatedBytes / itemCount);
+  }
+
+  String formatKinds(double itemCount) {
+    StringBuilder table = new StringBuilder();
+    countsByKind.forEach((kind, counts) ->
+        table.append(
+            "%-16s %.3f reads, %.3f puts, %.3f deletes, %4.0f bytes%n"
+                .formatted(
+                    kind,
+                    counts[0] / itemCount,
+                    counts[1] / itemCount,
+                    counts[2] / itemCount,
+                    counts[3] / itemCount)));
+    return table.toString();
+  }
+
+  private long[] getCounts(ByteString key) {
+    return countsByKind.computeIfAbsent(RecordKind.getKind(key), _ -> new long[4]);
+  }
+}
