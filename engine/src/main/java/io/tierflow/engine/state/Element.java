@@ -157,7 +157,7 @@ public final class Element {
     if (!isRoot()) {
       unlinkFromParent();
     }
-    if (variables != null || record.getVariablesCount() > 0 || record.getHasColdVariables()) {
+    if (variables != null || !record.getVariables().isEmpty() || record.getHasColdVariables()) {
       getVariables().deleteRecords();
     }
     if (record.getIndexed()) {

@@ -7,12 +7,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.Transaction;
-import io.tierflow.engine.schema.ColdVariables;
-import io.tierflow.engine.schema.ElementRecord;
-import io.tierflow.engine.schema.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,21 +27,23 @@ public final class VariableScope implements VariableLookup {
   private static final int MAX_INLINE_VALUE_BYTES = 1_024;
   private static final int MAX_BUFFERED_COLD_BYTES = 320;
 
+  /** The value of a large variable that is stored and unchanged. */
+  private static final byte[] STORED_SEPARATELY = new byte[0];
+
   private final Element element;
   private final WorkflowState state;
+  private final Map<String, byte[]> values;
 
-  /** An empty value stands for a large one that is stored and unchanged. */
-  private final Map<String, ByteString> values = new LinkedHashMap<>();
+  /** The large variables whose records a change has made obsolete. */
+  private final List<String> replacedLargeNames = new ArrayList<>();
 
-  private @Nullable Map<String, ByteString> coldValues;
+  private @Nullable Map<String, byte[]> coldValues;
   private boolean isChanged;
 
   VariableScope(Element element) {
     this.element = element;
     this.state = element.getInstance().getState();
-    for (Variable variable : element.getRecord().getVariablesList()) {
-      values.put(variable.getName(), variable.getValue());
-    }
+    this.values = PackedVariables.unpack(element.getRecord().getVariables());
   }
 
   @Override
@@ -68,19 +66,23 @@ public final class VariableScope implements VariableLookup {
   }
 
   public byte @Nullable [] findLocal(String name) {
-    ByteString value = values.get(name);
-    if (value == null && mayBeCold(name)) {
-      value = getColdValues().get(name);
-    } else if (value != null && value.isEmpty()) {
-      value = requireNonNull(state.getTransaction().get(createLargeKey(name)));
-      state.getBudget().chargeBytes(value.size());
+    byte[] value = values.get(name);
+    if (value == null) {
+      return mayBeCold(name) ? getColdValues().get(name) : null;
     }
-    return value == null ? null : value.toByteArray();
+    if (value.length == 0) {
+      value = requireNonNull(state.getTransaction().get(createLargeKey(name))).toByteArray();
+      state.getBudget().chargeBytes(value.length);
+    }
+    return value;
   }
 
   public void setLocal(String name, byte[] value) {
     state.getBudget().chargeBytes(value.length);
-    values.put(name, UnsafeByteOperations.unsafeWrap(value));
+    byte[] previous = values.put(name, value);
+    if (previous != null && previous.length == 0) {
+      replacedLargeNames.add(name);
+    }
     isChanged = true;
   }
 
@@ -125,60 +127,55 @@ public final class VariableScope implements VariableLookup {
     if (!isChanged) {
       return;
     }
-    ElementRecord.Builder record = element.getRecord();
-    for (Variable stored : record.getVariablesList()) {
-      if (stored.getValue().isEmpty() && isSmall(values.get(stored.getName()))) {
-        state.getTransaction().delete(createLargeKey(stored.getName()));
+    for (String name : replacedLargeNames) {
+      if (isSmall(values.get(name))) {
+        state.getTransaction().delete(createLargeKey(name));
       }
     }
-    flushColdValues();
-    record.clearVariables();
-    values.forEach((name, value) -> {
-      Variable.Builder variable = Variable.newBuilder().setName(name);
-      if (isSmall(value)) {
-        variable.setValue(value);
-      } else if (!value.isEmpty()) {
-        state.getTransaction().put(createLargeKey(name), value);
+    int bufferedBytes = 0;
+    for (Map.Entry<String, byte[]> entry : values.entrySet()) {
+      String name = entry.getKey();
+      byte[] value = entry.getValue();
+      if (value.length > MAX_INLINE_VALUE_BYTES) {
+        state.getTransaction().put(createLargeKey(name), UnsafeByteOperations.unsafeWrap(value));
+        entry.setValue(STORED_SEPARATELY);
+      } else if (isBuffered(name, value)) {
+        bufferedBytes += name.length() + value.length;
       }
-      record.addVariables(variable);
-    });
+    }
+    if (bufferedBytes > MAX_BUFFERED_COLD_BYTES) {
+      flushColdValues();
+    }
+    element.getRecord().setVariables(PackedVariables.pack(values));
   }
 
   void deleteRecords() {
-    for (Variable stored : element.getRecord().getVariablesList()) {
-      if (stored.getValue().isEmpty()) {
-        state.getTransaction().delete(createLargeKey(stored.getName()));
+    replacedLargeNames.forEach(name -> state.getTransaction().delete(createLargeKey(name)));
+    values.forEach((name, value) -> {
+      if (value.length == 0) {
+        state.getTransaction().delete(createLargeKey(name));
       }
-    }
+    });
     if (element.getRecord().getHasColdVariables()) {
       state.getTransaction().delete(RecordKind.COLD_VARIABLES.createKey(element.getKey()));
     }
   }
 
   private void flushColdValues() {
-    List<String> coldNames = new ArrayList<>();
-    int bufferedBytes = 0;
-    for (Map.Entry<String, ByteString> entry : values.entrySet()) {
-      if (isSmall(entry.getValue()) && !isReferenced(entry.getKey())) {
-        coldNames.add(entry.getKey());
-        bufferedBytes += entry.getKey().length() + entry.getValue().size();
+    Map<String, byte[]> cold = getColdValues();
+    for (String name : List.copyOf(values.keySet())) {
+      if (isBuffered(name, values.get(name))) {
+        cold.put(name, requireNonNull(values.remove(name)));
       }
     }
-    if (bufferedBytes <= MAX_BUFFERED_COLD_BYTES) {
-      return;
-    }
-    Map<String, ByteString> cold = getColdValues();
-    coldNames.forEach(name -> cold.put(name, requireNonNull(values.remove(name))));
-    ColdVariables.Builder record = ColdVariables.newBuilder();
-    cold.forEach((name, value) -> record.addVariablesBuilder().setName(name).setValue(value));
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
-    state.getTransaction().put(key, record.build().toByteString());
+    state.getTransaction().put(key, PackedVariables.pack(cold));
     element.getRecord().setHasColdVariables(true);
   }
 
   private void addLocalNames(Set<String> names) {
     values.forEach((name, value) -> {
-      if (names.add(name) && value.isEmpty()) {
+      if (names.add(name) && value.length == 0) {
         state.getTransaction().prefetch(createLargeKey(name));
       }
     });
@@ -196,18 +193,18 @@ public final class VariableScope implements VariableLookup {
     return variables;
   }
 
-  private Map<String, ByteString> getColdValues() {
-    if (coldValues != null) {
-      return coldValues;
+  private Map<String, byte[]> getColdValues() {
+    if (coldValues == null) {
+      coldValues =
+          PackedVariables.unpack(
+              element.getRecord().getHasColdVariables()
+                  ? requireNonNull(
+                      state
+                          .getTransaction()
+                          .get(RecordKind.COLD_VARIABLES.createKey(element.getKey())))
+                  : ByteString.EMPTY);
     }
-    Map<String, ByteString> loaded = new LinkedHashMap<>();
-    if (element.getRecord().getHasColdVariables()) {
-      ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
-      ColdVariables record = requireNonNull(state.read(key, ColdVariables.parser()));
-      record.getVariablesList().forEach(cold -> loaded.put(cold.getName(), cold.getValue()));
-    }
-    coldValues = loaded;
-    return loaded;
+    return coldValues;
   }
 
   private @Nullable VariableScope findOuterScope() {
@@ -226,8 +223,12 @@ public final class VariableScope implements VariableLookup {
     return element.getDefinition().process().getReferencedVariableNames().contains(name);
   }
 
-  private static boolean isSmall(@Nullable ByteString value) {
-    return value != null && !value.isEmpty() && value.size() <= MAX_INLINE_VALUE_BYTES;
+  private boolean isBuffered(String name, byte @Nullable [] value) {
+    return isSmall(value) && !isReferenced(name);
+  }
+
+  private static boolean isSmall(byte @Nullable [] value) {
+    return value != null && value.length > 0 && value.length <= MAX_INLINE_VALUE_BYTES;
   }
 
   private ByteString createLargeKey(String name) {
