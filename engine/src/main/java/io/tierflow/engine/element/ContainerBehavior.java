@@ -9,7 +9,7 @@ import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Interpreter;
 import io.tierflow.engine.execution.Joins;
-import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Records;
 
@@ -17,7 +17,7 @@ import io.tierflow.engine.state.Records;
 record ContainerBehavior(FlowContainer container) implements Behavior {
   @Override
   public void start(Execution execution, Element element) {
-    ElementRecord.Builder record = element.getRecord();
+    ElementDetails.Builder record = element.editDetails();
     FlowNode startEvent =
         record.getStartEventIndex() == 0
             ? requireNonNull(container.getNoneStartEvent())
@@ -31,7 +31,7 @@ record ContainerBehavior(FlowContainer container) implements Behavior {
 
   @Override
   public void resume(Execution execution, Element element) {
-    if (element.getRecord().getJoinTokensCount() > 0) {
+    if (element.getDetails().getJoinTokensCount() > 0) {
       InclusiveGateway gateway = Joins.takeReadyInclusiveGateway(element);
       if (gateway != null) {
         execution.getInterpreter().activate(element, gateway);

@@ -26,7 +26,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     List<byte[]> items =
         StepFailure.evaluate(
             () -> collection.evaluateList(element.getVariables(), execution.getTimeMillis()));
-    element.getRecord().getLoopBuilder().setItemCount(items.size());
+    element.editDetails().getLoopBuilder().setItemCount(items.size());
     if (body.getLoop().inputElement() != null) {
       new LoopCollection(element, RecordKind.LOOP_INPUT).writeAll(items);
     }
@@ -35,7 +35,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
 
   @Override
   public void resume(Execution execution, Element element) {
-    LoopRecord.Builder loop = element.getRecord().getLoopBuilder();
+    LoopRecord.Builder loop = element.editDetails().getLoopBuilder();
     boolean isSequential = body.getLoop().sequential();
     if (!loop.getStopped() && loop.getStartedCount() < loop.getItemCount()) {
       if (!isSequential || !element.hasChildren()) {
@@ -58,7 +58,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   @Override
   public void onChildCompleted(Execution execution, Element element, Element child)
       throws StepFailure {
-    LoopRecord.Builder loop = element.getRecord().getLoopBuilder();
+    LoopRecord.Builder loop = element.editDetails().getLoopBuilder();
     Expression outputElement = body.getLoop().outputElement();
     int outputBytes = 0;
     if (outputElement != null) {
@@ -74,7 +74,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
                     body, JsonDocuments.MAX_DOCUMENT_BYTES, loop.getOutputBytes() + outputBytes));
       }
       // A retry after a failed completion condition overwrites this item.
-      getOutputs(element).writeItem(child.getRecord().getLoopIndex(), output);
+      getOutputs(element).writeItem(child.getDetails().getLoopIndex(), output);
     }
     if (isCompletionConditionMet(execution, element, child)) {
       loop.setStopped(true);
@@ -97,7 +97,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   private void startInner(Execution execution, Element element, int index) {
     LoopDefinition definition = body.getLoop();
     Element inner = execution.getInterpreter().activate(element, body.getInnerActivity());
-    inner.getRecord().setLoopIndex(index);
+    inner.editDetails().setLoopIndex(index);
     VariableScope variables = inner.getVariables();
     if (definition.outputElementVariable() != null) {
       variables.setLocal(definition.outputElementVariable(), JsonDocuments.encodeNull());
@@ -115,7 +115,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     if (condition == null) {
       return false;
     }
-    LoopRecord loop = element.getRecord().getLoop();
+    LoopRecord loop = element.getDetails().getLoop();
     int completedCount = loop.getCompletedCount() + 1;
     List<JsonVariable> overlay = new ArrayList<>();
     overlay.add(createCount("numberOfInstances", loop.getStartedCount()));

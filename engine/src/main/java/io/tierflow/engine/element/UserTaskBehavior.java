@@ -29,7 +29,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             .setCreationTimeMillis(nowMillis)
             .build();
     element.indexKey();
-    element.getRecord().setUserTask(true);
+    element.editDetails().setUserTask(true);
     execution
         .getTransaction()
         .put(RecordKind.USER_TASK.createKey(element.getKey()), view.toByteString());
@@ -37,7 +37,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
 
   @Override
   public void release(Execution execution, Element element) {
-    if (element.getRecord().getUserTask()) {
+    if (element.getDetails().getUserTask()) {
       execution.getTransaction().delete(RecordKind.USER_TASK.createKey(element.getKey()));
     }
   }

@@ -3,7 +3,7 @@ package io.tierflow.engine.execution;
 import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.EventSubProcess;
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.Element;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class Compensations {
     if (completed.isProcess() || !(completed.getNode() instanceof Activity activity)) {
       return;
     }
-    for (IndexCount nested : completed.getRecord().getCompensationsList()) {
+    for (IndexCount nested : completed.getDetails().getCompensationsList()) {
       add(completed.getParent(), nested.getIndex(), nested.getCount());
     }
     if (activity.getCompensationHandler() != null) {
@@ -42,16 +42,16 @@ public final class Compensations {
 
   /** Removes the latest record that {@code thrower} claimed and returns its handler, or null. */
   public static @Nullable Activity takeNextHandler(Element thrower) {
-    if (thrower.getRecord().getCompensationsCount() == 0) {
+    if (thrower.getDetails().getCompensationsCount() == 0) {
       return null;
     }
-    int index = thrower.getRecord().getCompensationsList().getLast().getIndex();
+    int index = thrower.getDetails().getCompensationsList().getLast().getIndex();
     add(thrower, index, -1);
     return ((Activity) thrower.getDefinition().getNode(index)).getCompensationHandler();
   }
 
   private static void moveRecords(Element scope, Element thrower, @Nullable Activity target) {
-    for (IndexCount count : List.copyOf(scope.getRecord().getCompensationsList())) {
+    for (IndexCount count : List.copyOf(scope.getDetails().getCompensationsList())) {
       if (target == null || isWithin(scope.getDefinition().getNode(count.getIndex()), target)) {
         add(scope, count.getIndex(), -count.getCount());
         add(thrower, count.getIndex(), count.getCount());
@@ -64,7 +64,7 @@ public final class Compensations {
   }
 
   private static void add(Element scope, int index, int delta) {
-    ElementRecord.Builder record = scope.getRecord();
+    ElementDetails.Builder record = scope.editDetails();
     List<IndexCount> counts = IndexCounts.add(record.getCompensationsList(), index, delta);
     record.clearCompensations().addAllCompensations(counts);
   }

@@ -12,7 +12,7 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.schema.DueTask;
-import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
@@ -116,8 +116,8 @@ public final class Events {
 
   /** Ends the waits of {@code owner} for the events that {@code filter} selects. */
   void unsubscribe(Element owner, Predicate<FlowNode> filter) {
-    ElementRecord.Builder record = owner.getRecord();
-    if (record.getTimersCount() > 0) {
+    if (owner.getDetails().getTimersCount() > 0) {
+      ElementDetails.Builder record = owner.editDetails();
       List<TimerRecord> timers = List.copyOf(record.getTimersList());
       record.clearTimers();
       for (TimerRecord timer : timers) {
@@ -148,11 +148,11 @@ public final class Events {
   }
 
   void fireTimer(Element owner, int eventIndex, long dueMillis) {
-    List<TimerRecord> timers = owner.getRecord().getTimersList();
+    List<TimerRecord> timers = owner.getDetails().getTimersList();
     for (int index = 0; index < timers.size(); index++) {
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
-        owner.getRecord().removeTimers(index);
+        owner.editDetails().removeTimers(index);
         startTimer(owner, Timers.advanceTimer(timer, execution.getTimeMillis()));
         trigger(owner, owner.getDefinition().getNode(eventIndex), List.of());
         return;
@@ -162,7 +162,7 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
-      owner.getRecord().addTimers(timer);
+      owner.editDetails().addTimers(timer);
       DueTask.Builder task = DueTask.newBuilder().setTimer(owner.getRef());
       execution.getDueTasks().scheduleTimer(owner.getKey(), timer, task);
     }
@@ -170,14 +170,14 @@ public final class Events {
 
   private void startEventSubProcess(Element scope, StartEvent start, List<JsonVariable> variables) {
     if (start.isInterrupting()) {
-      scope.getRecord().setInterrupted(true);
+      scope.editDetails().setInterrupted(true);
       unsubscribe(scope, StartEvent.class::isInstance);
       execution.getInterpreter().terminateChildren(scope);
     }
     execution
         .getInterpreter()
         .activate(scope, requireNonNull(start.getFlowScope()))
-        .getRecord()
+        .editDetails()
         .setStartEventIndex(start.getIndex())
         .setStartVariables(Records.joinVariables(variables));
   }
@@ -190,7 +190,7 @@ public final class Events {
       CatchEvent catcher = null;
       if (node instanceof FlowContainer container
           && !isFromEventSubProcess
-          && !scope.getRecord().getInterrupted()) {
+          && !scope.getDetails().getInterrupted()) {
         catcher = selectCatcher(getEventSubProcessStarts(container), ranking);
       }
       if (catcher == null) {

@@ -27,7 +27,7 @@ public final class Incidents {
   /** Deletes the element's incident and retries what had failed. */
   public void resolve(Element element) {
     delete(element);
-    if (element.getRecord().hasJob()) {
+    if (element.getDetails().hasJob()) {
       execution.getJobs().activateJob(element);
     } else {
       execution.getInterpreter().schedule(element);
@@ -44,7 +44,7 @@ public final class Incidents {
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
             .setElementInstanceKey(element.getKey())
-            .setJobKey(element.getRecord().hasJob() ? element.getKey() : 0)
+            .setJobKey(element.getDetails().hasJob() ? element.getKey() : 0)
             .setErrorType(type.name())
             .setErrorMessage(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
             .setCreationTimeMillis(execution.getTimeMillis());
@@ -54,17 +54,17 @@ public final class Incidents {
             .setView(view)
             .build();
     element.indexKey();
-    element.getRecord().setIncidentKey(incidentKey);
+    element.editDetails().setIncidentKey(incidentKey);
     execution
         .getTransaction()
         .put(RecordKind.INCIDENT.createKey(incidentKey), record.toByteString());
   }
 
   void delete(Element element) {
-    long incidentKey = element.getRecord().getIncidentKey();
+    long incidentKey = element.getDetails().getIncidentKey();
     if (incidentKey != 0) {
       execution.getTransaction().delete(RecordKind.INCIDENT.createKey(incidentKey));
-      element.getRecord().clearIncidentKey();
+      element.editDetails().clearIncidentKey();
     }
   }
 }

@@ -5,8 +5,8 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.SequenceFlow;
-import io.tierflow.engine.schema.ElementRecord;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.ElementState;
 import io.tierflow.engine.state.WorkBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -42,7 +42,7 @@ public final class Interpreter {
   /** Ends the element's waits and schedules its completion. */
   public void complete(Element element) {
     releaseWaits(element);
-    element.getRecord().setState(ElementRecord.State.COMPLETING);
+    element.setState(ElementState.COMPLETING);
     schedule(element);
   }
 
@@ -64,14 +64,14 @@ public final class Interpreter {
   /** Terminates the element and its descendants, which stop reacting at once. */
   public void terminate(Element element) {
     releaseWaits(element);
-    element.getRecord().setState(ElementRecord.State.TERMINATING);
+    element.setState(ElementState.TERMINATING);
     agenda.addFirst(element);
   }
 
   /** Terminates the scope's present children and tokens. The scope resumes when they are gone. */
   public void terminateChildren(Element scope) {
-    long nextKey = execution.getTransaction().generateKey();
-    scope.getRecord().setTerminatedBelowKey(nextKey).clearJoinTokens();
+    scope.markChildrenTerminated();
+    scope.editDetails().clearJoinTokens();
     agenda.addFirst(scope);
   }
 
@@ -108,12 +108,12 @@ public final class Interpreter {
       remove(element, false);
       return;
     }
-    if (!element.isLive() || element.getRecord().getIncidentKey() != 0) {
+    if (!element.isLive() || element.getDetails().getIncidentKey() != 0) {
       return;
     }
     Behavior behavior = getBehavior(element);
     try {
-      switch (element.getRecord().getState()) {
+      switch (element.getState()) {
         case ACTIVATING -> runActivation(element, behavior);
         case COMPLETING, LEAVING -> runCompletion(element, behavior);
         default -> behavior.resume(execution, element);
@@ -125,10 +125,7 @@ public final class Interpreter {
 
   /** Returns whether a terminated child remains. Its removal schedules {@code scope} again. */
   private boolean terminateFirstChild(Element scope) {
-    ElementRecord.Builder record = scope.getRecord();
-    boolean isTerminated =
-        scope.isTerminating() || record.getFirstChildKey() < record.getTerminatedBelowKey();
-    Element child = isTerminated ? scope.findFirstChild() : null;
+    Element child = scope.findTerminatedChild();
     if (child != null && !child.isTerminating()) {
       terminate(child);
     }
@@ -153,7 +150,7 @@ public final class Interpreter {
       element.getVariables().setLocal(input.name(), input.value());
     }
     try {
-      element.getRecord().setState(ElementRecord.State.ACTIVE);
+      element.setState(ElementState.ACTIVE);
       execution.getEvents().subscribe(element, node.getBoundaryEvents());
       behavior.start(execution, element);
     } catch (StepFailure failure) {
@@ -161,19 +158,19 @@ public final class Interpreter {
       releaseWaits(element);
       inputs.forEach(input -> element.getVariables().removeLocal(input.name()));
       element.getVariables().setLocal(shadowed);
-      element.getRecord().setState(ElementRecord.State.ACTIVATING);
+      element.setState(ElementState.ACTIVATING);
       throw failure;
     }
   }
 
   private void runCompletion(Element element, Behavior behavior) throws StepFailure {
-    if (element.getRecord().getState() == ElementRecord.State.COMPLETING) {
+    if (element.getState() == ElementState.COMPLETING) {
       List<JsonVariable> outputs = evaluateMappings(element, element.getNode().getOutputMappings());
       if (!outputs.isEmpty()) {
         boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
         (isLoopInstance ? element : element.getParent()).getVariables().merge(outputs);
       }
-      element.getRecord().setState(ElementRecord.State.LEAVING);
+      element.setState(ElementState.LEAVING);
     }
     if (!element.isRoot()) {
       getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);

@@ -59,7 +59,7 @@ public final class Jobs {
             () -> definition.retries().evaluateInteger(element.getVariables(), nowMillis));
     element.indexKey();
     element
-        .getRecord()
+        .editDetails()
         .getJobBuilder()
         .setType(type)
         .setRetries(retries)
@@ -86,7 +86,7 @@ public final class Jobs {
 
   /** Moves the deadline of the job's lease, which is then no longer offered to its gateway. */
   public void extendLease(Element element, long timeoutMillis) {
-    long leaseId = element.getRecord().getJob().getSequence();
+    long leaseId = element.getDetails().getJob().getSequence();
     putLease(element, LeaseRecord.newBuilder().setLeaseId(leaseId), timeoutMillis);
   }
 
@@ -105,7 +105,8 @@ public final class Jobs {
     Element element = execution.getState().findElement(lease.getJob());
     if (element != null
         && isInState(element, JobRecord.State.LEASED, lease.getLeaseId())
-        && element.getRecord().getJob().getDeadlineMillis() == DueIndex.getDueMillis(entry.key())) {
+        && element.getDetails().getJob().getDeadlineMillis()
+            == DueIndex.getDueMillis(entry.key())) {
       activateJob(element);
     }
   }
@@ -113,16 +114,16 @@ public final class Jobs {
   /** Returns whether {@code element} is live and its job has this state and sequence. */
   public static boolean isInState(@Nullable Element element, JobRecord.State state, long sequence) {
     return element != null
-        && element.getRecord().hasJob()
-        && element.getRecord().getJob().getState() == state
-        && element.getRecord().getJob().getSequence() == sequence
+        && element.getDetails().hasJob()
+        && element.getDetails().getJob().getState() == state
+        && element.getDetails().getJob().getSequence() == sequence
         && element.isLive();
   }
 
   void deleteJob(Element element) {
-    if (element.getRecord().hasJob()) {
+    if (element.getDetails().hasJob()) {
       deleteIndexEntry(element);
-      element.getRecord().clearJob();
+      element.editDetails().clearJob();
     }
   }
 
@@ -131,7 +132,7 @@ public final class Jobs {
     Map<String, List<JobConsumer>> reservedByType = new HashMap<>();
     int leaseCount = 0;
     for (Element element : List.copyOf(activatable)) {
-      JobRecord.Builder job = element.getRecord().getJobBuilder();
+      JobRecord.Builder job = element.editDetails().getJobBuilder();
       List<JobConsumer> reserved =
           reservedByType.computeIfAbsent(job.getType(), _ -> new ArrayList<>());
       boolean mayLease = leaseCount < MAX_DIRECT_LEASE_COUNT && pushedBytes < Limits.BATCH_BYTES;
@@ -160,7 +161,7 @@ public final class Jobs {
             .setElementId(element.getNode().getId())
             .setElementInstanceKey(element.getKey())
             .setCustomHeaders(ByteString.copyFromUtf8(getHeadersJson(element)))
-            .setRetries(element.getRecord().getJob().getRetries())
+            .setRetries(element.getDetails().getJob().getRetries())
             .setVariables(Records.joinVariables(variables))
             .addAllTags(element.getInstance().getRecord().getTagsList());
     int byteCount = job.getVariables().size() + job.getCustomHeaders().size();
@@ -183,7 +184,7 @@ public final class Jobs {
     job.getLeaseBuilder()
         .setJobKey(element.getKey())
         .setLeaseId(lease.getLeaseId())
-        .setDeadlineMillis(element.getRecord().getJob().getDeadlineMillis());
+        .setDeadlineMillis(element.getDetails().getJob().getDeadlineMillis());
     execution.getServices().jobDispatcher().pushJob(execution.getTransaction(), consumer, job);
   }
 
@@ -199,7 +200,7 @@ public final class Jobs {
   private JobRecord.Builder changeState(Element element, JobRecord.State state) {
     deleteIndexEntry(element);
     return element
-        .getRecord()
+        .editDetails()
         .getJobBuilder()
         .setState(state)
         .clearSequence()
@@ -208,7 +209,7 @@ public final class Jobs {
 
   private void deleteIndexEntry(Element element) {
     Transaction transaction = execution.getTransaction();
-    JobRecord job = element.getRecord().getJob();
+    JobRecord job = element.getDetails().getJob();
     switch (job.getState()) {
       case ACTIVATABLE -> {
         if (!activatable.remove(element)) {
@@ -225,7 +226,7 @@ public final class Jobs {
   }
 
   private ByteString createLeaseKey(Element element) {
-    long deadlineMillis = element.getRecord().getJob().getDeadlineMillis();
+    long deadlineMillis = element.getDetails().getJob().getDeadlineMillis();
     int slot = execution.getTransaction().getSlot();
     return execution
         .getServices()
@@ -240,7 +241,7 @@ public final class Jobs {
   }
 
   private static String getHeadersJson(Element element) {
-    String evaluated = element.getRecord().getJob().getHeadersJson();
+    String evaluated = element.getDetails().getJob().getHeadersJson();
     if (!evaluated.isEmpty()) {
       return evaluated;
     }

@@ -5,7 +5,7 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.bpmn.model.ParallelGateway;
 import io.tierflow.bpmn.model.SequenceFlow;
-import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.Element;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class Joins {
 
   /** Consumes the tokens of an inclusive gateway that expects no more, and returns it, or null. */
   public static @Nullable InclusiveGateway takeReadyInclusiveGateway(Element scope) {
-    for (IndexCount tokens : scope.getRecord().getJoinTokensList()) {
+    for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
       if (getFlow(scope, tokens).getTarget() instanceof InclusiveGateway gateway
           && !expectsToken(scope, gateway)) {
         consumeTokens(scope, gateway);
@@ -43,7 +43,7 @@ public final class Joins {
   }
 
   private static boolean expectsToken(Element scope, InclusiveGateway gateway) {
-    for (IndexCount tokens : scope.getRecord().getJoinTokensList()) {
+    for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
       if (isAwaited(scope, gateway, getFlow(scope, tokens))) {
         return true;
       }
@@ -68,11 +68,11 @@ public final class Joins {
   }
 
   private static boolean hasToken(Element scope, SequenceFlow flow) {
-    return IndexCounts.contains(scope.getRecord().getJoinTokensList(), flow.getIndex());
+    return IndexCounts.contains(scope.getDetails().getJoinTokensList(), flow.getIndex());
   }
 
   private static void addTokens(Element scope, SequenceFlow flow, int delta) {
-    ElementRecord.Builder record = scope.getRecord();
+    ElementDetails.Builder record = scope.editDetails();
     List<IndexCount> tokens = IndexCounts.add(record.getJoinTokensList(), flow.getIndex(), delta);
     record.clearJoinTokens().addAllJoinTokens(tokens);
   }

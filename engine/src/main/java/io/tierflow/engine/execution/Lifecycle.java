@@ -34,7 +34,7 @@ public final class Lifecycle {
       Definition definition, int eventIndex, String placementKey, ByteString eventVariables) {
     Instance instance = execution.getState().createInstance(definition, placementKey);
     Element root = instance.getRoot();
-    root.getRecord().setStartEventIndex(eventIndex).setStartVariables(eventVariables);
+    root.editDetails().setStartEventIndex(eventIndex).setStartVariables(eventVariables);
     execution.getState().getBudget().chargeBytes(eventVariables.size());
     execution.getInterpreter().schedule(root);
     return instance;
@@ -46,7 +46,7 @@ public final class Lifecycle {
     return InstanceView.newBuilder()
         .setInstanceKey(process.getKey())
         .setDefinition(process.getDefinition().metadata())
-        .setStartTimeMillis(process.getRecord().getStartTimeMillis())
+        .setStartTimeMillis(process.getDetails().getStartTimeMillis())
         .setParentInstanceKey(process.isRoot() ? 0 : process.getParent().getProcess().getKey())
         .setBusinessId(instance.getBusinessId())
         .addAllTags(instance.getTagsList());

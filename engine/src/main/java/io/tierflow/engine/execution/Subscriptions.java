@@ -103,23 +103,18 @@ public final class Subscriptions {
       register(process, subscription);
     }
     subscription.setElementKey(owner.getKey()).setEventIndex(event.getIndex());
-    owner.getRecord().addSubscriptionKeys(subscription.getKey());
+    owner.addSubscriptionKey(subscription.getKey());
   }
 
   void detach(Element owner, Predicate<FlowNode> filter) {
-    if (owner.getRecord().getSubscriptionKeysCount() == 0) {
-      return;
-    }
-    List<Long> keys = List.copyOf(owner.getRecord().getSubscriptionKeysList());
-    owner.getRecord().clearSubscriptionKeys();
-    for (long key : keys) {
+    for (long key : owner.takeSubscriptionKeys()) {
       SubscriptionRecord.Builder record = requireNonNull(owner.getInstance().findSubscription(key));
       if (filter.test(owner.getDefinition().getNode(record.getEventIndex()))) {
         detached.add(new DetachedSubscription(owner.getProcess(), record));
         // Closing it will read the mailbox, which the budget must cover before more steps run.
         execution.getState().getBudget().chargeRead();
       } else {
-        owner.getRecord().addSubscriptionKeys(key);
+        owner.addSubscriptionKey(key);
       }
     }
   }

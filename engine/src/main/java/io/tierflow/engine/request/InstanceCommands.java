@@ -8,12 +8,12 @@ import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
-import io.tierflow.engine.schema.ElementRecord;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Definitions;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.ElementState;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
@@ -140,7 +140,7 @@ final class InstanceCommands {
     if (element == null) {
       throw Rejection.createNotFound("resolve", "incident", key);
     }
-    if (element.getRecord().hasJob() && element.getRecord().getJob().getRetries() <= 0) {
+    if (element.getDetails().hasJob() && element.getDetails().getJob().getRetries() <= 0) {
       throw Rejection.createInvalidState(
           "resolve",
           "incident",
@@ -156,12 +156,12 @@ final class InstanceCommands {
   Response completeUserTask(CompleteUserTask command) throws Rejection {
     Element element = execution.getState().findLiveElement(command.getUserTaskKey());
     if (element == null
-        || !element.getRecord().getUserTask()
-        || element.getRecord().getState() != ElementRecord.State.ACTIVE) {
+        || !element.getDetails().getUserTask()
+        || element.getState() != ElementState.ACTIVE) {
       throw Rejection.createNotFound("complete", "user task", command.getUserTaskKey());
     }
     execution.getTransaction().delete(RecordKind.USER_TASK.createKey(element.getKey()));
-    element.getRecord().clearUserTask();
+    element.editDetails().clearUserTask();
     execution.getInterpreter().complete(element, Records.splitVariables(command.getVariables()));
     return Response.getDefaultInstance();
   }

@@ -47,8 +47,8 @@ final class InstanceQuery {
           .setElementId(child.getNode().getId())
           .setElementType(child.getNode().getTypeName())
           .setLocalVariables(child.isProcess() ? ByteString.EMPTY : joinLocalVariables(child))
-          .setJobKey(child.getRecord().hasJob() ? child.getKey() : 0);
-      long incidentKey = child.getRecord().getIncidentKey();
+          .setJobKey(child.getDetails().hasJob() ? child.getKey() : 0);
+      long incidentKey = child.getDetails().getIncidentKey();
       if (incidentKey != 0) {
         view.addIncidents(requireNonNull(execution.getIncidents().find(incidentKey)).getView());
       }

@@ -28,7 +28,7 @@ final class JobCommands {
 
   Response completeJob(CompleteJob command) throws Rejection {
     Element element = getJob("complete", command.getJobKey());
-    if (element.getRecord().getJob().getState() == JobRecord.State.FAILED) {
+    if (element.getDetails().getJob().getState() == JobRecord.State.FAILED) {
       throw createStateRejection("complete", element);
     }
     execution.getInterpreter().complete(element, Records.splitVariables(command.getVariables()));
@@ -38,7 +38,7 @@ final class JobCommands {
   Response failJob(FailJob command) throws Rejection {
     Element element = getLeasedJob("fail", command.getJobKey());
     element.getVariables().setLocal(Records.splitVariables(command.getVariables()));
-    element.getRecord().getJobBuilder().setRetries(command.getRetries());
+    element.editDetails().getJobBuilder().setRetries(command.getRetries());
     if (command.getRetries() <= 0) {
       String message =
           command.getErrorMessage().isEmpty() ? "No more retries left." : command.getErrorMessage();
@@ -76,7 +76,7 @@ final class JobCommands {
             ? getJob("update", command.getJobKey())
             : getLeasedJob("update", command.getJobKey());
     if (command.hasRetries()) {
-      element.getRecord().getJobBuilder().setRetries(command.getRetries());
+      element.editDetails().getJobBuilder().setRetries(command.getRetries());
     }
     if (command.hasTimeoutMillis()) {
       execution.getJobs().extendLease(element, command.getTimeoutMillis());
@@ -94,7 +94,7 @@ final class JobCommands {
 
   private Element getJob(String intent, long jobKey) throws Rejection {
     Element element = execution.getState().findLiveElement(jobKey);
-    if (element == null || !element.getRecord().hasJob()) {
+    if (element == null || !element.getDetails().hasJob()) {
       throw Rejection.createNotFound(intent, ENTITY, jobKey);
     }
     return element;
@@ -102,7 +102,7 @@ final class JobCommands {
 
   private Element getLeasedJob(String intent, long jobKey) throws Rejection {
     Element element = getJob(intent, jobKey);
-    if (element.getRecord().getJob().getState() != JobRecord.State.LEASED) {
+    if (element.getDetails().getJob().getState() != JobRecord.State.LEASED) {
       throw createStateRejection(intent, element);
     }
     return element;
@@ -110,10 +110,10 @@ final class JobCommands {
 
   private static Rejection createStateRejection(String intent, Element element) {
     String cause =
-        switch (element.getRecord().getJob().getState()) {
+        switch (element.getDetails().getJob().getState()) {
           case FAILED ->
               "it has failed and has the incident with key '"
-                  + element.getRecord().getIncidentKey()
+                  + element.getDetails().getIncidentKey()
                   + "'";
           case BACKING_OFF -> "it has failed and waits for its retry backoff";
           default -> "it is not activated";

@@ -40,11 +40,12 @@ public final class Channel {
             state,
             new SpillMap.Layout<>(
                 MAX_INLINE_SUBSCRIBERS,
-                SubscriberRecord.parser(),
-                SubscriberRecord::getKey,
+                SubscriberRecord.Builder::getKey,
                 key -> mailbox.startKey(RecordKind.SUBSCRIBER).addLong(key).build(),
                 SubscriberRecord::toBuilder,
-                SubscriberRecord.Builder::build),
+                SubscriberRecord.Builder::build,
+                bytes -> Records.parse(SubscriberRecord.parser(), bytes),
+                SubscriberRecord::toByteString),
             stored.getSubscribersList(),
             stored.getSpilledSubscriberCount());
   }

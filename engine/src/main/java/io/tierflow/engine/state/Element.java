@@ -1,35 +1,60 @@
 package io.tierflow.engine.state;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.engine.schema.ElementRecord;
+import io.tierflow.engine.schema.ElementDetails;
+import io.tierflow.engine.schema.ElementDetailsOrBuilder;
 import io.tierflow.engine.schema.ElementRef;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An element instance: a token or a scope in the tree of an {@link Instance}. */
 public final class Element {
   private final Instance instance;
-  private final ElementRecord.Builder record;
+  private final StoredElement stored;
+  private @Nullable ElementDetailsOrBuilder details;
   private @Nullable Element parent;
   private @Nullable Definition definition;
   private @Nullable VariableScope variables;
   private boolean isRemoved;
 
-  Element(Instance instance, ElementRecord.Builder record) {
+  Element(Instance instance, StoredElement stored) {
     this.instance = instance;
-    this.record = record;
+    this.stored = stored;
   }
 
   public long getKey() {
-    return record.getKey();
+    return stored.key;
   }
 
   public Instance getInstance() {
     return instance;
   }
 
-  /** Returns the mutable state. The tree links and the variables belong to this class. */
-  public ElementRecord.Builder getRecord() {
-    return record;
+  public ElementState getState() {
+    return stored.state;
+  }
+
+  public void setState(ElementState state) {
+    stored.state = state;
+  }
+
+  /** Returns the details for reading. The result may not reflect later edits. */
+  public ElementDetailsOrBuilder getDetails() {
+    if (details == null) {
+      details =
+          stored.details.isEmpty()
+              ? ElementDetails.getDefaultInstance()
+              : Records.parse(ElementDetails.parser(), stored.details);
+    }
+    return details;
+  }
+
+  public ElementDetails.Builder editDetails() {
+    if (getDetails() instanceof ElementDetails unchanged) {
+      details = unchanged.toBuilder();
+    }
+    return (ElementDetails.Builder) getDetails();
   }
 
   public ElementRef getRef() {
@@ -37,18 +62,18 @@ public final class Element {
   }
 
   public boolean isRoot() {
-    return record.getParentKey() == 0;
+    return stored.parentKey == 0;
   }
 
   /** Returns whether this is the root or a called process. */
   public boolean isProcess() {
-    return record.getIndex() == 0;
+    return stored.index == 0;
   }
 
   /** Returns the enclosing element. Must not be called on the root. */
   public Element getParent() {
     if (parent == null) {
-      parent = instance.getElement(record.getParentKey());
+      parent = instance.getElement(stored.parentKey);
     }
     return parent;
   }
@@ -66,21 +91,34 @@ public final class Element {
     if (definition == null) {
       definition =
           isProcess()
-              ? instance.getState().getDefinitions().getDefinition(record.getDefinitionKey())
+              ? instance.getState().getDefinitions().getDefinition(stored.definitionKey)
               : getParent().getDefinition();
     }
     return definition;
   }
 
   public FlowNode getNode() {
-    return getDefinition().getNode(record.getIndex());
+    return getDefinition().getNode(stored.index);
   }
 
   public VariableScope getVariables() {
     if (variables == null) {
-      variables = new VariableScope(this);
+      variables = new VariableScope(this, stored);
     }
     return variables;
+  }
+
+  public void addSubscriptionKey(long key) {
+    stored.subscriptionKeys =
+        Arrays.copyOf(stored.subscriptionKeys, stored.subscriptionKeys.length + 1);
+    stored.subscriptionKeys[stored.subscriptionKeys.length - 1] = key;
+  }
+
+  /** Removes and returns the keys of the element's subscriptions. */
+  public long[] takeSubscriptionKeys() {
+    long[] keys = stored.subscriptionKeys;
+    stored.subscriptionKeys = StoredElement.NO_KEYS;
+    return keys;
   }
 
   public boolean isRemoved() {
@@ -88,7 +126,7 @@ public final class Element {
   }
 
   public boolean isTerminating() {
-    return record.getState() == ElementRecord.State.TERMINATING;
+    return stored.state == ElementState.TERMINATING;
   }
 
   /**
@@ -96,43 +134,53 @@ public final class Element {
    * several transactions, during which its elements must not react to anything.
    */
   public boolean isLive() {
-    for (Element scope = this; !scope.isRemoved && !scope.isTerminating(); ) {
+    for (Element scope = this;
+        !scope.isRemoved && !scope.isTerminating();
+        scope = scope.getParent()) {
       if (scope.isRoot()) {
         return true;
       }
-      if (scope.getKey() < scope.getParent().record.getTerminatedBelowKey()) {
+      if (scope.stored.generation < scope.getParent().stored.childGeneration) {
         return false;
       }
-      scope = scope.getParent();
     }
     return false;
   }
 
+  /** Marks the present children as terminated, in constant time. Later ones are unaffected. */
+  public void markChildrenTerminated() {
+    stored.childGeneration++;
+  }
+
+  /** Returns the first child if it is terminated with this element or on its own, or else null. */
+  public @Nullable Element findTerminatedChild() {
+    Element child = isTerminating() || stored.childGeneration > 0 ? findFirstChild() : null;
+    return child != null && (isTerminating() || child.stored.generation < stored.childGeneration)
+        ? child
+        : null;
+  }
+
   public boolean hasChildren() {
-    return record.getFirstChildKey() != 0;
+    return stored.firstChildKey != 0;
   }
 
   public @Nullable Element findFirstChild() {
-    return hasChildren() ? instance.getElement(record.getFirstChildKey()) : null;
+    return hasChildren() ? instance.getElement(stored.firstChildKey) : null;
   }
 
   public @Nullable Element findNextSibling() {
-    return record.getNextKey() == 0 ? null : instance.getElement(record.getNextKey());
+    return stored.nextKey == 0 ? null : instance.getElement(stored.nextKey);
   }
 
   /** Appends an activating child for {@code node}. */
   public Element addChild(FlowNode node) {
     long childKey = instance.getState().getTransaction().generateKey();
     Element child = instance.addElement(childKey, node.getIndex());
-    long lastKey = record.getLastChildKey();
     child.parent = this;
-    child.record.setParentKey(getKey()).setPreviousKey(lastKey);
-    if (lastKey == 0) {
-      record.setFirstChildKey(childKey);
-    } else {
-      instance.getElement(lastKey).record.setNextKey(childKey);
-    }
-    record.setLastChildKey(childKey);
+    child.stored.parentKey = getKey();
+    child.stored.generation = stored.childGeneration;
+    linkChildren(stored.lastChildKey, childKey);
+    stored.lastChildKey = childKey;
     return child;
   }
 
@@ -146,8 +194,8 @@ public final class Element {
 
   /** Makes the element's key resolvable. Call it before a client can learn the key. */
   public void indexKey() {
-    if (!record.getIndexed() && !isRoot()) {
-      record.setIndexed(true);
+    if (!stored.isIndexed && !isRoot()) {
+      stored.isIndexed = true;
       instance.indexKey(getKey());
     }
   }
@@ -155,12 +203,12 @@ public final class Element {
   /** Removes this childless element and its variables. Removing the root ends the instance. */
   public void remove() {
     if (!isRoot()) {
-      unlinkFromParent();
+      getParent().linkChildren(stored.previousKey, stored.nextKey);
     }
-    if (variables != null || !record.getVariables().isEmpty() || record.getHasColdVariables()) {
+    if (!stored.variables.isEmpty() || stored.hasColdVariables) {
       getVariables().deleteRecords();
     }
-    if (record.getIndexed()) {
+    if (stored.isIndexed) {
       instance.getState().getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(getKey()));
     }
     isRemoved = true;
@@ -174,30 +222,30 @@ public final class Element {
 
   void initializeProcess(Definition processDefinition) {
     definition = processDefinition;
-    record
-        .setDefinitionKey(processDefinition.getKey())
-        .setStartTimeMillis(instance.getState().getTransaction().getTimeMillis());
+    stored.definitionKey = processDefinition.getKey();
+    editDetails().setStartTimeMillis(instance.getState().getTransaction().getTimeMillis());
   }
 
-  ElementRecord save() {
+  ByteString save() {
     if (variables != null) {
       variables.save();
     }
-    return record.build();
+    if (details instanceof ElementDetails.Builder edited) {
+      stored.details = edited.build().toByteString();
+    }
+    return stored.encode(instance.getKey());
   }
 
-  private void unlinkFromParent() {
-    long previousKey = record.getPreviousKey();
-    long nextKey = record.getNextKey();
+  private void linkChildren(long previousKey, long nextKey) {
     if (previousKey == 0) {
-      getParent().record.setFirstChildKey(nextKey);
+      stored.firstChildKey = nextKey;
     } else {
-      instance.getElement(previousKey).record.setNextKey(nextKey);
+      instance.getElement(previousKey).stored.nextKey = nextKey;
     }
     if (nextKey == 0) {
-      getParent().record.setLastChildKey(previousKey);
+      stored.lastChildKey = previousKey;
     } else {
-      instance.getElement(nextKey).record.setPreviousKey(previousKey);
+      instance.getElement(nextKey).stored.previousKey = previousKey;
     }
   }
 }

@@ -3,11 +3,11 @@ package io.tierflow.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.schema.ElementRecord;
 import io.tierflow.engine.schema.InstanceRecord;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.schema.SubscriptionRecord;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ public final class Instance {
   private final InstanceRecord storedRecord;
   private final InstanceRecord.Builder record;
   private final @Nullable Mailbox embeddingMailbox;
-  private final SpillMap<Long, ElementRecord, Element> elements;
+  private final SpillMap<Long, ByteString, Element> elements;
   private final SpillMap<Long, SubscriptionRecord, SubscriptionRecord.Builder> subscriptions;
   private boolean hasEnded;
 
@@ -39,11 +39,12 @@ public final class Instance {
             state,
             new SpillMap.Layout<>(
                 MAX_INLINE_ELEMENTS,
-                ElementRecord.parser(),
-                ElementRecord::getKey,
+                Element::getKey,
                 RecordKind.ELEMENT::createKey,
-                element -> new Element(this, element.toBuilder()),
-                Element::save),
+                bytes -> new Element(this, StoredElement.decode(bytes, key)),
+                Element::save,
+                Function.identity(),
+                Function.identity()),
             stored.getElementsList(),
             stored.getSpilledElementCount());
     this.subscriptions =
@@ -51,11 +52,12 @@ public final class Instance {
             state,
             new SpillMap.Layout<>(
                 MAX_INLINE_SUBSCRIPTIONS,
-                SubscriptionRecord.parser(),
-                SubscriptionRecord::getKey,
+                SubscriptionRecord.Builder::getKey,
                 RecordKind.SUBSCRIPTION::createKey,
                 SubscriptionRecord::toBuilder,
-                SubscriptionRecord.Builder::build),
+                SubscriptionRecord.Builder::build,
+                bytes -> Records.parse(SubscriptionRecord.parser(), bytes),
+                SubscriptionRecord::toByteString),
             stored.getSubscriptionsList(),
             stored.getSpilledSubscriptionCount());
   }
@@ -132,11 +134,9 @@ public final class Instance {
   }
 
   Element addElement(long elementKey, int index) {
-    ElementRecord.Builder element =
-        ElementRecord.newBuilder()
-            .setKey(elementKey)
-            .setIndex(index)
-            .setState(ElementRecord.State.ACTIVATING);
+    StoredElement element = new StoredElement();
+    element.key = elementKey;
+    element.index = index;
     Element added = new Element(this, element);
     elements.add(elementKey, added);
     return added;

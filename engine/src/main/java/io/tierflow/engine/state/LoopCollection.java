@@ -21,7 +21,7 @@ public final class LoopCollection {
     this.state = body.getInstance().getState();
     this.kind = kind;
     this.bodyKey = body.getKey();
-    this.itemCount = body.getRecord().getLoop().getItemCount();
+    this.itemCount = body.getDetails().getLoop().getItemCount();
   }
 
   public void writeAll(List<byte[]> items) {

@@ -33,11 +33,12 @@ public final class Mailbox {
             state,
             new SpillMap.Layout<>(
                 MAX_INLINE_CHANNELS,
-                ChannelRecord.parser(),
-                ChannelRecord::getName,
+                Channel::getName,
                 name -> startKey(RecordKind.CHANNEL).addString(name).build(),
                 channel -> new Channel(state, this, channel),
-                Channel::save),
+                Channel::save,
+                bytes -> Records.parse(ChannelRecord.parser(), bytes),
+                ChannelRecord::toByteString),
             stored.getChannelsList(),
             stored.getSpilledChannelCount());
   }

@@ -1,6 +1,7 @@
 package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -18,10 +19,17 @@ public final class Records {
 
   public static <R> R parse(Parser<R> parser, ByteString bytes) {
     try {
-      return parser.parseFrom(bytes);
+      return parser.parseFrom(createInput(bytes));
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("A record of " + bytes.size() + " bytes is malformed", e);
     }
+  }
+
+  /** Returns an input whose byte strings are views of {@code bytes}, not copies. */
+  static CodedInputStream createInput(ByteString bytes) {
+    CodedInputStream input = bytes.newCodedInput();
+    input.enableAliasing(true);
+    return input;
   }
 
   public static <R> @Nullable R read(Transaction transaction, ByteString key, Parser<R> parser) {

@@ -1,8 +1,6 @@
 package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import io.tierflow.engine.Transaction;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,15 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param <R> an entry's stored form
  * @param <V> an entry's mutable form
  */
-final class SpillMap<K, R extends MessageLite, V> {
+final class SpillMap<K, R, V> {
   /** How the entries of one map are stored. */
   record Layout<K, R, V>(
       int maxInlineCount,
-      Parser<R> parser,
-      Function<R, K> getId,
+      Function<V, K> getId,
       Function<K, ByteString> createStorageKey,
       Function<R, V> decode,
-      Function<V, R> encode) {}
+      Function<V, R> encode,
+      Function<ByteString, R> parse,
+      Function<R, ByteString> serialize) {}
 
   private final WorkflowState state;
   private final Layout<K, R, V> layout;
@@ -46,7 +45,8 @@ final class SpillMap<K, R extends MessageLite, V> {
     this.layout = layout;
     this.spilledCount = spilledCount;
     for (R record : inline) {
-      entries.put(layout.getId().apply(record), layout.decode().apply(record));
+      V entry = layout.decode().apply(record);
+      entries.put(layout.getId().apply(entry), entry);
     }
   }
 
@@ -56,10 +56,11 @@ final class SpillMap<K, R extends MessageLite, V> {
       return entry;
     }
     state.getBudget().chargeRead();
-    R record = state.read(layout.createStorageKey().apply(id), layout.parser());
-    if (record == null) {
+    ByteString bytes = state.getTransaction().get(layout.createStorageKey().apply(id));
+    if (bytes == null) {
       return null;
     }
+    R record = layout.parse().apply(bytes);
     entry = layout.decode().apply(record);
     spilledRecords.put(id, record);
     entries.put(id, entry);
@@ -100,7 +101,7 @@ final class SpillMap<K, R extends MessageLite, V> {
       if (stored == null && inline.size() < layout.maxInlineCount()) {
         inline.add(record);
       } else if (!record.equals(stored)) {
-        transaction.put(layout.createStorageKey().apply(id), record.toByteString());
+        transaction.put(layout.createStorageKey().apply(id), layout.serialize().apply(record));
         spilledCount += stored == null ? 1 : 0;
       }
     });

@@ -31,6 +31,7 @@ public final class VariableScope implements VariableLookup {
   private static final byte[] STORED_SEPARATELY = new byte[0];
 
   private final Element element;
+  private final StoredElement stored;
   private final WorkflowState state;
   private final Map<String, byte[]> values;
 
@@ -40,10 +41,11 @@ public final class VariableScope implements VariableLookup {
   private @Nullable Map<String, byte[]> coldValues;
   private boolean isChanged;
 
-  VariableScope(Element element) {
+  VariableScope(Element element, StoredElement stored) {
+    this.stored = stored;
     this.element = element;
     this.state = element.getInstance().getState();
-    this.values = PackedVariables.unpack(element.getRecord().getVariables());
+    this.values = PackedVariables.unpack(stored.variables);
   }
 
   @Override
@@ -146,7 +148,7 @@ public final class VariableScope implements VariableLookup {
     if (bufferedBytes > MAX_BUFFERED_COLD_BYTES) {
       flushColdValues();
     }
-    element.getRecord().setVariables(PackedVariables.pack(values));
+    stored.variables = PackedVariables.pack(values);
   }
 
   void deleteRecords() {
@@ -156,7 +158,7 @@ public final class VariableScope implements VariableLookup {
         state.getTransaction().delete(createLargeKey(name));
       }
     });
-    if (element.getRecord().getHasColdVariables()) {
+    if (stored.hasColdVariables) {
       state.getTransaction().delete(RecordKind.COLD_VARIABLES.createKey(element.getKey()));
     }
   }
@@ -170,7 +172,7 @@ public final class VariableScope implements VariableLookup {
     }
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
     state.getTransaction().put(key, PackedVariables.pack(cold));
-    element.getRecord().setHasColdVariables(true);
+    stored.hasColdVariables = true;
   }
 
   private void addLocalNames(Set<String> names) {
@@ -197,7 +199,7 @@ public final class VariableScope implements VariableLookup {
     if (coldValues == null) {
       coldValues =
           PackedVariables.unpack(
-              element.getRecord().getHasColdVariables()
+              stored.hasColdVariables
                   ? requireNonNull(
                       state
                           .getTransaction()
@@ -216,7 +218,7 @@ public final class VariableScope implements VariableLookup {
   }
 
   private boolean mayBeCold(String name) {
-    return element.getRecord().getHasColdVariables() && !isReferenced(name);
+    return stored.hasColdVariables && !isReferenced(name);
   }
 
   private boolean isReferenced(String name) {
