@@ -14,6 +14,7 @@ import io.tierflow.engine.execution.StartTimers;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.request.RequestRecords;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.state.DefinitionCache;
 import io.tierflow.engine.state.DeploymentInstaller;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
@@ -58,7 +59,7 @@ public final class WorkflowEngine implements Engine {
     this.services =
         new EngineServices(
             host,
-            processes,
+            new DefinitionCache(processes),
             Behaviors::getBehavior,
             dueTasks,
             leases,
@@ -84,7 +85,7 @@ public final class WorkflowEngine implements Engine {
   @Override
   public void installDeployment(Deployment deployment, Transaction transaction) {
     List<String> timerProcessIds =
-        new DeploymentInstaller(transaction, services.processes()).install(deployment);
+        new DeploymentInstaller(transaction, services.definitions()).install(deployment);
     transaction.afterSuccess(() -> timerProcessIds.forEach(this::reconcileStartTimers));
   }
 

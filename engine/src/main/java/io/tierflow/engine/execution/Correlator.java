@@ -288,7 +288,7 @@ public final class Correlator {
     return channel.isSignal()
         ? definitions.readStartSubscriptions(
             RecordKind.SIGNAL_START, channel.getMailbox().getCorrelationKey())
-        : definitions.readStartSubscriptions(RecordKind.MESSAGE_START, channel.getName());
+        : definitions.getMessageStarts(channel.getName());
   }
 
   private void requestMatch(Channel channel, SubscriptionAddress address) {

@@ -1,18 +1,18 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.JobDispatcher;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.state.DefinitionCache;
 import java.util.function.Function;
 
 /** The parts of an engine that outlive a transaction. */
 public record EngineServices(
     EngineHost host,
-    ProcessCache processes,
+    DefinitionCache definitions,
     Function<FlowNode, Behavior> behaviors,
     DueIndex dueTasks,
     DueIndex leases,

@@ -20,7 +20,7 @@ public final class Execution {
 
   public Execution(EngineServices services, Transaction transaction) {
     this.services = services;
-    this.state = new WorkflowState(transaction, services.processes());
+    this.state = new WorkflowState(transaction, services.definitions());
   }
 
   public EngineServices getServices() {

@@ -13,23 +13,20 @@ import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.StartSubscriptions;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the definition namespace. */
 public final class Definitions {
   private final Transaction transaction;
-  private final ProcessCache processes;
-  private final Map<Long, Definition> loaded = new HashMap<>();
+  private final DefinitionCache cache;
 
   private record CompiledResource(List<ExecutableProcess> processes) {}
 
-  public Definitions(Transaction transaction, ProcessCache processes) {
+  Definitions(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
-    this.processes = processes;
+    this.cache = cache;
   }
 
   public Definition getDefinition(long definitionKey) {
@@ -37,7 +34,7 @@ public final class Definitions {
   }
 
   public @Nullable Definition findByKey(long definitionKey) {
-    return loaded.computeIfAbsent(definitionKey, this::load);
+    return cache.definitions.computeIfAbsent(definitionKey, this::load);
   }
 
   public @Nullable Definition findByVersion(String processId, int version) {
@@ -66,6 +63,11 @@ public final class Definitions {
     StartSubscriptions record =
         Records.read(transaction, createNameKey(kind, name), StartSubscriptions.parser());
     return record == null ? List.of() : record.getSubscriptionsList();
+  }
+
+  public List<StartSubscription> getMessageStarts(String name) {
+    return cache.messageStarts.computeIfAbsent(
+        name, _ -> readStartSubscriptions(RecordKind.MESSAGE_START, name));
   }
 
   static ByteString createNameKey(RecordKind kind, String name) {
@@ -106,12 +108,13 @@ public final class Definitions {
     if (record == null) {
       return null;
     }
-    ProcessCache cache = processes;
+    ProcessCache processes = cache.processes;
     CompiledResource resource =
         transaction.getDecoded(
             createNumberKey(RecordKind.RESOURCE, record.getResourceKey()),
             CompiledResource.class,
-            bytes -> new CompiledResource(compile(cache, Records.parse(Resource.parser(), bytes))));
+            bytes ->
+                new CompiledResource(compile(processes, Records.parse(Resource.parser(), bytes))));
     return selectProcess(requireNonNull(resource).processes(), record.getDefinition());
   }
 }

@@ -1,7 +1,6 @@
 package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.model.EventDefinition;
@@ -27,9 +26,11 @@ public final class DeploymentInstaller {
   private final Transaction transaction;
   private final Definitions definitions;
 
-  public DeploymentInstaller(Transaction transaction, ProcessCache processes) {
+  public DeploymentInstaller(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
-    this.definitions = new Definitions(transaction, processes);
+    // The transaction may still fail, so its reads must not reach the engine's cache.
+    this.definitions = new Definitions(transaction, new DefinitionCache(cache.processes));
+    transaction.afterSuccess(cache::onDeploymentInstalled);
   }
 
   /** Returns the ids of the installed processes that have, or once had, a timer start event. */

@@ -2,7 +2,6 @@ package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
-import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRecord;
@@ -27,9 +26,9 @@ public final class WorkflowState {
   private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>();
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
 
-  public WorkflowState(Transaction transaction, ProcessCache processes) {
+  public WorkflowState(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
-    this.definitions = new Definitions(transaction, processes);
+    this.definitions = new Definitions(transaction, cache);
   }
 
   public Transaction getTransaction() {
