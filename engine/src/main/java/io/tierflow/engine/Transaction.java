@@ -17,7 +17,10 @@ public interface Transaction {
   /** Partition time, constant within the transaction. */
   long getTimeMillis();
 
-  /** Returns a new public key in this slot. The keys of one slot increase. */
+  /**
+   * Returns a new public key in this slot. The keys of one slot increase, and those of one
+   * transaction are consecutive.
+   */
   long generateKey();
 
   @Nullable ByteString get(ByteString key);

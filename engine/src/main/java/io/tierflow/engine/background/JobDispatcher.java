@@ -5,6 +5,7 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.JobDemand;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobDispatcher {
   private static final long DEMAND_TIMEOUT_MILLIS = 3_000;
   private static final long QUEUE_RETENTION_MILLIS = 300_000;
+  private static final int MAX_LOCATION_COUNT = 16_384;
   private static final int MAX_SLOTS_PER_PROBE = 1_024;
   private static final int MAX_UNSERVED_TYPES = 1_024;
 
@@ -48,6 +51,9 @@ public final class JobDispatcher {
 
   /** For metrics: the backlog of types without a queue, as far as this term has seen it. */
   private final Map<String, Integer> unservedJobCounts = new HashMap<>();
+
+  /** The instances of recently pushed jobs by job key, which saves their commands a cold read. */
+  private final SequencedMap<Long, InstanceRef> jobLocations = new LinkedHashMap<>();
 
   private int outstandingProbeCount;
 
@@ -75,9 +81,24 @@ public final class JobDispatcher {
   }
 
   /** Spends one credit and pushes the job once {@code transaction} has succeeded. */
-  public void pushJob(Transaction transaction, JobConsumer consumer, LeasedJob.Builder job) {
-    transaction.afterSuccess(
-        () -> getQueue(consumer.subscription.getJobType()).pushJob(consumer, job));
+  public void pushJob(
+      Transaction transaction, JobConsumer consumer, LeasedJob.Builder job, InstanceRef instance) {
+    transaction.afterSuccess(() -> {
+      jobLocations.put(job.getLease().getJobKey(), instance);
+      if (jobLocations.size() > MAX_LOCATION_COUNT) {
+        jobLocations.pollFirstEntry();
+      }
+      getQueue(consumer.subscription.getJobType()).pushJob(consumer, job);
+    });
+  }
+
+  /** Returns the instance of a job that this engine pushed recently, or null. */
+  public @Nullable InstanceRef findJobLocation(long jobKey) {
+    return jobLocations.get(jobKey);
+  }
+
+  public void forgetJobLocation(Transaction transaction, long jobKey) {
+    transaction.afterSuccess(() -> jobLocations.remove(jobKey));
   }
 
   /** Appends a job to the backlog of its type. {@code sequence} is a newly generated key. */

@@ -13,11 +13,13 @@ import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.JobConsumer;
 import io.tierflow.engine.background.JobDispatcher;
 import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.schema.LeaseRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -47,6 +49,17 @@ public final class Jobs {
 
   Jobs(Execution execution) {
     this.execution = execution;
+  }
+
+  /** Returns the live element that has the job, or null. */
+  public @Nullable Element findJob(long jobKey) {
+    InstanceRef location = execution.getServices().jobDispatcher().findJobLocation(jobKey);
+    if (location != null && Keys.getSlot(jobKey) == execution.getTransaction().getSlot()) {
+      // Once the instance is loaded, resolving the key reads no key record.
+      execution.getState().findInstance(location);
+    }
+    Element element = execution.getState().findLiveElement(jobKey);
+    return element != null && element.getDetails().hasJob() ? element : null;
   }
 
   /** Creates the element's job. An empty {@code headersJson} selects the headers of the model. */
@@ -124,6 +137,10 @@ public final class Jobs {
     if (element.getDetails().hasJob()) {
       deleteIndexEntry(element);
       element.editDetails().clearJob();
+      execution
+          .getServices()
+          .jobDispatcher()
+          .forgetJobLocation(execution.getTransaction(), element.getKey());
     }
   }
 
@@ -185,7 +202,10 @@ public final class Jobs {
         .setJobKey(element.getKey())
         .setLeaseId(lease.getLeaseId())
         .setDeadlineMillis(element.getDetails().getJob().getDeadlineMillis());
-    execution.getServices().jobDispatcher().pushJob(execution.getTransaction(), consumer, job);
+    execution
+        .getServices()
+        .jobDispatcher()
+        .pushJob(execution.getTransaction(), consumer, job, element.getInstance().getRef());
   }
 
   private void putLease(Element element, LeaseRecord.Builder lease, long timeoutMillis) {

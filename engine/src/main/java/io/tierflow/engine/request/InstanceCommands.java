@@ -9,7 +9,6 @@ import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.schema.IncidentRecord;
-import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Definitions;
 import io.tierflow.engine.state.Element;
@@ -17,7 +16,6 @@ import io.tierflow.engine.state.ElementState;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
-import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.CancelInstance;
 import io.tierflow.protocol.schema.CompleteUserTask;
@@ -75,12 +73,7 @@ final class InstanceCommands {
   @Nullable Response awaitResult(GatewayId gateway, long callId, AwaitResult command)
       throws Rejection {
     long key = command.getInstanceKey();
-    Instance instance =
-        Keys.getSlot(key) == execution.getTransaction().getSlot()
-            ? execution
-                .getState()
-                .findInstance(InstanceRef.newBuilder().setInstanceKey(key).build())
-            : null;
+    Instance instance = execution.getState().findInstanceOfKey(key);
     if (instance == null || instance.getKey() != key || !instance.getRecord().getStoreResult()) {
       Response result = execution.getLifecycle().findResult(key);
       if (result == null) {

@@ -85,7 +85,7 @@ final class JobCommands {
   }
 
   Response returnJob(ReturnJob command) {
-    Element element = execution.getState().findLiveElement(command.getJobKey());
+    Element element = execution.getJobs().findJob(command.getJobKey());
     if (element != null && Jobs.isInState(element, JobRecord.State.LEASED, command.getLeaseId())) {
       execution.getJobs().activateJob(element);
     }
@@ -93,8 +93,8 @@ final class JobCommands {
   }
 
   private Element getJob(String intent, long jobKey) throws Rejection {
-    Element element = execution.getState().findLiveElement(jobKey);
-    if (element == null || !element.getDetails().hasJob()) {
+    Element element = execution.getJobs().findJob(jobKey);
+    if (element == null) {
       throw Rejection.createNotFound(intent, ENTITY, jobKey);
     }
     return element;

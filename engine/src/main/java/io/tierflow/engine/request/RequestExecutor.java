@@ -3,9 +3,7 @@ package io.tierflow.engine.request;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.Mailbox;
-import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -111,13 +109,10 @@ public final class RequestExecutor {
     }
   }
 
-  /** Loads the command's first record in the same round of reads as its request record. */
+  /** Loads a creation's mailbox in the same round of reads as its request record. */
   private void prefetchTarget() {
     Transaction transaction = execution.getTransaction();
-    if (request.hasCompleteJob()) {
-      KeyBuilder key = execution.getState().startKey(RecordKind.PUBLIC_KEY);
-      transaction.prefetch(key.addLong(request.getCompleteJob().getJobKey()).build());
-    } else if (request.getCreateInstance().hasPlacementKey()) {
+    if (request.getCreateInstance().hasPlacementKey()) {
       String placementKey = request.getCreateInstance().getPlacementKey();
       transaction.prefetch(Mailbox.createStorageKey(transaction.getSlot(), placementKey));
     }

@@ -174,7 +174,7 @@ public final class Element {
 
   /** Appends an activating child for {@code node}. */
   public Element addChild(FlowNode node) {
-    long childKey = instance.getState().getTransaction().generateKey();
+    long childKey = instance.generateElementKey(node);
     Element child = instance.addElement(childKey, node.getIndex());
     child.parent = this;
     child.stored.parentKey = getKey();
@@ -194,7 +194,7 @@ public final class Element {
 
   /** Makes the element's key resolvable. Call it before a client can learn the key. */
   public void indexKey() {
-    if (!stored.isIndexed && !isRoot()) {
+    if (!stored.isIndexed && !instance.isInKeyBlock(getKey())) {
       stored.isIndexed = true;
       instance.indexKey(getKey());
     }

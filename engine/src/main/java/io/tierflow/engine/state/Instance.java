@@ -3,6 +3,9 @@ package io.tierflow.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.InstanceRecord;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
@@ -15,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * the mailbox of its placement key if that was free at creation, and otherwise under its own key.
  */
 public final class Instance {
+  /**
+   * An instance's key starts an aligned block of this many keys. A job with a key from the block
+   * resolves through the instance's key record, and needs none of its own.
+   */
+  private static final int KEY_BLOCK_SIZE = 64;
+
   private static final int MAX_INLINE_ELEMENTS = 16;
   private static final int MAX_INLINE_SUBSCRIPTIONS = 8;
 
@@ -62,6 +71,23 @@ public final class Instance {
             stored.getSpilledSubscriptionCount());
   }
 
+  /** Reserves a block of keys and returns its first. */
+  static long generateInstanceKey(Transaction transaction) {
+    long key = transaction.generateKey();
+    while (key != getBlockStart(key)) {
+      key = transaction.generateKey();
+    }
+    for (int offset = 1; offset < KEY_BLOCK_SIZE; offset++) {
+      transaction.generateKey();
+    }
+    return key;
+  }
+
+  /** Returns the key of the only instance whose block can contain {@code key}. */
+  public static long getBlockStart(long key) {
+    return key & -KEY_BLOCK_SIZE;
+  }
+
   static Instance create(
       WorkflowState state, long key, Definition definition, @Nullable Mailbox mailbox) {
     Mailbox embedding = mailbox != null && mailbox.getInstanceKey() == 0 ? mailbox : null;
@@ -100,6 +126,10 @@ public final class Instance {
         : embeddingMailbox.getCorrelationKey();
   }
 
+  public boolean isInKeyBlock(long publicKey) {
+    return getBlockStart(publicKey) == key;
+  }
+
   public Element getRoot() {
     return getElement(key);
   }
@@ -131,6 +161,15 @@ public final class Instance {
   Element getElement(long elementKey) {
     return requireNonNull(
         findElement(elementKey), () -> "Instance " + key + " lacks element " + elementKey);
+  }
+
+  long generateElementKey(FlowNode node) {
+    int offset = record.getUsedBlockKeyCount() + 1;
+    if (node instanceof JobTask && offset < KEY_BLOCK_SIZE) {
+      record.setUsedBlockKeyCount(offset);
+      return key + offset;
+    }
+    return state.getTransaction().generateKey();
   }
 
   Element addElement(long elementKey, int index) {

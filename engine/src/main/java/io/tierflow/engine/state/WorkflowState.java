@@ -74,7 +74,7 @@ public final class WorkflowState {
    * @param placementKey a correlation key of this slot, or the empty string
    */
   public Instance createInstance(Definition definition, String placementKey) {
-    long key = transaction.generateKey();
+    long key = Instance.generateInstanceKey(transaction);
     Mailbox mailbox = placementKey.isEmpty() ? null : getMailbox(placementKey);
     Instance instance = Instance.create(this, key, definition, mailbox);
     instances.put(key, instance);
@@ -96,7 +96,7 @@ public final class WorkflowState {
         return loadEmbedded(key, mailbox);
       }
     }
-    return findInstanceOfKey(key);
+    return readKeyRecord(key);
   }
 
   public @Nullable Element findElement(ElementRef ref) {
@@ -106,9 +106,28 @@ public final class WorkflowState {
 
   /** Returns the element that a client names by {@code key}, or null unless it is live. */
   public @Nullable Element findLiveElement(long key) {
-    Instance instance = Keys.getSlot(key) == transaction.getSlot() ? findInstanceOfKey(key) : null;
+    Instance instance = findInstanceOfKey(key);
     Element element = instance == null ? null : instance.findElement(key);
     return element != null && element.isLive() ? element : null;
+  }
+
+  /** Returns the instance to which a key that a client sent belongs or belonged, or null. */
+  public @Nullable Instance findInstanceOfKey(long key) {
+    if (Keys.getSlot(key) != transaction.getSlot()) {
+      return null;
+    }
+    for (Instance loaded : instances.values()) {
+      if (loaded.isInKeyBlock(key) || loaded.findElement(key) != null) {
+        return loaded;
+      }
+    }
+    long blockStart = Instance.getBlockStart(key);
+    if (blockStart == key) {
+      return readKeyRecord(key);
+    }
+    transaction.prefetch(RecordKind.PUBLIC_KEY.createKey(key));
+    Instance instance = readKeyRecord(blockStart);
+    return instance != null && instance.isInKeyBlock(key) ? instance : readKeyRecord(key);
   }
 
   /** Writes all changes. No object of this transaction may change afterwards. */
@@ -117,7 +136,7 @@ public final class WorkflowState {
     mailboxes.values().forEach(Mailbox::save);
   }
 
-  private @Nullable Instance findInstanceOfKey(long key) {
+  private @Nullable Instance readKeyRecord(long key) {
     budget.chargeRead();
     KeyRecord record = read(RecordKind.PUBLIC_KEY.createKey(key), KeyRecord.parser());
     if (record == null) {
