@@ -9,10 +9,10 @@ import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.element.Behaviors;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.StartTimers;
 import io.tierflow.engine.request.RequestExecutor;
-import io.tierflow.engine.request.RequestRecords;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.state.DefinitionCache;
 import io.tierflow.engine.state.DeploymentInstaller;
@@ -35,7 +35,6 @@ public final class WorkflowEngine implements Engine {
 
   private final EngineHost host;
   private final EngineServices services;
-  private final RequestRecords requestRecords;
 
   /** In the order in which they should start scanning. */
   private final List<DueIndex> dueIndexes;
@@ -65,15 +64,14 @@ public final class WorkflowEngine implements Engine {
             leases,
             new Outbox(host),
             jobDispatcher,
-            new ResultWaiters(host));
-    this.requestRecords = new RequestRecords(host);
-    this.dueIndexes = List.of(leases, dueTasks, requestRecords.getIndex());
+            new ResultWaiters(host),
+            new RequestRecords(host));
+    this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
   }
 
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
-    new RequestExecutor(new Execution(services, transaction), requestRecords, gateway, request)
-        .execute();
+    new RequestExecutor(new Execution(services, transaction), gateway, request).execute();
   }
 
   @Override

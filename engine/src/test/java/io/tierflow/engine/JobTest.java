@@ -3,11 +3,16 @@ package io.tierflow.engine;
 import static io.tierflow.engine.Models.END;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connect;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createJobType;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.JobBacklog;
@@ -18,6 +23,7 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ReturnJob;
 import io.tierflow.protocol.schema.UpdateJob;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +188,46 @@ class JobTest extends EngineFixture {
     client.setVariables(key, "{'b':null}");
     client.resolveIncident(incident.getIncidentKey());
     assertThat(client.completeJob("work", "")).containsEntry("b", "null");
+  }
+
+  @Test
+  void retriedCompletionSucceedsWhereverItsRecordIs() {
+    String loop = createLoop(true, "", "");
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(70) + "}",
+            connect(
+                START,
+                createNode("serviceTask", "each", createExtensions(createJobType("each")), loop),
+                END));
+    List<Request.Builder> requests = new ArrayList<>();
+    for (int index = 0; index < 70; index++) {
+      requests.add(
+          client.createCompleteRequest(client.activateJob("each").getLease().getJobKey(), ""));
+      if (index % 20 == 0) {
+        cluster.restartPartition(Keys.getSlot(key) / MemoryCluster.HALF);
+      }
+      client.sendAndExpectOk(requests.getLast());
+      requests.removeIf(request ->
+          cluster.nowMillis - request.getIssuedAtMillis() >= Limits.REQUEST_RETENTION_MILLIS);
+      requests.forEach(client::sendAndExpectOk);
+      cluster.advanceTime(10_000);
+    }
+    assertThat(client.isRunning(key)).isFalse();
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void completionThatAnIncidentRejectedStaysRejected() {
+    long key = client.createInstance(PROCESS, "k", "");
+    long jobKey = client.activateJob("work").getLease().getJobKey();
+    failJob(jobKey, 0, 0);
+    Request.Builder request = client.createCompleteRequest(jobKey, "");
+    client.send(request.setIsRetry(true));
+    updateJob(UpdateJob.newBuilder().setJobKey(jobKey).setRetries(1));
+    client.resolveIncident(client.getIncident(key).getIncidentKey());
+    assertThat(client.send(request.setIsRetry(false)).getStatus())
+        .isEqualTo(Response.Status.FAILED_PRECONDITION);
   }
 
   private List<Lease> getOfferedLeases() {

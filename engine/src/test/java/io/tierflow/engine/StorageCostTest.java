@@ -61,7 +61,7 @@ class StorageCostTest extends EngineFixture {
       client.completeJob(client.takePushedJobs().getFirst(), "{'receipt':5}");
       cluster.advanceTime(800_000);
     }
-    assertCost("message and its job", 5, 8, 2_700);
+    assertCost("message and its job", 3.1, 4.2, 1_800);
   }
 
   @Test

@@ -18,4 +18,5 @@ public record EngineServices(
     DueIndex leases,
     Outbox outbox,
     JobDispatcher jobDispatcher,
-    ResultWaiters resultWaiters) {}
+    ResultWaiters resultWaiters,
+    RequestRecords requestRecords) {}

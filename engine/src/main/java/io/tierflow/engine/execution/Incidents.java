@@ -54,7 +54,7 @@ public final class Incidents {
             .setView(view)
             .build();
     element.indexKey();
-    element.editDetails().setIncidentKey(incidentKey);
+    element.editDetails().setIncidentKey(incidentKey).setHadIncident(true);
     execution
         .getTransaction()
         .put(RecordKind.INCIDENT.createKey(incidentKey), record.toByteString());

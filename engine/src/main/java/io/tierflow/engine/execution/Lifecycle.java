@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.schema.InstanceRecord;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
@@ -64,6 +65,12 @@ public final class Lifecycle {
     if (instance.getRecord().getHoldsStartLock()) {
       Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
       execution.getCorrelator().releaseStartLock(mailbox, root.getDefinition().getProcessId());
+    }
+    for (CompletionRecord completion : instance.getRecord().getCompletionsList()) {
+      execution
+          .getServices()
+          .requestRecords()
+          .putCompletion(execution.getTransaction(), completion);
     }
     if (!instance.getRecord().getStoreResult()) {
       return;

@@ -1,9 +1,9 @@
 package io.tierflow.engine.request;
 
-import com.google.protobuf.ByteString;
 import io.tierflow.engine.execution.Correlator;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.schema.ChannelRecord;
 import io.tierflow.engine.schema.MessageRecord;
 import io.tierflow.engine.state.Channel;
@@ -117,7 +117,7 @@ final class MessageCommands {
             .setMessageId(command.getMessageId())
             .setVariables(command.getVariables());
     if (isRecordedInLog()) {
-      message.setRequestId(ByteString.copyFrom(RequestRecords.encodeId(request.getRequestId())));
+      message.setRequestId(RequestRecords.encodeId(request.getRequestId()));
       message.setRequestRetentionMillis(RequestRecords.getExpiryMillis(request) - nowMillis);
     }
     return message;

@@ -3,10 +3,12 @@ package io.tierflow.engine.request;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches a request, unless an earlier attempt's response is stored, and answers it. */
@@ -18,10 +20,9 @@ public final class RequestExecutor {
   private final GatewayId gateway;
   private final Request request;
 
-  public RequestExecutor(
-      Execution execution, RequestRecords records, GatewayId gateway, Request request) {
+  public RequestExecutor(Execution execution, GatewayId gateway, Request request) {
     this.execution = execution;
-    this.records = records;
+    this.records = execution.getServices().requestRecords();
     this.gateway = gateway;
     this.request = request;
   }
@@ -51,25 +52,50 @@ public final class RequestExecutor {
                   .formatted(request.getIssuedAtMillis(), MAX_ISSUE_LEAD_MILLIS))
           .toResponse();
     }
-    prefetchTarget();
     MessageCommands messages = new MessageCommands(execution, request);
-    boolean isLogged = messages.isRecordedInLog();
-    if (!isLogged || messages.mayHaveRequestRecord()) {
-      Response stored = records.find(execution.getTransaction(), request);
-      if (stored != null) {
-        return stored;
-      }
+    if (messages.isRecordedInLog()) {
+      return publishOnce(messages);
+    }
+    if (request.hasCompleteJob() && !request.getRequestId().getClientSupplied()) {
+      return completeOnce(new Completions(execution, request));
+    }
+    prefetchTarget();
+    return executeUnlessRecorded(true, () -> false);
+  }
+
+  private @Nullable Response publishOnce(MessageCommands messages) {
+    Response response = executeUnlessRecorded(messages.mayHaveRequestRecord(), () -> true);
+    if (request.getIsRetry() && response != null && response.getStatus() != Response.Status.OK) {
+      messages.noteRequestRecord();
+    }
+    return response;
+  }
+
+  private @Nullable Response completeOnce(Completions completions) {
+    boolean mayHaveRecord = !completions.isCertainlyUnrecorded();
+    return mayHaveRecord && completions.isRecordedInInstance()
+        ? Response.getDefaultInstance()
+        : executeUnlessRecorded(mayHaveRecord, completions::recordInInstance);
+  }
+
+  /**
+   * Executes the command and stores its response, unless one is stored already.
+   *
+   * @param recordSuccess returns true if a success is recorded within the state that it changed
+   */
+  private @Nullable Response executeUnlessRecorded(
+      boolean mayHaveRecord, BooleanSupplier recordSuccess) {
+    Response stored = mayHaveRecord ? records.find(execution.getTransaction(), request) : null;
+    if (stored != null) {
+      return stored;
     }
     Response response = executeCommand();
-    if (response == null) {
-      return null;
-    }
     // A rejected retry is recorded, or else a delayed first attempt could still succeed.
-    if (response.getStatus() == Response.Status.OK ? !isLogged : request.getIsRetry()) {
+    if (response != null
+        && (response.getStatus() == Response.Status.OK
+            ? !recordSuccess.getAsBoolean()
+            : request.getIsRetry())) {
       records.put(execution, request, response);
-      if (isLogged) {
-        messages.noteRequestRecord();
-      }
     }
     return response;
   }

@@ -42,6 +42,12 @@ public final class Instance {
     this.key = key;
     this.storedRecord = stored;
     this.record = stored.toBuilder().clearElements().clearSubscriptions();
+    for (int index = stored.getCompletionsCount() - 1; index >= 0; index--) {
+      if (stored.getCompletions(index).getExpiryMillis()
+          <= state.getTransaction().getTimeMillis()) {
+        record.removeCompletions(index);
+      }
+    }
     this.embeddingMailbox = embeddingMailbox;
     this.elements =
         new SpillMap<>(

@@ -1,10 +1,11 @@
-package io.tierflow.engine.request;
+package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
@@ -38,19 +39,21 @@ public final class RequestRecords {
     return index;
   }
 
-  static long getExpiryMillis(Request request) {
+  public static long getExpiryMillis(Request request) {
     return request.getIssuedAtMillis() + Limits.REQUEST_RETENTION_MILLIS;
   }
 
-  static byte[] encodeId(RequestId id) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(id.getHigh()).putLong(id.getLow()).array();
+  public static ByteString encodeId(RequestId id) {
+    ByteBuffer bytes =
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(id.getHigh()).putLong(id.getLow());
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
   }
 
-  @Nullable Response find(Transaction transaction, Request request) {
+  public @Nullable Response find(Transaction transaction, Request request) {
     return Records.read(transaction, createKey(transaction, request), Response.parser());
   }
 
-  void put(Execution execution, Request request, Response response) {
+  public void put(Execution execution, Request request, Response response) {
     ByteString key = createKey(execution.getTransaction(), request);
     if (request.getRequestId().getClientSupplied()) {
       execution.getDueTasks().putExpiring(key, response, Limits.IDEMPOTENCY_RETENTION_MILLIS);
@@ -59,12 +62,19 @@ public final class RequestRecords {
     }
   }
 
+  /** Stores the record of a completion whose instance ends. */
+  void putCompletion(Transaction transaction, CompletionRecord completion) {
+    KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());
+    key.addBytes(completion.getRequestId().toByteArray());
+    index.put(transaction, key.build(), Response.getDefaultInstance());
+  }
+
   private ByteString createKey(Transaction transaction, Request request) {
     KeyBuilder key =
         request.getRequestId().getClientSupplied()
             ? RecordKind.CLIENT_REQUEST.startKey(transaction.getSlot())
             : index.startKey(transaction.getSlot(), getExpiryMillis(request));
-    return key.addBytes(encodeId(request.getRequestId())).build();
+    return key.addBytes(encodeId(request.getRequestId()).toByteArray()).build();
   }
 
   private static void deleteExpired(Transaction transaction, List<KeyValue> entries) {
