@@ -31,8 +31,8 @@ public final class JobDispatcher {
   private static final long DEMAND_TIMEOUT_MILLIS = 3_000;
   private static final long QUEUE_RETENTION_MILLIS = 300_000;
   private static final int MAX_LOCATION_COUNT = 16_384;
-  private static final int MAX_SLOTS_PER_PROBE = 1_024;
   private static final int MAX_UNSERVED_TYPES = 1_024;
+  private static final int MAX_SLOTS_PER_PROBE = 512;
 
   /** Leases the job of a backlog entry to {@code consumer}, unless the entry is stale. */
   @FunctionalInterface
@@ -55,7 +55,10 @@ public final class JobDispatcher {
   /** The instances of recently pushed jobs by job key, which saves their commands a cold read. */
   private final SequencedMap<Long, InstanceRef> jobLocations = new LinkedHashMap<>();
 
-  private int outstandingProbeCount;
+  /** The acquired slots for which {@link #backlogSlots} is not yet known. */
+  private final BitSet unprobedSlots = new BitSet();
+
+  private boolean isProbing;
 
   public JobDispatcher(EngineHost host, DueIndex leases, BacklogHandler handler) {
     this.host = host;
@@ -151,14 +154,14 @@ public final class JobDispatcher {
   }
 
   public void acquireSlots(SlotRange slots) {
-    for (int start = slots.getStart(); start < slots.getEnd(); start += MAX_SLOTS_PER_PROBE) {
-      probeSlots(start, Math.min(slots.getEnd(), start + MAX_SLOTS_PER_PROBE));
-    }
+    unprobedSlots.set(slots.getStart(), slots.getEnd());
+    probeSlots();
     leaseOffers.offerLeases(registrations.values(), slots);
   }
 
   public void releaseSlots(SlotRange slots) {
     backlogSlots.clear(slots.getStart(), slots.getEnd());
+    unprobedSlots.clear(slots.getStart(), slots.getEnd());
     queues.values().forEach(queue -> queue.releaseSlots(slots));
   }
 
@@ -244,20 +247,27 @@ public final class JobDispatcher {
     return queue;
   }
 
-  private void probeSlots(int start, int end) {
-    outstandingProbeCount++;
+  private void probeSlots() {
+    int start = unprobedSlots.nextSetBit(0);
+    if (isProbing || start < 0) {
+      return;
+    }
+    int end = Math.min(unprobedSlots.nextClearBit(start), start + MAX_SLOTS_PER_PROBE);
+    unprobedSlots.clear(start, end);
+    isProbing = true;
     host.scan(
         IntStream.range(start, end)
             .mapToObj(slot -> RecordKind.BACKLOG.startKey(slot).buildRange())
             .toList(),
         1,
         pages -> {
-          outstandingProbeCount--;
+          isProbing = false;
           for (int slot = start; slot < end; slot++) {
             if (!pages.get(slot - start).isEmpty() && host.ownsSlot(slot)) {
               addBacklogSlot(slot);
             }
           }
+          probeSlots();
           queues.values().forEach(JobQueue::dispatch);
           answerSyncRequests();
         });
@@ -273,7 +283,7 @@ public final class JobDispatcher {
   }
 
   private void answerSyncRequest(GatewayRegistration registration) {
-    if (!registration.isSyncRequested || registration.isExpired || outstandingProbeCount > 0) {
+    if (!registration.isSyncRequested || registration.isExpired || isProbing) {
       return;
     }
     for (JobConsumer consumer : registration.consumers.values()) {

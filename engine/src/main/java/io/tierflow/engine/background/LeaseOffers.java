@@ -2,6 +2,7 @@ package io.tierflow.engine.background;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.schema.LeaseRecord;
@@ -11,11 +12,9 @@ import io.tierflow.protocol.schema.LeaseOffer;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,44 +52,44 @@ final class LeaseOffers {
 
   private void startPass() {
     Map<GatewayId, GatewayRegistration> recipients = new HashMap<>(waitingRegistrations);
-    Deque<KeyRange> ranges = new ArrayDeque<>();
-    waitingSlots.stream()
-        .filter(leases::mayHaveEntries)
-        .forEach(slot ->
-            ranges.add(
-                new KeyRange(
-                    leases.startKey(slot, host.getTimeMillis()).build(),
-                    leases.startKey(slot, Long.MAX_VALUE).build())));
+    BitSet slots = (BitSet) waitingSlots.clone();
     waitingRegistrations.clear();
     waitingSlots.clear();
-    continuePass(recipients, ranges);
+    continuePass(recipients, slots, new ArrayList<>());
   }
 
+  /** Scans {@code batch}, the unfinished ranges, together with the next of {@code slots}. */
   private void continuePass(
-      Map<GatewayId, GatewayRegistration> recipients, Deque<KeyRange> ranges) {
-    isScanning = !ranges.isEmpty();
+      Map<GatewayId, GatewayRegistration> recipients, BitSet slots, List<KeyRange> batch) {
+    int slot = slots.nextSetBit(0);
+    for (; slot >= 0 && batch.size() < MAX_SLOTS_PER_SCAN; slot = slots.nextSetBit(slot)) {
+      slots.clear(slot);
+      if (leases.mayHaveEntries(slot)) {
+        ByteString start = leases.startKey(slot, host.getTimeMillis()).build();
+        batch.add(new KeyRange(start, leases.startKey(slot, Long.MAX_VALUE).build()));
+      }
+    }
+    isScanning = !batch.isEmpty();
     if (!isScanning) {
       if (!waitingRegistrations.isEmpty()) {
         startPass();
       }
       return;
     }
-    List<KeyRange> batch = new ArrayList<>();
-    while (!ranges.isEmpty() && batch.size() < MAX_SLOTS_PER_SCAN) {
-      batch.add(ranges.removeFirst());
-    }
+
     int pageSize = RECORDS_PER_SCAN / batch.size();
     host.scan(
         batch,
         pageSize,
         pages -> {
           sendOffers(recipients, pages);
+          List<KeyRange> unfinished = new ArrayList<>();
           for (int index = 0; index < batch.size(); index++) {
             if (pages.get(index).size() == pageSize) {
-              ranges.add(batch.get(index).getRangeAfter(pages.get(index).getLast().key()));
+              unfinished.add(batch.get(index).getRangeAfter(pages.get(index).getLast().key()));
             }
           }
-          continuePass(recipients, ranges);
+          continuePass(recipients, slots, unfinished);
         });
   }
 

@@ -11,6 +11,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,10 @@ public final class Outbox {
   /** In the order of their next resend. */
   private final SequencedMap<ByteString, TrackedEntry> trackedEntries = new LinkedHashMap<>();
 
-  /** The slots that may have untracked entries. */
+  /** The acquired slots whose first scan has not begun. */
+  private final BitSet acquiredSlots = new BitSet();
+
+  /** The other slots that may have untracked entries. */
   private final Map<Integer, UnscannedSlot> unscannedSlots = new LinkedHashMap<>();
 
   /** At most the purge bound of any entry. It is lowered at once and raised on the next tick. */
@@ -96,17 +100,16 @@ public final class Outbox {
 
   /** Returns the least purge bound of all entries, or 0 while a slot's entries are unknown. */
   public long getPurgeBoundMillis() {
-    return purgeBoundMillis;
+    return acquiredSlots.isEmpty() ? purgeBoundMillis : 0;
   }
 
   public void acquireSlots(SlotRange slots) {
-    for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
-      markUnscanned(slot, 0);
-    }
+    acquiredSlots.set(slots.getStart(), slots.getEnd());
     scanSlots();
   }
 
   public void releaseSlots(SlotRange slots) {
+    acquiredSlots.clear(slots.getStart(), slots.getEnd());
     trackedEntries.keySet().removeIf(key -> Slots.contains(slots, getSlot(key)));
     unscannedSlots.keySet().removeIf(slot -> Slots.contains(slots, slot));
     isBoundStale = true;
@@ -181,7 +184,17 @@ public final class Outbox {
   }
 
   private void scanSlots() {
-    if (isScanning || unscannedSlots.isEmpty() || trackedEntries.size() > MAX_TRACKED_COUNT / 2) {
+    if (isScanning || trackedEntries.size() > MAX_TRACKED_COUNT / 2) {
+      return;
+    }
+    int slot = acquiredSlots.nextSetBit(0);
+    for (;
+        slot >= 0 && unscannedSlots.size() < MAX_SLOTS_PER_SCAN;
+        slot = acquiredSlots.nextSetBit(slot)) {
+      acquiredSlots.clear(slot);
+      markUnscanned(slot, 0);
+    }
+    if (unscannedSlots.isEmpty()) {
       return;
     }
     List<UnscannedSlot> batch = unscannedSlots.values().stream().limit(MAX_SLOTS_PER_SCAN).toList();
