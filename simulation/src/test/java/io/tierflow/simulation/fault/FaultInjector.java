@@ -71,6 +71,10 @@ public final class FaultInjector {
     LOG.info("All faults end");
     stopped = true;
     List.copyOf(pendingUndos).forEach(this::runUndo);
+    if (cluster.getScheduler().getWallClockLeapMillis() > 0) {
+      // With a wrong clock and a broken voter, partition time could stay behind by the leap.
+      wrongClockMachine.getClock().setSkewMillis(0);
+    }
     cluster.getMachines().forEach(Machine::start);
     OperatorActions.resumeResize(this);
   }

@@ -27,7 +27,7 @@ public final class Workload {
     MESSAGE_START(MessageStartCase::new),
     COMPETING_SUBSCRIBERS(CompetingSubscribersCase::new),
     CALL_ACTIVITY(CallActivityCase::new),
-    SIGNAL_START(SignalStartCase::new),
+    KEYLESS_START(KeylessStartCase::new),
     TIMER_START((workload, _) -> new TimerStartCase(workload)),
     JOBS(JobsCase::new),
     TIMER(TimerCase::new),
