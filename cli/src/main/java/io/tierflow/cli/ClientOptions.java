@@ -57,6 +57,11 @@ final class ClientOptions {
 
   /** Sends the request to only one node, because a repeat after a lost response is a duplicate. */
   <Q, R> R callGateway(MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+    // The JVM decodes arguments by the locale, and a damaged correlation key would match nothing.
+    if (command.commandLine().getParseResult().originalArgs().toString().contains("\uFFFD")) {
+      throw new CommandException(
+          "An argument is not valid in the locale's encoding. Pass UTF-8 and set LC_ALL=C.UTF-8");
+    }
     try (AdminClient client = connectToReadyNode()) {
       return client.callAnyNode(method, request, timeoutMillis);
     }

@@ -1,188 +1,134 @@
 package io.tierflow.cli;
 
+import static io.grpc.Status.Code.DEADLINE_EXCEEDED;
+import static io.grpc.Status.Code.INVALID_ARGUMENT;
+import static io.grpc.Status.Code.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
-import io.camunda.client.CamundaClient;
-import io.camunda.client.api.CamundaFuture;
-import io.camunda.client.api.command.ClientStatusException;
-import io.camunda.client.api.response.ProcessInstanceResult;
-import io.camunda.client.api.worker.JobWorker;
-import io.grpc.Status;
+import io.camunda.zeebe.model.bpmn.Bpmn;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
+import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The unmodified Java client against three node processes. */
-class CamundaClientTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-  private static TestCluster cluster;
-  private static CamundaClient client;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, 3, 4);
-    client = openClient(0);
-    client.newDeployResourceCommand().addResourceFromClasspath("parcel.bpmn").execute();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    client.close();
-    cluster.close();
-  }
-
-  @Test
-  void runsInstancesWithPollingAndStreamingWorkersOnOtherNodes() {
-    try (CamundaClient second = openClient(1);
-        CamundaClient third = openClient(2);
-        JobWorker _ = openLabelWorker(second);
-        JobWorker _ = openInvoiceWorker(third)) {
-      List<CamundaFuture<ProcessInstanceResult>> results = new ArrayList<>();
-      for (int i = 0; i < 20; i++) {
-        results.add(startParcel("parcel-" + i));
-        publishMessage("scanned", "parcel-" + i, Map.of("weight", i));
-        publishMessage("cleared", "customs-parcel-" + i, Map.of("duty", 100));
-      }
-
-      for (int i = 0; i < 20; i++) {
-        assertThat(results.get(i).join().getVariablesAsMap()).containsEntry("amount", 100 + i);
-      }
-    }
-  }
-
+/** Topology, deployments and instance creation with the unmodified Java client. */
+class CamundaClientTest extends BothProtocolsTest {
   @Test
   void reportsTheTopology() {
     var topology = client.newTopologyRequest().execute();
 
-    assertThat(topology.getPartitionsCount()).isEqualTo(4);
     assertThat(topology.getBrokers())
         .hasSize(3)
-        .allMatch(broker -> broker.getPartitions().size() == 4);
+        .allMatch(broker -> broker.getPartitions().size() == topology.getPartitionsCount());
   }
 
   @Test
-  void rejectsADuplicateMessageId() {
-    publishMessage("unused", "key", Map.of());
+  void createsVersionsOnlyForChangedDeployments() {
+    String first = Bpmn.convertToString(startModel().done());
+    String other =
+        Bpmn.convertToString(Bpmn.createExecutableProcess(qualify("b")).startEvent().done());
 
-    assertStatus(Status.Code.ALREADY_EXISTS, () -> publishMessage("unused", "key", Map.of()));
+    assertThat(deployVersions(first, other)).containsExactly(1, 1);
+    assertThat(deployVersions(first, other)).containsExactly(1, 1);
+    assertThat(deployVersions(first, other + "\n")).containsExactly(2, 2);
+    assertRejected(INVALID_ARGUMENT, () -> deployVersions(first + "\n", "<definitions"));
+    assertThat(prepareCreation("{}").execute().getVersion()).isEqualTo(2);
+    var creation = client.newCreateInstanceCommand().bpmnProcessId(processId);
+    assertThat(creation.version(1).execute().getVersion()).isEqualTo(1);
+    assertRejected(NOT_FOUND, creation.version(3)::execute);
   }
 
   @Test
   void rejectsUnknownKeysAndDefinitions() {
-    assertStatus(
-        Status.Code.NOT_FOUND, () -> client.newCompleteCommand(123_456_789_012_345_678L).execute());
-    assertStatus(Status.Code.NOT_FOUND, () -> client.newCancelInstanceCommand(-1).execute());
-    assertStatus(Status.Code.NOT_FOUND, () -> client.newResolveIncidentCommand(7).execute());
-    assertStatus(
-        Status.Code.NOT_FOUND,
-        () -> client.newCreateInstanceCommand().bpmnProcessId("absent").latestVersion().execute());
+    assertRejected(NOT_FOUND, client.newCompleteCommand(123_456_789_012_345_678L)::execute);
+    assertRejected(NOT_FOUND, client.newCancelInstanceCommand(-1)::execute);
+    assertRejected(NOT_FOUND, client.newResolveIncidentCommand(7)::execute);
+    assertRejected(
+        NOT_FOUND, client.newCreateInstanceCommand().processDefinitionKey(987_654)::execute);
+    assertRejected(NOT_FOUND, () -> createInstance("{}"));
   }
 
   @Test
-  void rejectsInvalidModelsAndVariables() throws IOException {
-    String model;
-    try (InputStream input = getClass().getResourceAsStream("/parcel.bpmn")) {
-      model = new String(input.readAllBytes(), StandardCharsets.UTF_8);
+  void keepsTheInstanceWhenItsResultTimesOut() {
+    deployOneTask();
+    createInstance("{}");
+    activateJob("work");
+
+    assertRejected(
+        DEADLINE_EXCEEDED,
+        prepareCreation("{}").withResult().requestTimeout(Duration.ofSeconds(2))::execute);
+
+    activateJob("work");
+    assertNoJob("work");
+  }
+
+  @Test
+  void createsOneInstancePerIdempotencyKeyThroughAnyNode() {
+    deployOneTask();
+    Set<String> responses = new HashSet<>();
+
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      gatewayId = nodeId;
+      String body = "{'processDefinitionId':'" + processId + "'}";
+      responses.add(sendRest("POST", "/process-instances", body, "idempotency-key", "k").body());
     }
 
-    for (String invalid :
-        List.of(
-            "<definitions",
-            model.replace("=parcelId", "=1 +"),
-            model.replace("<endEvent", "<complexGateway"))) {
-      assertStatus(
-          Status.Code.INVALID_ARGUMENT,
-          () ->
-              client
-                  .newDeployResourceCommand()
-                  .addResourceStringUtf8(invalid, "invalid.bpmn")
-                  .execute());
-    }
-    assertStatus(
-        Status.Code.INVALID_ARGUMENT,
-        () ->
-            client
-                .newCreateInstanceCommand()
-                .bpmnProcessId("parcel")
-                .latestVersion()
-                .variables("[1]")
-                .execute());
-    assertStatus(
-        Status.Code.INVALID_ARGUMENT,
-        () -> publishMessage("unused", "large", Map.of("text", "x".repeat((4 << 20) + 1))));
+    assertThat(responses)
+        .singleElement(STRING)
+        .contains(Long.toString(activateJob("work").getProcessInstanceKey()));
+    assertNoJob("work");
   }
 
-  private static CamundaClient openClient(int nodeId) {
-    return CamundaClient.newClientBuilder()
-        .grpcAddress(URI.create("http://127.0.0.1:" + cluster.getGrpcPort(nodeId)))
-        .preferRestOverGrpc(false)
-        .defaultRequestTimeout(TIMEOUT)
-        .build();
+  @ParameterizedTest
+  @ValueSource(strings = {"bom", "crlf", "utf-16", "utf-16le", "latin-1", "prefixes"})
+  void runsAModelInAnyEncodingAndWithAnyPrefixes(String variant) throws IOException {
+    String model =
+        Files.readString(HOME.resolve("examples/shipment/shipment.bpmn"))
+            .replace("example-shipment", processId)
+            .replace("type=\"", "type=\"" + qualify("é"))
+            .replace("name=\"delivered", "name=\"" + qualify("livré"));
+    deployResource(
+        switch (variant) {
+          case "bom" -> ("\uFEFF" + model).getBytes(UTF_8);
+          case "crlf" -> model.replace("\n", "\r\n").getBytes(UTF_8);
+          case "utf-16" -> model.replace("UTF-8", "UTF-16").getBytes(StandardCharsets.UTF_16);
+          case "utf-16le" ->
+              ("\uFEFF" + model.replace("UTF-8", "UTF-16")).getBytes(StandardCharsets.UTF_16LE);
+          case "latin-1" ->
+              model.replace("UTF-8", "ISO-8859-1").getBytes(StandardCharsets.ISO_8859_1);
+          default ->
+              model
+                  .replace("xmlns:bpmn=", "xmlns=")
+                  .replace("bpmn:", "")
+                  .replaceAll("(?<=[<:])zeebe(?=[:=])", "ns7")
+                  .getBytes(UTF_8);
+        });
+    long instanceKey = createInstance("{'shipmentId':'s'}");
+
+    completeJob(activateJob("ébook-carrier"), "{}");
+    publishMessage("livré", "s", "{}");
+    completeJob(activateJob("ésend-invoice"), "{}");
+
+    awaitEnd(instanceKey);
   }
 
-  private static JobWorker openLabelWorker(CamundaClient worker) {
-    return worker
-        .newWorker()
-        .jobType("label")
-        .handler((jobs, job) ->
-            jobs.newCompleteCommand(job)
-                .variable("customsReference", "customs-" + job.getVariable("parcelId"))
-                .execute())
-        .requestTimeout(Duration.ofSeconds(1))
-        .open();
-  }
-
-  private static JobWorker openInvoiceWorker(CamundaClient worker) {
-    return worker
-        .newWorker()
-        .jobType("invoice")
-        .handler((jobs, job) ->
-            jobs.newCompleteCommand(job)
-                .variable("amount", (int) job.getVariable("weight") + (int) job.getVariable("duty"))
-                .execute())
-        .requestTimeout(Duration.ofSeconds(1))
-        .streamEnabled(true)
-        .open();
-  }
-
-  private static CamundaFuture<ProcessInstanceResult> startParcel(String parcelId) {
+  private List<Integer> deployVersions(String first, String second) {
     return client
-        .newCreateInstanceCommand()
-        .bpmnProcessId("parcel")
-        .latestVersion()
-        .variable("parcelId", parcelId)
-        .withResult()
-        .requestTimeout(TIMEOUT)
-        .send();
-  }
-
-  private static void publishMessage(String name, String key, Map<String, Object> variables) {
-    client
-        .newPublishMessageCommand()
-        .messageName(name)
-        .correlationKey(key)
-        .messageId("first")
-        .variables(variables)
-        .execute();
-  }
-
-  private static void assertStatus(Status.Code expected, ThrowingCallable call) {
-    assertThatThrownBy(call)
-        .isInstanceOfSatisfying(
-            ClientStatusException.class,
-            failure -> assertThat(failure.getStatusCode()).isEqualTo(expected));
+        .newDeployResourceCommand()
+        .addResourceStringUtf8(first, "first.bpmn")
+        .addResourceStringUtf8(second, "second.bpmn")
+        .execute()
+        .getProcesses()
+        .stream()
+        .map(process -> process.getVersion())
+        .toList();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Ref;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Returned arrays may be shared with the lookup or between calls, so never modify them.
  */
 public final class Expression {
+  /** No message can be published with a longer key. */
+  private static final int MAX_CORRELATION_KEY_BYTES = 1024;
+
   private static final int MAX_QUOTED_LENGTH = 120;
 
   private final String text;
@@ -95,7 +99,13 @@ public final class Expression {
   /** Returns a string result, or the canonical text of a number, so that 42 and "42" agree. */
   public String evaluateCorrelationKey(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
-    return evaluateScalarText("a string or a number", lookup, nowMillis);
+    String key = evaluateScalarText("a string or a number", lookup, nowMillis);
+    // A char takes at most three bytes in UTF-8.
+    if (key.length() > MAX_CORRELATION_KEY_BYTES / 3
+        && key.getBytes(StandardCharsets.UTF_8).length > MAX_CORRELATION_KEY_BYTES) {
+      throw createFailure("gives a key longer than " + MAX_CORRELATION_KEY_BYTES + " bytes");
+    }
+    return key;
   }
 
   /** Returns the raw items of the result, which must be a list. */

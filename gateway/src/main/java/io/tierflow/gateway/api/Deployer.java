@@ -61,6 +61,10 @@ public final class Deployer {
     int contentBytes = 0;
     for (GatewayOuterClass.Resource resource : request.getResourcesList()) {
       Checks.requireName("A resource's name", resource.getName());
+      Checks.require(
+          !resource.getName().endsWith(".dmn") && !resource.getName().endsWith(".form"),
+          "Resource '%s': decisions and forms are not supported. Deploy only BPMN files"
+              .formatted(resource.getName()));
       contentBytes += resource.getContent().size();
     }
     Checks.checkPayloadSize("The deployment", contentBytes);

@@ -1,0 +1,139 @@
+package io.tierflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.camunda.client.api.response.ActivatedJob;
+import io.camunda.zeebe.model.bpmn.Bpmn;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands of docs/cli.md. */
+class ClientCommandsTest extends ClusterTest {
+  @TempDir Path directory;
+
+  @Test
+  void runsFindsAndCancelsInstances() throws IOException {
+    Path model = directory.resolve("model.bpmn");
+    Bpmn.writeModelToFile(
+        model.toFile(),
+        startModel().intermediateCatchEvent("wait").message(setMessage("go", "key")).done());
+    String variables =
+        "{'key':'%s','n':123456789012345678901234567890,'d':19.90}".formatted(qualify("東京"));
+    Path variablesFile =
+        Files.writeString(directory.resolve("v.json"), "\uFEFF" + toJson(variables));
+
+    assertThat(runText("deploy", model.toString())).contains(processId + ", version 1");
+    String key =
+        runJson("instance", "create", processId, "--variables-file=" + variablesFile)
+            .path("processInstanceKey")
+            .asText();
+
+    assertThat(runText("instance", "find", qualify("東京")).strip()).isEqualTo(key);
+    assertThat(runText("instance", "get", key)).contains("Active: wait", "19.90");
+    assertJson(runJson("instance", "get", key).path("variables"), variables);
+    runJson("instance", "cancel", key);
+    assertThat(runFailing("instance", "get", key)).contains("NOT_FOUND", key);
+    assertThat(runJson("instance", "find", qualify("東京")).path("items")).isEmpty();
+    String[] publication = {
+      "message",
+      "publish",
+      qualify("go"),
+      "--correlation-key=7",
+      "--message-id=a",
+      "--variables={\"b\":2}"
+    };
+    runJson(publication);
+    assertThat(runFailing(publication)).contains("ALREADY_EXISTS");
+    assertJson(
+        runJson("instance", "create", processId, "--wait=60s", "--variables={\"key\":7}")
+            .path("variables"),
+        "{'key':7,'b':2}");
+  }
+
+  @Test
+  void pagesThroughAndResolvesIncidents() {
+    deployOneTask();
+    IntStream.range(0, 7).forEach(index -> createInstance("{}"));
+    List<ActivatedJob> jobs = activateJobs("work", 7);
+    jobs.forEach(
+        job -> client.newFailCommand(job).retries(0).errorMessage("\033[2J\nbad").execute());
+    List<String> keys = new ArrayList<>();
+
+    for (String cursor = "0"; cursor != null; ) {
+      JsonNode page = runJson("incident", "list", "--limit=3", "--after=" + cursor);
+      page.path("items")
+          .valueStream()
+          .filter(incident -> incident.path("processDefinitionId").asText().equals(processId))
+          .forEach(incident -> keys.add(incident.path("incidentKey").asText()));
+      cursor = page.at("/page/endCursor").textValue();
+    }
+
+    assertThat(keys).hasSize(7).doesNotHaveDuplicates();
+    assertThat(runText("incident", "list", "--instance=" + jobs.getFirst().getProcessInstanceKey()))
+        .hasLineCount(1)
+        .contains("JOB_NO_RETRIES", "bad")
+        .doesNotContain("\033");
+    runJson("incident", "resolve", keys.getFirst(), "--retries=4", "--variables={\"fixed\":true}");
+    assertThat(activateJob("work"))
+        .returns(4, ActivatedJob::getRetries)
+        .returns(true, job -> job.getVariable("fixed"));
+    assertThat(runFailing("incident", "resolve", keys.getFirst())).contains("No open incident");
+    assertNoJob("work");
+  }
+
+  @Test
+  void namesTheCauseOfAFailure() throws IOException {
+    Path broken = Files.writeString(directory.resolve("broken.bpmn"), "\n<definitions");
+
+    assertThat(runFailing("deploy", broken.toString())).contains("broken.bpmn", "line 2");
+    assertThat(runFailing("deploy", directory.toString())).contains("is not a file");
+    assertThat(runFailing("instance", "create", processId)).contains("NOT_FOUND", processId);
+    assertThat(runFailing("message", "publish", "m", "--variables=[1]")).contains("JSON object");
+    assertThat(runFailing("instance", "find", "Z\uFFFDrich")).contains("UTF-8");
+  }
+
+  @Test
+  void skipsANodeThatIsDown() {
+    String unusedAddress = "127.0.0.1:" + (cluster.basePort + 9);
+
+    var failed = TestCluster.runCommand("incident", "list", "--address=" + unusedAddress);
+
+    assertThat(failed.errorOutput()).contains(unusedAddress, "--address");
+    assertThat(
+            runJson("message", "publish", qualify("m"), "--address=" + unusedAddress)
+                .has("messageKey"))
+        .isTrue();
+  }
+
+  private static TestCluster.CommandResult runCommand(String... arguments) {
+    return TestCluster.runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--address=" + cluster.getAddressList()))
+            .toArray(String[]::new));
+  }
+
+  private static String runText(String... arguments) {
+    var result = runCommand(arguments);
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return result.output();
+  }
+
+  private static JsonNode runJson(String... arguments) {
+    return parseJson(
+        runText(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new)));
+  }
+
+  private static String runFailing(String... arguments) {
+    var result = runCommand(arguments);
+    assertThat(result.exitCode()).as(result.output()).isEqualTo(1);
+    assertThat(result.output()).isEmpty();
+    return result.errorOutput();
+  }
+}
