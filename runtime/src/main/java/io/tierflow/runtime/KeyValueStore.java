@@ -1,7 +1,9 @@
 package io.tierflow.runtime;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.MutationBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed state of one group. It has no log of its own: after a crash it holds a prefix of
@@ -13,6 +15,9 @@ public interface KeyValueStore extends KeyValueReader {
 
   /** Blocks until all completed writes are durable. */
   void flush();
+
+  /** Returns the value of {@code key} in a prefix of the writes that is durable. Blocks. */
+  @Nullable ByteString getFlushed(ByteString key);
 
   /** Returns a view of the completed writes. Does not block. */
   Snapshot createSnapshot();

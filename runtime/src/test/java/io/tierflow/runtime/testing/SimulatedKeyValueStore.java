@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A key-value store in memory that can lose its unflushed writes. */
 public final class SimulatedKeyValueStore extends SortedRecords implements KeyValueStore {
+  /** Like the real store, this one flushes by itself when its buffer is full. */
+  private static final int MAX_UNFLUSHED_WRITES = 200;
+
   private record Undo(ByteString key, @Nullable ByteString value) {}
 
   private final ArrayDeque<List<Undo>> unflushedWrites = new ArrayDeque<>();
@@ -40,12 +43,27 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
       }
     }
     unflushedWrites.add(undoLog);
+    if (unflushedWrites.size() > MAX_UNFLUSHED_WRITES) {
+      flush();
+    }
     writeListener.run();
   }
 
   @Override
   public void flush() {
     unflushedWrites.clear();
+  }
+
+  @Override
+  public @Nullable ByteString getFlushed(ByteString key) {
+    for (List<Undo> undoLog : unflushedWrites) {
+      for (Undo undo : undoLog) {
+        if (undo.key.equals(key)) {
+          return undo.value;
+        }
+      }
+    }
+    return get(key);
   }
 
   @Override

@@ -15,6 +15,16 @@ record RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
   /** Opening reads few blocks, so it would not find a corrupt one again without this file. */
   static final String CORRUPTION_MARKER = "CORRUPTED";
 
+  /** Returns false after a failed compaction, since waiting would not end. */
+  boolean isCompactionBehind() {
+    try {
+      return db.getLongProperty("rocksdb.is-write-stopped") != 0
+          && db.getLongProperty("rocksdb.background-errors") == 0;
+    } catch (RocksDBException e) {
+      throw translateFailure(e);
+    }
+  }
+
   RuntimeException translateFailure(RocksDBException failure) {
     return translateFailure(directory, failure);
   }

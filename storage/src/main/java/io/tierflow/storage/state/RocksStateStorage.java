@@ -30,6 +30,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksStateStorage implements StateStorage, AutoCloseable {
   private final RocksDatabase database;
+  private final FlushScheduler scheduler;
   private final Map<Integer, GroupStores> groups = new ConcurrentHashMap<>();
 
   /** Only {@link #close} takes the write lock. */
@@ -39,6 +40,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
 
   private RocksStateStorage(RocksDatabase database) {
     this.database = database;
+    this.scheduler = new FlushScheduler(database);
   }
 
   /** Creates an empty database in {@code directory}. */
@@ -83,7 +85,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     RocksStateStorage storage = new RocksStateStorage(new RocksDatabase(db, options, directory));
     for (int i = 0; i < names.size(); i++) {
       StoreName name = names.get(i);
-      RocksStore store = new RocksStore(storage.database, handles.get(i));
+      BufferedStore store = storage.openColumnFamily(handles.get(i));
       storage.updateGroup(name.groupId(), group -> group.recoverStore(name.generation(), store));
     }
     return storage;
@@ -138,13 +140,17 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     try {
       if (!closed) {
         closed = true;
-        groups.values().forEach(GroupStores::closeStores);
+        scheduler.close();
         database.db().close();
         database.options().close();
       }
     } finally {
       lock.writeLock().unlock();
     }
+  }
+
+  private BufferedStore openColumnFamily(ColumnFamilyHandle handle) {
+    return scheduler.openStore(new RocksStore(database, handle));
   }
 
   private <T> T updateGroup(int groupId, Function<GroupStores, T> update) {
@@ -183,39 +189,39 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   private final class GroupStores {
     private final int groupId;
     private long lastGeneration;
-    private @Nullable RocksStore current;
-    private @Nullable RocksStore staging;
+    private @Nullable BufferedStore current;
+    private @Nullable BufferedStore staging;
 
     GroupStores(int groupId) {
       this.groupId = groupId;
     }
 
-    RocksStore recoverStore(long generation, RocksStore store) {
+    BufferedStore recoverStore(long generation, BufferedStore store) {
       lastGeneration = generation;
       if (current == null) {
         current = store;
       } else {
-        store.dropColumnFamily();
+        scheduler.deleteStore(store);
       }
       return current;
     }
 
-    RocksStore openCurrent() {
+    BufferedStore openCurrent() {
       if (current == null) {
         current = createStore();
       }
       return current;
     }
 
-    RocksStore createStaging() {
+    BufferedStore createStaging() {
       openCurrent();
       dropStaging();
       staging = createStore();
       return staging;
     }
 
-    RocksStore promoteStaging() {
-      RocksStore promoted = staging;
+    BufferedStore promoteStaging() {
+      BufferedStore promoted = staging;
       if (promoted == null) {
         throw new IllegalStateException("Group " + groupId + " has no staging store");
       }
@@ -227,35 +233,26 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     }
 
     void dropStaging() {
-      RocksStore dropped = staging;
+      BufferedStore dropped = staging;
       staging = null;
       if (dropped != null) {
-        dropped.dropColumnFamily();
+        scheduler.deleteStore(dropped);
       }
     }
 
     void dropCurrent() {
-      RocksStore dropped = current;
+      BufferedStore dropped = current;
       current = null;
       if (dropped != null) {
-        dropped.dropColumnFamily();
+        scheduler.deleteStore(dropped);
       }
     }
 
-    void closeStores() {
-      if (current != null) {
-        current.closeColumnFamily();
-      }
-      if (staging != null) {
-        staging.closeColumnFamily();
-      }
-    }
-
-    private RocksStore createStore() {
+    private BufferedStore createStore() {
       StoreName name = new StoreName(groupId, ++lastGeneration);
       try {
-        return new RocksStore(
-            database, database.db().createColumnFamily(name.createDescriptor(database.options())));
+        return openColumnFamily(
+            database.db().createColumnFamily(name.createDescriptor(database.options())));
       } catch (RocksDBException e) {
         throw database.translateFailure(e);
       }

@@ -1,11 +1,5 @@
 package io.tierflow.storage.state;
 
-import com.google.protobuf.ByteString;
-import io.tierflow.protocol.schema.Mutation;
-import io.tierflow.protocol.schema.MutationBatch;
-import io.tierflow.runtime.KeyRange;
-import io.tierflow.runtime.KeyValue;
-import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
 
-/** One column family. Every native call holds the read lock, so none can use a freed handle. */
-final class RocksStore extends RocksReader implements KeyValueStore {
+/**
+ * The table files of one column family. Every native call holds the read lock, so none can use a
+ * freed handle.
+ */
+final class RocksStore implements RocksReader {
   private enum State {
     OPEN,
     /** Reads find nothing and writes are ignored. */
@@ -48,91 +44,43 @@ final class RocksStore extends RocksReader implements KeyValueStore {
     this.handle = handle;
   }
 
-  @Override
-  public void write(List<MutationBatch> batches) {
+  /** Adds the contents of {@code buffer} atomically and durably. */
+  void ingestBuffer(WriteBuffer buffer, TableWriter writer) {
     callIfOpen(
         () -> {
-          try (WriteBatch writeBatch = new WriteBatch()) {
-            for (MutationBatch batch : batches) {
-              for (Mutation mutation : batch.getMutationsList()) {
-                addMutation(writeBatch, mutation);
-              }
-            }
-            database.db().write(database.options().write, writeBatch);
-          }
-          if (database.options().isMemoryExhausted()) {
-            flush();
-          }
+          List<String> files = List.of(writer.writeFile(buffer).toString());
+          database.db().ingestExternalFile(handle, files, database.options().ingestion);
           return true;
         },
         false);
   }
 
-  private void addMutation(WriteBatch writeBatch, Mutation mutation) throws RocksDBException {
-    byte[] key = mutation.getKey().toByteArray();
-    if (mutation.hasValue()) {
-      writeBatch.put(handle, key, mutation.getValue().toByteArray());
-    } else if (!mutation.hasRangeEnd()) {
-      writeBatch.delete(handle, key);
-    } else if (ByteString.unsignedLexicographicalComparator()
-            .compare(mutation.getKey(), mutation.getRangeEnd())
-        < 0) {
-      writeBatch.deleteRange(handle, key, mutation.getRangeEnd().toByteArray());
-    }
-  }
-
-  @Override
-  public void flush() {
-    callIfOpen(
-        () -> {
-          database.db().flush(database.options().flush, handle);
-          return true;
-        },
-        false);
-  }
-
-  @Override
-  public long estimateSizeBytes() {
+  long estimateSizeBytes() {
     return callIfOpen(
-        () ->
-            database.db().getLongProperty(handle, "rocksdb.live-sst-files-size")
-                + database.db().getLongProperty(handle, "rocksdb.cur-size-all-mem-tables"),
-        0L);
+        () -> database.db().getLongProperty(handle, "rocksdb.live-sst-files-size"), 0L);
   }
 
-  @Override
-  public Snapshot createSnapshot() {
-    return createSnapshot(false);
-  }
-
-  private RocksSnapshot createSnapshot(boolean fillCache) {
+  RocksSnapshot createSnapshot() {
     RocksSnapshot snapshot = new RocksSnapshot();
-    callIfOpen(() -> snapshot.acquireView(fillCache), false);
+    callIfOpen(snapshot::acquireView, false);
     return snapshot;
   }
 
-  @Override
-  public List<@Nullable ByteString> getAll(List<ByteString> keys) {
-    if (keys.size() <= 1) {
-      return super.getAll(keys);
-    }
-    try (RocksSnapshot snapshot = createSnapshot(true)) {
-      return snapshot.getAll(keys);
-    }
+  /** Makes the store appear empty, without blocking. */
+  void markDeleted() {
+    state = State.DELETED;
+  }
+
+  boolean isDeleted() {
+    return state == State.DELETED;
+  }
+
+  IllegalStateException createClosedException() {
+    return new IllegalStateException("The state store in " + database.directory() + " is closed");
   }
 
   @Override
-  public List<List<KeyValue>> scan(List<KeyRange> ranges, int maxCount, int maxBytes) {
-    if (ranges.size() <= 1) {
-      return super.scan(ranges, maxCount, maxBytes);
-    }
-    try (RocksSnapshot snapshot = createSnapshot(true)) {
-      return snapshot.scan(ranges, maxCount, maxBytes);
-    }
-  }
-
-  @Override
-  <T> T runRead(Read<T> read, T emptyResult) {
+  public <T> T runRead(Read<T> read, T emptyResult) {
     return callIfOpen(() -> read.apply(database.db(), handle, readOptions), emptyResult);
   }
 
@@ -176,12 +124,12 @@ final class RocksStore extends RocksReader implements KeyValueStore {
       }
     }
     if (state == State.CLOSED) {
-      throw new IllegalStateException("The state store in " + database.directory() + " is closed");
+      throw createClosedException();
     }
     return resultIfDeleted;
   }
 
-  private final class RocksSnapshot extends RocksReader implements Snapshot {
+  final class RocksSnapshot implements RocksReader, AutoCloseable {
     /** One for the owner and one for each read in progress. Once 0, it stays 0. */
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -190,9 +138,9 @@ final class RocksStore extends RocksReader implements KeyValueStore {
 
     private record View(org.rocksdb.Snapshot snapshot, ReadOptions options) {}
 
-    boolean acquireView(boolean fillCache) {
+    boolean acquireView() {
       org.rocksdb.Snapshot snapshot = database.db().getSnapshot();
-      view = new View(snapshot, new ReadOptions().setSnapshot(snapshot).setFillCache(fillCache));
+      view = new View(snapshot, new ReadOptions().setSnapshot(snapshot).setFillCache(false));
       return snapshots.add(this);
     }
 
@@ -206,7 +154,7 @@ final class RocksStore extends RocksReader implements KeyValueStore {
     }
 
     @Override
-    <T> T runRead(Read<T> read, T emptyResult) {
+    public <T> T runRead(Read<T> read, T emptyResult) {
       View current = view;
       if (current == null
           || referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {

@@ -1,139 +1,206 @@
 package io.tierflow.storage.state;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValueStore;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionStyle;
-import org.rocksdb.CompressionType;
+import java.util.stream.Stream;
 
 /**
- * Measures the CPU time of random overwrites, compaction included, and of uncached reads.
- * Arguments: directory, comma-separated variants, memory in MiB, group count, record count,
- * overwrite count.
+ * Replays the storage operations of the shipment workload on one node, which leads a third of its
+ * groups, and prints the CPU time per message. Arguments: directory, memory in MiB, group count,
+ * instance count, message count.
  */
 final class StateStoreBenchmark {
-  private static final int BATCH_SIZE = 100;
-  private static final int VALUE_BYTES = 500;
+  private static final int SLOTS_PER_GROUP = 1024;
+  private static final int MESSAGES_PER_WRITE = 30;
+  private static final int WRITES_PER_JOB = 7;
+  private static final int MAILBOX = 0x01;
+  private static final int PUBLIC_KEY = 0x10;
+  private static final int COLD_VARIABLES = 0x13;
+  private static final int DUE_TASK = 0x20;
+  private static final int LEASE = 0x21;
+  private static final int OUTBOX = 0x23;
+  private static final int REQUEST = 0x24;
+  private static final byte[] TEXT =
+      ("shipmentId 1fkiq1w7jr trackingAction 0 resumed false customsAction 0 customsCount 0 customs"
+              + "Checksum 0 count 0 checksum 0 receiptSum wait-for-tracking wait-for-customs deadline"
+              + " {\"value\":,\"action\":0,\"scan\":\"\"} tracking customs notify-customer 0123456789")
+          .repeat(2)
+          .getBytes(US_ASCII);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<KeyValueStore> stores;
-  private final int recordsPerGroup;
+  private final int instancesPerGroup;
 
-  private StateStoreBenchmark(List<KeyValueStore> stores, int recordCount) {
+  /** The records of running jobs and of unacknowledged commands, one element per write. */
+  private final Deque<MutationBatch.Builder> pendingDeletions = new ArrayDeque<>();
+
+  private long sequence;
+  private long writeNanos;
+  private long slowestWriteNanos;
+  private long getNanos;
+  private long scanNanos;
+  private long peakDiskBytes;
+
+  private StateStoreBenchmark(List<KeyValueStore> stores, int instanceCount) {
     this.stores = stores;
-    this.recordsPerGroup = recordCount / stores.size() / BATCH_SIZE * BATCH_SIZE;
+    this.instancesPerGroup = instanceCount / stores.size() / SLOTS_PER_GROUP * SLOTS_PER_GROUP;
   }
 
-  public static void main(String[] arguments) throws Exception {
-    RocksOptions options =
-        new RocksOptions(new StateSettings(Long.parseLong(arguments[2]) << 20, 2));
-    for (String variant : arguments[1].split(",")) {
-      applyVariant(options.columnFamily, variant);
-    }
-    try (RocksStateStorage storage = RocksStateStorage.create(Path.of(arguments[0]), options)) {
+  public static void main(String[] arguments) throws IOException {
+    StateSettings settings = new StateSettings(Long.parseLong(arguments[1]) << 20, 2);
+    try (RocksStateStorage storage = RocksStateStorage.create(Path.of(arguments[0]), settings)) {
       List<KeyValueStore> stores =
-          IntStream.range(0, Integer.parseInt(arguments[3])).mapToObj(storage::openStore).toList();
-      new StateStoreBenchmark(stores, Integer.parseInt(arguments[4]))
-          .runPhases(Integer.parseInt(arguments[5]));
+          IntStream.range(0, Integer.parseInt(arguments[2])).mapToObj(storage::openStore).toList();
+      StateStoreBenchmark benchmark =
+          new StateStoreBenchmark(stores, Integer.parseInt(arguments[3]));
+      benchmark.loadInstances();
+      benchmark.measureMessages("warm-up", Integer.parseInt(arguments[4]) / 4);
+      benchmark.measureMessages("measured", Integer.parseInt(arguments[4]));
     }
   }
 
-  private static void applyVariant(ColumnFamilyOptions options, String variant) {
-    switch (variant) {
-      case "default" -> {}
-      case "leveled" ->
-          options.setCompactionStyle(CompactionStyle.LEVEL).setLevel0FileNumCompactionTrigger(4);
-      case "trigger8" -> options.setLevel0FileNumCompactionTrigger(8);
-      case "trigger16" -> options.setLevel0FileNumCompactionTrigger(16);
-      case "raw-upper" ->
-          options
-              .setCompressionType(CompressionType.NO_COMPRESSION)
-              .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION);
-      default -> throw new IllegalArgumentException("Unknown variant " + variant);
+  private void loadInstances() {
+    for (int slot = 0; slot < SLOTS_PER_GROUP; slot++) {
+      MutationBatch.Builder batch = MutationBatch.newBuilder();
+      for (int kind : List.of(MAILBOX, PUBLIC_KEY, COLD_VARIABLES, DUE_TASK)) {
+        for (int instance = slot; instance < instancesPerGroup; instance += SLOTS_PER_GROUP) {
+          ByteString value =
+              switch (kind) {
+                case MAILBOX -> createValue(320, 60);
+                case COLD_VARIABLES -> createValue(16, 324);
+                default -> createValue(16, 12);
+              };
+          addMutation(batch, createKey(slot, kind, instance)).setValue(value);
+        }
+      }
+      stores.forEach(store -> store.write(List.of(batch.build())));
     }
+    sequence = instancesPerGroup;
   }
 
-  private void runPhases(int overwriteCount) throws Exception {
-    for (int first = 0; first < recordsPerGroup; first += BATCH_SIZE) {
-      for (KeyValueStore store : stores) {
-        writeBatch(store, IntStream.range(first, first + BATCH_SIZE));
+  private void measureMessages(String label, int messageCount) throws IOException {
+    writeNanos = slowestWriteNanos = getNanos = scanNanos = peakDiskBytes = 0;
+    Map<String, Long> startCpuNanos = readCpuNanos();
+    long startNanos = System.nanoTime();
+    for (int write = 0; write < messageCount / MESSAGES_PER_WRITE; write++) {
+      runMessages(stores.get(write % stores.size()));
+      if (write % 1000 == 0) {
+        long diskBytes = stores.stream().mapToLong(KeyValueStore::estimateSizeBytes).sum();
+        peakDiskBytes = Math.max(peakDiskBytes, diskBytes);
       }
     }
-    // The first half brings the files to their steady shape.
-    overwriteRecords(overwriteCount / 2);
-    long startCpuNanos = getCpuNanos();
-    long startNanos = System.nanoTime();
-    long slowestNanos = overwriteRecords(overwriteCount);
-    double putMicros = (getCpuNanos() - startCpuNanos) / 1e3 / overwriteCount;
-    double putsPerSecond = overwriteCount * 1e9 / (System.nanoTime() - startNanos);
-    long sizeBytes = stores.stream().mapToLong(KeyValueStore::estimateSizeBytes).sum();
+    Map<String, Long> nanos = readCpuNanos();
+    nanos.replaceAll((name, total) -> total - startCpuNanos.getOrDefault(name, 0L));
+    nanos.putAll(Map.of("write", writeNanos, "get", getNanos, "scan", scanNanos));
+    System.out.printf("%s: us per message:", label);
+    nanos.forEach((name, total) -> System.out.printf(" %s %.2f", name, total / 1e3 / messageCount));
     System.out.printf(
-        "put %.1f us, %.0f puts/s, slowest batch %d ms, get %.1f us, %d MiB on disk, %s%n",
-        putMicros,
-        putsPerSecond,
-        slowestNanos / 1_000_000,
-        measureGetMicros(),
-        sizeBytes >> 20,
+        "; %.0f messages/s, slowest write %d ms, peak %d MiB on disk, %s%n",
+        messageCount * 1e9 / (System.nanoTime() - startNanos),
+        slowestWriteNanos / 1_000_000,
+        peakDiskBytes >> 20,
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(line -> line.startsWith("VmHWM"))
             .toList());
   }
 
-  /** Returns the duration of the slowest batch. */
-  private long overwriteRecords(int overwriteCount) {
-    long slowestNanos = 0;
-    for (int batch = 0; batch < overwriteCount / BATCH_SIZE; batch++) {
-      long startNanos = System.nanoTime();
-      writeBatch(stores.get(batch % stores.size()), random.ints(BATCH_SIZE, 0, recordsPerGroup));
-      slowestNanos = Math.max(slowestNanos, System.nanoTime() - startNanos);
-    }
-    return slowestNanos;
-  }
-
-  private double measureGetMicros() {
-    int readCount = 200_000;
-    long startNanos = System.nanoTime();
-    for (int i = 0; i < readCount; i++) {
-      Objects.requireNonNull(
-          stores.get(i % stores.size()).get(createKey(random.nextInt(recordsPerGroup))));
-    }
-    return (System.nanoTime() - startNanos) / 1e3 / readCount;
-  }
-
-  /** Half of each value is random and half is constant, so that LZ4 about halves it. */
-  private void writeBatch(KeyValueStore store, IntStream recordNumbers) {
-    MutationBatch.Builder batch = MutationBatch.newBuilder();
-    ByteBuffer value = ByteBuffer.allocate(VALUE_BYTES);
-    recordNumbers.forEach(number -> {
-      for (int offset = 0; offset + 32 <= VALUE_BYTES; offset += 32) {
-        value
-            .putLong(offset, random.nextLong())
-            .putLong(offset + 8, random.nextLong())
-            .putLong(offset + 16, offset);
+  private void runMessages(KeyValueStore store) {
+    MutationBatch.Builder batch =
+        pendingDeletions.size() < WRITES_PER_JOB * stores.size()
+            ? MutationBatch.newBuilder()
+            : pendingDeletions.removeFirst();
+    MutationBatch.Builder deletions = MutationBatch.newBuilder();
+    pendingDeletions.addLast(deletions);
+    for (int message = 0; message < MESSAGES_PER_WRITE; message++) {
+      int instance = random.nextInt(instancesPerGroup);
+      int slot = instance % SLOTS_PER_GROUP;
+      ByteString key = createKey(slot, MAILBOX, instance);
+      if (message % 3 == 0) {
+        long startNanos = System.nanoTime();
+        Objects.requireNonNull(store.get(key));
+        if (message % 12 == 0) {
+          store.get(createKey(slot, REQUEST, ++sequence));
+        }
+        getNanos += System.nanoTime() - startNanos;
       }
-      batch.addMutations(
-          Mutation.newBuilder()
-              .setKey(createKey(number))
-              .setValue(ByteString.copyFrom(value.clear())));
-    });
-    store.write(List.of(batch.build()));
+      addMutation(batch, key).setValue(createValue(420, 220));
+      if (message % 7 == 0) {
+        addMutation(deletions, key).setValue(createValue(420, 220));
+        addMutation(batch, createKey(slot, REQUEST, ++sequence)).setValue(ByteString.EMPTY);
+        for (int kind : List.of(PUBLIC_KEY, LEASE, OUTBOX)) {
+          ByteString transientKey = createKey(slot, kind, sequence);
+          addMutation(batch, transientKey).setValue(createValue(50, 50));
+          addMutation(deletions, transientKey);
+        }
+      }
+    }
+    List<MutationBatch> batches = List.of(batch.build());
+    long startNanos = System.nanoTime();
+    store.write(batches);
+    long endNanos = System.nanoTime();
+    writeNanos += endNanos - startNanos;
+    slowestWriteNanos = Math.max(slowestWriteNanos, endNanos - startNanos);
+    if (random.nextInt(6) == 0) {
+      int slot = random.nextInt(SLOTS_PER_GROUP);
+      KeyRange range =
+          new KeyRange(createKey(slot, LEASE, sequence - 9000), createKey(slot, LEASE, sequence));
+      store.scan(List.of(range), 8, Integer.MAX_VALUE);
+      scanNanos += System.nanoTime() - endNanos;
+    }
   }
 
-  private static ByteString createKey(int number) {
-    return ByteString.copyFrom(
-        ByteBuffer.allocate(20).putInt(number).putLong(number * 0x9E3779B97F4A7C15L).clear());
+  private static Mutation.Builder addMutation(MutationBatch.Builder batch, ByteString key) {
+    return batch.addMutationsBuilder().setKey(key);
   }
 
-  private static long getCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  private ByteString createValue(int textBytes, int randomBytes) {
+    ByteBuffer value = ByteBuffer.allocate(textBytes + randomBytes + Long.BYTES);
+    for (int part = 0; part < 4; part++) {
+      value.put(TEXT, part * (textBytes / 4), textBytes / 4);
+      int end = (part + 1) * (textBytes / 4 + randomBytes / 4);
+      while (value.position() < end) {
+        value.putLong(random.nextLong());
+      }
+      value.position(end);
+    }
+    return UnsafeByteOperations.unsafeWrap(value.array(), 0, value.position());
+  }
+
+  private static ByteString createKey(int slot, int kind, long number) {
+    ByteBuffer key = ByteBuffer.allocate(23).putShort((short) slot).put((byte) kind);
+    return ByteString.copyFrom(key.put(TEXT, 0, 12).putLong(number).flip());
+  }
+
+  private static Map<String, Long> readCpuNanos() throws IOException {
+    Map<String, Long> nanosByName = new TreeMap<>();
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      for (Path thread : threads.toList()) {
+        String name = Files.readString(thread.resolve("comm")).strip();
+        if (name.startsWith("rocksdb:") || name.startsWith("state-")) {
+          String statistics = Files.readString(thread.resolve("schedstat"));
+          long nanos = Long.parseLong(statistics, 0, statistics.indexOf(' '), 10);
+          nanosByName.merge(name, nanos, Long::sum);
+        }
+      }
+    }
+    return nanosByName;
   }
 }

@@ -1,0 +1,84 @@
+package io.tierflow.storage.state;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The address space of one write buffer, in pages that are not contiguous. */
+final class BufferMemory {
+  private static final int PAGE_BYTES = PagePool.PAGE_BYTES;
+
+  private final PagePool pool;
+  private final List<ByteBuffer> pages = new ArrayList<>();
+  private int endAddress;
+
+  BufferMemory(PagePool pool) {
+    this.pool = pool;
+  }
+
+  long getSizeBytes() {
+    return (long) pages.size() * PAGE_BYTES;
+  }
+
+  /** Returns the address of {@code sizeBytes} that may span pages. */
+  int allocateBytes(int sizeBytes) {
+    int address = endAddress;
+    endAddress = Math.addExact(address, sizeBytes);
+    while (getSizeBytes() < endAddress) {
+      pages.add(pool.takePage());
+    }
+    return address;
+  }
+
+  /** Returns the address of {@code sizeBytes} within one page. */
+  int allocateInPage(int sizeBytes) {
+    int remainingBytes = PAGE_BYTES - endAddress % PAGE_BYTES;
+    if (sizeBytes > remainingBytes) {
+      allocateBytes(remainingBytes);
+    }
+    return allocateBytes(sizeBytes);
+  }
+
+  int getInt(int address) {
+    return pages.get(address / PAGE_BYTES).getInt(address % PAGE_BYTES);
+  }
+
+  void putInt(int address, int value) {
+    pages.get(address / PAGE_BYTES).putInt(address % PAGE_BYTES, value);
+  }
+
+  void writeBytes(int address, ByteString source) {
+    for (int offset = 0; offset < source.size(); ) {
+      int position = (address + offset) % PAGE_BYTES;
+      int length = Math.min(source.size() - offset, PAGE_BYTES - position);
+      ByteBuffer page = pages.get((address + offset) / PAGE_BYTES);
+      ByteString part =
+          length == source.size() ? source : source.substring(offset, offset + length);
+      part.copyTo(page.position(position));
+      offset += length;
+    }
+  }
+
+  /** Fills the remainder of {@code target}, without moving its position. */
+  void readBytes(int address, ByteBuffer target) {
+    for (int offset = 0; offset < target.remaining(); ) {
+      int position = (address + offset) % PAGE_BYTES;
+      int length = Math.min(target.remaining() - offset, PAGE_BYTES - position);
+      ByteBuffer page = pages.get((address + offset) / PAGE_BYTES);
+      target.put(target.position() + offset, page, position, length);
+      offset += length;
+    }
+  }
+
+  byte[] readBytes(int address, int sizeBytes) {
+    byte[] bytes = new byte[sizeBytes];
+    readBytes(address, ByteBuffer.wrap(bytes));
+    return bytes;
+  }
+
+  void releasePages() {
+    pool.returnPages(pages);
+    pages.clear();
+  }
+}

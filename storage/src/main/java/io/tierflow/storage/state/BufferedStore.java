@@ -1,0 +1,190 @@
+package io.tierflow.storage.state;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.storage.state.RocksReader.Read;
+import io.tierflow.storage.state.RocksStore.RocksSnapshot;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's state: write buffers above a column family. Writes go to the active buffer. A frozen
+ * buffer becomes one table file, atomically and in order, so the files hold a prefix of the writes.
+ * The monitor guards the buffers, and is never held during I/O.
+ */
+final class BufferedStore extends LayeredReader implements KeyValueStore {
+  private final RocksStore tables;
+  private final FlushScheduler scheduler;
+
+  /** Newest first. The first one is active and the others are frozen. */
+  private final List<WriteBuffer> buffers = new ArrayList<>();
+
+  /** Increases when the active buffer is replaced. */
+  private volatile long generation;
+
+  private volatile long activeBytes;
+  private boolean closed;
+
+  BufferedStore(RocksStore tables, FlushScheduler scheduler) {
+    this.tables = tables;
+    this.scheduler = scheduler;
+    buffers.add(scheduler.createBuffer());
+  }
+
+  long getActiveBytes() {
+    return activeBytes;
+  }
+
+  @Override
+  public void write(List<MutationBatch> batches) {
+    scheduler.awaitCapacity();
+    synchronized (this) {
+      requireNotClosed();
+      if (tables.isDeleted()) {
+        return;
+      }
+      WriteBuffer active = buffers.getFirst();
+      for (MutationBatch batch : batches) {
+        batch.getMutationsList().forEach(active::applyMutation);
+      }
+      scheduler.addActiveBytes(active.getSizeBytes() - activeBytes);
+      activeBytes = active.getSizeBytes();
+    }
+    scheduler.startDueFlush(this);
+  }
+
+  @Override
+  public void flush() {
+    CompletableFuture<Boolean> completion;
+    synchronized (this) {
+      requireNotClosed();
+      startFlush();
+      completion = scheduler.submitTask(() -> true);
+    }
+    FlushScheduler.awaitResult(completion);
+  }
+
+  @Override
+  public @Nullable ByteString getFlushed(ByteString key) {
+    return tables
+        .runRead(
+            prepareLookups(List.of(), List.of(key)),
+            Collections.<@Nullable ByteString>singletonList(null))
+        .getFirst();
+  }
+
+  @Override
+  public long estimateSizeBytes() {
+    return tables.estimateSizeBytes() + activeBytes;
+  }
+
+  @Override
+  public synchronized Snapshot createSnapshot() {
+    requireNotClosed();
+    startFlush();
+    return new BufferedSnapshot(generation, scheduler.submitTask(tables::createSnapshot));
+  }
+
+  @Override
+  <T> T runQuery(Query<T> query, T emptyResult) {
+    while (true) {
+      long startGeneration;
+      Read<T> read;
+      synchronized (this) {
+        requireNotClosed();
+        startGeneration = generation;
+        read = query.readBuffers(buffers);
+      }
+      T result = tables.runRead(read, emptyResult);
+      // Otherwise the tables may have received writes that are newer than what was copied.
+      if (generation == startGeneration) {
+        return result;
+      }
+    }
+  }
+
+  /** Freezes the active buffer and schedules its ingestion, unless it is empty. */
+  synchronized void startFlush() {
+    if (activeBytes == 0) {
+      return;
+    }
+    WriteBuffer frozen = buffers.getFirst();
+    buffers.addFirst(scheduler.createBuffer());
+    generation++;
+    activeBytes = 0;
+    scheduler.scheduleIngestion(frozen, tables, () -> removeBuffer(frozen));
+  }
+
+  /** Waits for the calls in progress, and durably deletes the data. */
+  void deleteData() {
+    synchronized (this) {
+      tables.markDeleted();
+      startFlush();
+    }
+    tables.dropColumnFamily();
+  }
+
+  /** Rejects further calls, and starts the last flush. */
+  synchronized void startClose() {
+    closed = true;
+    startFlush();
+  }
+
+  /** Call after the scheduler has stopped. */
+  void finishClose() {
+    tables.closeColumnFamily();
+  }
+
+  private synchronized void removeBuffer(WriteBuffer buffer) {
+    buffers.remove(buffer);
+  }
+
+  private void requireNotClosed() {
+    if (closed) {
+      throw tables.createClosedException();
+    }
+  }
+
+  /** Reads the frozen buffers until they are ingested, and then a snapshot of the tables. */
+  private final class BufferedSnapshot extends LayeredReader implements Snapshot {
+    /** The buffers from this generation on hold later writes. */
+    private final long endGeneration;
+
+    /** Completes before any later write is ingested. */
+    private final CompletableFuture<RocksSnapshot> tableSnapshot;
+
+    BufferedSnapshot(long endGeneration, CompletableFuture<RocksSnapshot> tableSnapshot) {
+      this.endGeneration = endGeneration;
+      this.tableSnapshot = tableSnapshot;
+    }
+
+    @Override
+    <T> T runQuery(Query<T> query, T emptyResult) {
+      if (!tableSnapshot.isDone()) {
+        T result = tables.runRead(readFrozenBuffers(query), emptyResult);
+        if (!tableSnapshot.isDone()) {
+          return result;
+        }
+      }
+      return FlushScheduler.awaitResult(tableSnapshot)
+          .runRead(query.readBuffers(List.of()), emptyResult);
+    }
+
+    private <T> Read<T> readFrozenBuffers(Query<T> query) {
+      synchronized (BufferedStore.this) {
+        requireNotClosed();
+        int laterCount = (int) Math.min(generation - endGeneration + 1, buffers.size());
+        return query.readBuffers(buffers.subList(laterCount, buffers.size()));
+      }
+    }
+
+    @Override
+    public void close() {
+      var _ = tableSnapshot.thenAccept(RocksSnapshot::close);
+    }
+  }
+}

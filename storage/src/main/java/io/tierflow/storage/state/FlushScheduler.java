@@ -1,0 +1,143 @@
+package io.tierflow.storage.state;
+
+import java.util.Comparator;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the write buffers of all stores within one memory budget, and ingests the frozen ones in
+ * order on one thread. After a failure no task runs, because a store must not skip a buffer.
+ */
+final class FlushScheduler implements AutoCloseable {
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final RocksDatabase database;
+  private final long budgetBytes;
+  private final TableWriter tableWriter;
+  private final PagePool pages = new PagePool();
+  private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
+  private final AtomicLong activeBytes = new AtomicLong();
+  private final AtomicLong frozenBytes = new AtomicLong();
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("state-flush").daemon().factory());
+
+  private volatile @Nullable Throwable failure;
+  private volatile boolean closing;
+
+  FlushScheduler(RocksDatabase database) {
+    this.database = database;
+    budgetBytes = database.options().writeBufferBytes;
+    tableWriter = new TableWriter(database);
+  }
+
+  BufferedStore openStore(RocksStore tables) {
+    BufferedStore store = new BufferedStore(tables, this);
+    stores.add(store);
+    return store;
+  }
+
+  void deleteStore(BufferedStore store) {
+    stores.remove(store);
+    store.deleteData();
+  }
+
+  WriteBuffer createBuffer() {
+    return new WriteBuffer(pages);
+  }
+
+  void addActiveBytes(long byteCount) {
+    activeBytes.addAndGet(byteCount);
+  }
+
+  /** Blocks while the budget is exhausted and a flush is about to free memory. */
+  void awaitCapacity() {
+    requireNoFailure();
+    while (frozenBytes.get() > 0 && activeBytes.get() + frozenBytes.get() > budgetBytes) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      requireNoFailure();
+    }
+  }
+
+  /**
+   * Call after each write. Choosing the largest buffer staggers the flushes, and makes them twice
+   * as large as the average buffer. The rest of the budget takes the writes during a flush.
+   */
+  void startDueFlush(BufferedStore writtenStore) {
+    if (writtenStore.getActiveBytes() > Math.min(MAX_BUFFER_BYTES, budgetBytes / 3)) {
+      writtenStore.startFlush();
+    } else if (activeBytes.get() > budgetBytes / 8 * 7) {
+      stores.stream()
+          .max(Comparator.comparingLong(BufferedStore::getActiveBytes))
+          .ifPresent(BufferedStore::startFlush);
+    }
+  }
+
+  /** {@code onIngested} must make {@code buffer} unreachable for readers. */
+  void scheduleIngestion(WriteBuffer buffer, RocksStore tables, Runnable onIngested) {
+    long sizeBytes = buffer.getSizeBytes();
+    frozenBytes.addAndGet(sizeBytes);
+    activeBytes.addAndGet(-sizeBytes);
+    var _ =
+        submitTask(() -> {
+          // RocksDB stalls only its own write path when compaction falls behind.
+          while (!closing && database.isCompactionBehind()) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+          }
+          tables.ingestBuffer(buffer, tableWriter);
+          onIngested.run();
+          buffer.releaseMemory();
+          return frozenBytes.addAndGet(-sizeBytes);
+        });
+  }
+
+  /** Runs {@code task} after the ingestions that are scheduled now, and before any later one. */
+  <T> CompletableFuture<T> submitTask(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          requireNoFailure();
+          try {
+            return task.get();
+          } catch (RuntimeException | Error e) {
+            failure = e;
+            throw e;
+          }
+        },
+        executor);
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void requireNoFailure() {
+    Throwable cause = failure;
+    if (cause != null) {
+      throw new IllegalStateException("A flush in " + database.directory() + " has failed", cause);
+    }
+  }
+
+  /** Flushes and closes all stores. */
+  @Override
+  public void close() {
+    closing = true;
+    stores.forEach(BufferedStore::startClose);
+    executor.close();
+    stores.forEach(BufferedStore::finishClose);
+    tableWriter.close();
+    pages.close();
+  }
+}

@@ -1,0 +1,121 @@
+package io.tierflow.storage.state;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the records of a write buffer in key order. An insertion only appends to the bucket of the
+ * key's first two bytes, which are its slot; a bucket is sorted when it is listed. Listings may run
+ * concurrently with each other, but not with an insertion.
+ */
+final class OrderedIndex {
+  private static final int FAN_OUT = 256;
+
+  private final IntFunction<byte[]> keyReader;
+  private final @Nullable Bucket[] @Nullable [] buckets = new Bucket[FAN_OUT][];
+
+  OrderedIndex(IntFunction<byte[]> keyReader) {
+    this.keyReader = keyReader;
+  }
+
+  /** Requires that {@code key} is absent. */
+  void addRecord(byte[] key, int address) {
+    int prefix = getPrefix(key);
+    @Nullable Bucket[] row = buckets[prefix / FAN_OUT];
+    if (row == null) {
+      row = new Bucket[FAN_OUT];
+      buckets[prefix / FAN_OUT] = row;
+    }
+    Bucket bucket = row[prefix % FAN_OUT];
+    if (bucket == null) {
+      bucket = new Bucket();
+      row[prefix % FAN_OUT] = bucket;
+    }
+    bucket.addRecord(address);
+  }
+
+  /**
+   * Passes the addresses of the records from {@code start} to {@code end} (exclusive, or null for
+   * no limit) to {@code visitor}, until it returns false.
+   */
+  void visitRecords(byte[] start, byte @Nullable [] end, IntPredicate visitor) {
+    int firstPrefix = getPrefix(start);
+    int lastPrefix = end == null ? FAN_OUT * FAN_OUT - 1 : getPrefix(end);
+    for (int prefix = firstPrefix; prefix <= lastPrefix; prefix++) {
+      @Nullable Bucket[] row = buckets[prefix / FAN_OUT];
+      Bucket bucket = row == null ? null : row[prefix % FAN_OUT];
+      if (bucket == null) {
+        continue;
+      }
+      bucket.sortRecords();
+      int count = bucket.recordCount;
+      int fromIndex = prefix == firstPrefix ? bucket.countLowerKeys(start, count) : 0;
+      int toIndex = prefix == lastPrefix && end != null ? bucket.countLowerKeys(end, count) : count;
+      for (int index = fromIndex; index < toIndex; index++) {
+        if (!visitor.test(bucket.addresses[index])) {
+          return;
+        }
+      }
+    }
+  }
+
+  private static int getPrefix(byte[] key) {
+    int first = key.length > 0 ? key[0] & 0xFF : 0;
+    int second = key.length > 1 ? key[1] & 0xFF : 0;
+    return first * FAN_OUT + second;
+  }
+
+  private final class Bucket {
+    private int[] addresses = new int[12];
+    private int recordCount;
+
+    /** The length of the prefix of {@link #addresses} that is in key order. */
+    private int sortedCount;
+
+    void addRecord(int address) {
+      if (recordCount == addresses.length) {
+        addresses = Arrays.copyOf(addresses, 2 * recordCount);
+      }
+      addresses[recordCount++] = address;
+    }
+
+    /** Merges from the highest key down, so that each sorted address moves at most once. */
+    synchronized void sortRecords() {
+      if (sortedCount == recordCount) {
+        return;
+      }
+      TreeMap<byte[], Integer> added = new TreeMap<>(Arrays::compareUnsigned);
+      for (int index = sortedCount; index < recordCount; index++) {
+        added.put(keyReader.apply(addresses[index]), addresses[index]);
+      }
+      int unmovedCount = sortedCount;
+      int shift = added.size();
+      for (Map.Entry<byte[], Integer> record : added.descendingMap().entrySet()) {
+        int index = countLowerKeys(record.getKey(), unmovedCount);
+        System.arraycopy(addresses, index, addresses, index + shift, unmovedCount - index);
+        addresses[index + --shift] = record.getValue();
+        unmovedCount = index;
+      }
+      sortedCount = recordCount;
+    }
+
+    /** Counts among the first {@code count} records, which are sorted. */
+    int countLowerKeys(byte[] key, int count) {
+      int low = 0;
+      int high = count;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (Arrays.compareUnsigned(keyReader.apply(addresses[middle]), key) < 0) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.tierflow.storage.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.protocol.schema.Mutation;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The net effect of a sequence of mutations: the last value or deletion of each key, and the
+ * deleted ranges. A key's record overrides the ranges. It replaces RocksDB's memtable, whose skip
+ * list costs a cache miss per comparison. Reads may run concurrently, but not with a mutation.
+ */
+final class WriteBuffer {
+  // A record is these fields, followed by its key.
+  private static final int KEY_SIZE = 0;
+  private static final int VALUE_ADDRESS = 4;
+  private static final int VALUE_SIZE = 8;
+  private static final int VALUE_CAPACITY = 12;
+  private static final int HEADER_BYTES = 16;
+
+  /** The value size of a deleted key. */
+  private static final int DELETED = -1;
+
+  /** Exceeds the heap that the indexes take per record, which therefore is bounded too. */
+  private static final int INDEX_BYTES = 48;
+
+  private static final int RANGE_BYTES = 256;
+
+  /** What a buffer knows of a key; {@code value} is null if the key was deleted. */
+  record Version(@Nullable ByteString value) {}
+
+  final DeletedRanges deletedRanges = new DeletedRanges();
+
+  private final BufferMemory memory;
+  private final HashIndex hashIndex = new HashIndex(this::readKey);
+  private final OrderedIndex orderedIndex = new OrderedIndex(this::readKey);
+  private long heapBytes;
+
+  WriteBuffer(PagePool pool) {
+    memory = new BufferMemory(pool);
+  }
+
+  /** Returns 0 only if no mutation had an effect. */
+  long getSizeBytes() {
+    return memory.getSizeBytes() + heapBytes;
+  }
+
+  void applyMutation(Mutation mutation) {
+    if (mutation.hasRangeEnd()) {
+      deleteRange(mutation.getKey().toByteArray(), mutation.getRangeEnd().toByteArray());
+    } else if (mutation.hasValue()) {
+      setValue(findOrAddRecord(mutation.getKey()), mutation.getValue());
+    } else {
+      memory.putInt(findOrAddRecord(mutation.getKey()) + VALUE_SIZE, DELETED);
+    }
+  }
+
+  /** Returns null if no mutation has affected {@code key}. */
+  @Nullable Version findVersion(byte[] key) {
+    int record = hashIndex.findRecord(key, HashIndex.computeHash(key));
+    if (record != HashIndex.ABSENT) {
+      return readVersion(record);
+    }
+    return deletedRanges.findEnd(key) == null ? null : new Version(null);
+  }
+
+  /** See {@link OrderedIndex#visitRecords}. */
+  void visitRecords(byte[] start, byte @Nullable [] end, IntPredicate visitor) {
+    orderedIndex.visitRecords(start, end, visitor);
+  }
+
+  byte[] readKey(int record) {
+    return memory.readBytes(record + HEADER_BYTES, memory.getInt(record + KEY_SIZE));
+  }
+
+  Version readVersion(int record) {
+    int valueBytes = memory.getInt(record + VALUE_SIZE);
+    if (valueBytes == DELETED) {
+      return new Version(null);
+    }
+    byte[] value = memory.readBytes(memory.getInt(record + VALUE_ADDRESS), valueBytes);
+    return new Version(UnsafeByteOperations.unsafeWrap(value));
+  }
+
+  void writeTable(TableWriter table) {
+    visitRecords(
+        new byte[0],
+        null,
+        record -> {
+          int valueBytes = memory.getInt(record + VALUE_SIZE);
+          if (valueBytes == DELETED) {
+            table.addDeletion(readKey(record));
+          } else {
+            int keyBytes = memory.getInt(record + KEY_SIZE);
+            memory.readBytes(record + HEADER_BYTES, table.prepareKey(keyBytes));
+            memory.readBytes(memory.getInt(record + VALUE_ADDRESS), table.prepareValue(valueBytes));
+            table.addPreparedRecord();
+          }
+          return true;
+        });
+    deletedRanges.forEachRange(table::addRangeDeletion);
+  }
+
+  /** No other call may follow or be in progress. */
+  void releaseMemory() {
+    memory.releasePages();
+  }
+
+  private int findOrAddRecord(ByteString key) {
+    byte[] keyBytes = key.toByteArray();
+    int hash = HashIndex.computeHash(keyBytes);
+    int record = hashIndex.findRecord(keyBytes, hash);
+    if (record == HashIndex.ABSENT) {
+      record = memory.allocateInPage(HEADER_BYTES);
+      memory.putInt(record + KEY_SIZE, key.size());
+      memory.putInt(record + VALUE_ADDRESS, 0);
+      memory.putInt(record + VALUE_CAPACITY, 0);
+      memory.writeBytes(memory.allocateBytes(key.size()), key);
+      hashIndex.addRecord(hash, record);
+      orderedIndex.addRecord(keyBytes, record);
+      heapBytes += INDEX_BYTES;
+    }
+    return record;
+  }
+
+  private void setValue(int record, ByteString value) {
+    if (value.size() > memory.getInt(record + VALUE_CAPACITY)) {
+      memory.putInt(record + VALUE_ADDRESS, memory.allocateBytes(value.size()));
+      memory.putInt(record + VALUE_CAPACITY, value.size());
+    }
+    memory.putInt(record + VALUE_SIZE, value.size());
+    memory.writeBytes(memory.getInt(record + VALUE_ADDRESS), value);
+  }
+
+  private void deleteRange(byte[] start, byte[] end) {
+    if (Arrays.compareUnsigned(start, end) >= 0) {
+      return;
+    }
+    visitRecords(
+        start,
+        end,
+        record -> {
+          memory.putInt(record + VALUE_SIZE, DELETED);
+          return true;
+        });
+    deletedRanges.addRange(start, end);
+    heapBytes += RANGE_BYTES + start.length + end.length;
+  }
+}
