@@ -46,6 +46,12 @@ final class OutgoingHandoff {
   private int catchUpChunkCount;
   private long earliestSendNanos;
   private long resendDeadlineMillis;
+
+  /**
+   * Grows while the target is silent, so that repeats do not pile up behind a stalled connection.
+   */
+  private long resendTimeoutMillis = RESEND_TIMEOUT_MILLIS;
+
   private @Nullable HandoffAck lastAck;
   private long lastAckMillis;
 
@@ -95,6 +101,7 @@ final class OutgoingHandoff {
       return;
     }
     lastAck = ack;
+    resendTimeoutMillis = RESEND_TIMEOUT_MILLIS;
     lastAckMillis = state.environment.getMonotonicMillis();
     while (!unacknowledgedChunks.isEmpty()
         && unacknowledgedChunks.getFirst().getSequence() < ack.getNextSequence()) {
@@ -105,7 +112,8 @@ final class OutgoingHandoff {
   }
 
   void resendChunks() {
-    resendDeadlineMillis = state.environment.getMonotonicMillis() + RESEND_TIMEOUT_MILLIS;
+    resendDeadlineMillis = state.environment.getMonotonicMillis() + resendTimeoutMillis;
+    resendTimeoutMillis = Math.min(2 * resendTimeoutMillis, 4 * RESEND_TIMEOUT_MILLIS);
     unacknowledgedChunks.forEach(this::sendChunk);
   }
 

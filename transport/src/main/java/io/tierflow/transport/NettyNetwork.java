@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.tierflow.protocol.Limits;
@@ -33,6 +34,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+  private static final ChannelOption<Integer> SO_RCVLOWAT =
+      new IntegerUnixChannelOption("SO_RCVLOWAT", 1, 18);
+
+  private static final int MIN_RECEIVE_WINDOW_BYTES = 1 << 20;
 
   /** Shorter than the kernel's first SYN retransmission, so that a healed cut is noticed sooner. */
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
@@ -282,6 +288,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     // NIO channels ignore these options.
     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
     channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 512L << 10);
+    // Raising this option grows the receive buffer and, unlike SO_RCVBUF, leaves autotuning on.
+    // With
+    // the default buffer and a large MTU, the window can fall below one segment and stay there for
+    // seconds. See journal/slot-handoff.md.
+    channel.config().setOption(SO_RCVLOWAT, MIN_RECEIVE_WINDOW_BYTES);
+    channel.config().setOption(SO_RCVLOWAT, 1);
   }
 
   private void runOnLoop(Runnable task) {
