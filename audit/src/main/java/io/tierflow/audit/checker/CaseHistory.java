@@ -6,6 +6,7 @@ import io.tierflow.audit.history.Outcome;
 import io.tierflow.audit.history.State;
 import io.tierflow.audit.history.Step;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +20,21 @@ import java.util.stream.Stream;
 final class CaseHistory {
   private final List<Event> events;
   private final Map<Kind, List<Event>> eventsByKind;
+  private final Map<Integer, Long> firstSendMicrosByToken = new HashMap<>();
 
   CaseHistory(List<Event> unorderedEvents) {
     events =
         unorderedEvents.stream().sorted(Comparator.comparingLong(Event::getEndMicros)).toList();
     eventsByKind = groupEvents(events, Event::getKind);
+    events.stream()
+        .filter(event -> event.getToken() != 0)
+        .forEach(event ->
+            firstSendMicrosByToken.merge(event.getToken(), event.getStartMicros(), Math::min));
+  }
+
+  /** Returns 0 for a token that was never sent. */
+  long getFirstSendMicros(int token) {
+    return firstSendMicrosByToken.getOrDefault(token, 0L);
   }
 
   List<Event> getEvents() {
@@ -52,6 +63,23 @@ final class CaseHistory {
   /** Returns the variables of the last job, which follow all messages and all other jobs. */
   Optional<State> findFinalState() {
     return getEvents(Kind.DELIVERY, Step.CLOSE).stream().findFirst().map(Event::getState);
+  }
+
+  boolean isCancelled() {
+    return getEvents(Kind.CANCEL).stream().anyMatch(CaseHistory::isAcknowledged);
+  }
+
+  /** Returns whether the instance may have completed or been cancelled before {@code micros}. */
+  boolean mayHaveEndedBefore(long micros) {
+    return mayBeAppliedBefore(getEvents(Kind.COMPLETE, Step.CLOSE), micros)
+        || mayBeAppliedBefore(getEvents(Kind.CANCEL), micros);
+  }
+
+  /**
+   * Returns whether the answer says that this attempt, or another with its message id, is durable.
+   */
+  static boolean isConfirmation(Event attempt) {
+    return attempt.getOutcome() == Outcome.OK || attempt.getOutcome() == Outcome.ALREADY_EXISTS;
   }
 
   static List<Event> filterEvents(List<Event> events, Predicate<Event> predicate) {

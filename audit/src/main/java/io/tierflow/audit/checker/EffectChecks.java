@@ -51,13 +51,18 @@ record EffectChecks(CaseHistory history, Report report) {
       return;
     }
     checkAttempts(attempts, List.copyOf(tokenByInstance.values()), Promise.CREATION_ONCE);
-    filterEvents(attempts, CaseHistory::isAcknowledged)
-        .forEach(attempt ->
-            report.addCheck(
-                Promise.CREATION_DURABLE,
-                Objects.equals(tokenByInstance.get(attempt.getInstanceKey()), attempt.getToken()),
-                "the instance created no job",
-                attempt));
+    for (Event attempt : filterEvents(attempts, CaseHistory::isConfirmation)) {
+      boolean exists =
+          attempt.getDeduplication() == Deduplication.MESSAGE_ID
+              ? !tokenByInstance.isEmpty()
+                  && containsAcknowledged(List.copyOf(tokenByInstance.values()), attempts)
+              : Objects.equals(tokenByInstance.get(attempt.getInstanceKey()), attempt.getToken());
+      report.addCheck(
+          Promise.CREATION_DURABLE,
+          exists || history.isCancelled(),
+          "the instance created no job",
+          attempt);
+    }
   }
 
   private void checkMessages(Step loop, List<Integer> appliedTokens) {
@@ -75,12 +80,7 @@ record EffectChecks(CaseHistory history, Report report) {
             "accepted twice",
             first);
       }
-      List<Event> confirmations =
-          filterEvents(
-              attempts,
-              attempt ->
-                  attempt.getOutcome() == Outcome.OK
-                      || attempt.getOutcome() == Outcome.ALREADY_EXISTS);
+      List<Event> confirmations = filterEvents(attempts, CaseHistory::isConfirmation);
       if (!confirmations.isEmpty()) {
         report.addCheck(
             Promise.MESSAGE_DURABLE,
@@ -97,6 +97,14 @@ record EffectChecks(CaseHistory history, Report report) {
               attempt,
               (left, right) -> left.getStartMicros() <= right.getStartMicros() ? left : right));
     }
+    checkOrder(appliedTokens, firstAttemptByToken, confirmationMicrosByToken);
+  }
+
+  private void checkOrder(
+      List<Integer> appliedTokens,
+      Map<Integer, Event> firstAttemptByToken,
+      Map<Integer, Long> confirmationMicrosByToken) {
+    Map<Integer, Integer> highestTokenByFeed = new HashMap<>();
     long latestStartMicros = 0;
     for (int token : appliedTokens) {
       Event attempt = firstAttemptByToken.get(token);
@@ -110,6 +118,13 @@ record EffectChecks(CaseHistory history, Report report) {
           "correlated after a message that was sent after its acknowledgement",
           attempt);
       latestStartMicros = Math.max(latestStartMicros, attempt.getStartMicros());
+      if (attempt.getFeedId() != 0) {
+        report.addCheck(
+            Promise.FEED_ORDER,
+            highestTokenByFeed.merge(attempt.getFeedId(), token, Math::max) == token,
+            "correlated after a later message of its stream",
+            attempt);
+      }
     }
   }
 

@@ -16,6 +16,10 @@ public final class HistoryChecker {
       throws IOException {
     Manifest manifest = files.readManifest();
     Report total = Report.createEmpty();
+    total.addCheck(
+        Promise.VALID_RESPONSES,
+        manifest.clientFailure() == null,
+        () -> String.valueOf(manifest.clientFailure()));
     new StatusChecks(total).checkSamples(files.readStatusSamples());
     manifest.faultCounts().forEach((fault, count) -> total.addCount("fault " + fault, count));
     long faultCount = manifest.faultCounts().values().stream().mapToLong(Long::longValue).sum();

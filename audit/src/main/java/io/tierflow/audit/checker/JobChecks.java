@@ -5,10 +5,12 @@ import static io.tierflow.audit.checker.CaseHistory.groupEvents;
 
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
+import io.tierflow.audit.history.State;
 import io.tierflow.audit.history.Step;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Checks jobs, their leases and timers.
@@ -78,8 +80,8 @@ record JobChecks(
                       CaseHistory.mayBeApplied(failure)
                           && failure.getStartMicros() <= lease.getEndMicros())
               .size();
-      if (CaseHistory.isAcknowledgedBefore(completions, lease.getStartMicros())) {
-        report.addCheck(Promise.JOB_LEASE, false, "requested after its completion", lease);
+      if (CaseHistory.isAcknowledgedBefore(completions, getEarliestStartMicros(lease))) {
+        report.addCheck(Promise.JOB_LEASE, false, "leased after its completion", lease);
       } else {
         report.addCheck(
             Promise.JOB_LEASE,
@@ -98,8 +100,27 @@ record JobChecks(
    */
   private boolean startsBeforeDeadline(Event lease, Event previous) {
     return lease.getDeadlineMillis() - jobTimeoutMillis < previous.getDeadlineMillis()
-        || (lease.getEndMicros() - previous.getStartMicros()) / 1000 + clockToleranceMillis
+        || (lease.getEndMicros() - getEarliestStartMicros(previous)) / 1000 + clockToleranceMillis
             < jobTimeoutMillis;
+  }
+
+  /**
+   * A lease began after every attempt that its variables show. It may begin before the poll,
+   * because a gateway leases for all of its workers, but it has not expired by then.
+   */
+  private long getEarliestStartMicros(Event lease) {
+    State state = lease.getState();
+    long latestAttemptMicros =
+        Stream.of(
+                List.of(state.getCreationToken(), state.getRegister()),
+                state.getLocalMessagesList(),
+                state.getRemoteMessagesList(),
+                state.getCompletionsList())
+            .flatMap(List::stream)
+            .mapToLong(history::getFirstSendMicros)
+            .max()
+            .orElseThrow();
+    return Math.max(latestAttemptMicros, lease.getStartMicros() - jobTimeoutMillis * 1000);
   }
 
   private void checkTimer() {
@@ -111,7 +132,8 @@ record JobChecks(
     List<Event> firings = history.getEvents(Kind.DELIVERY, Step.CLOSE);
     // The recorder does not wait for an instance whose creation has an unknown outcome.
     if (!firings.isEmpty()
-        || history.getCreations().stream().anyMatch(CaseHistory::isAcknowledged)) {
+        || (!history.isCancelled()
+            && history.getCreations().stream().anyMatch(CaseHistory::isConfirmation))) {
       report.addCheck(
           Promise.TIMER_ONCE,
           countJobs(firings) == 1,

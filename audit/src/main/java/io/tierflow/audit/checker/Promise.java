@@ -7,10 +7,12 @@ public enum Promise {
   MESSAGE_DURABLE("An acknowledged message correlates"),
   MESSAGE_ONCE("A message correlates at most once"),
   MESSAGE_ORDER("Messages of one name and key correlate in order"),
+  FEED_ORDER("A feed publishes the messages of one key in the order sent"),
   MESSAGE_ID("A repeated messageId has no effect"),
   COMPLETION_DURABLE("An acknowledged completion survives"),
   COMPLETION_ONCE("A job completes at most once"),
   VARIABLES_DURABLE("Acknowledged variables survive"),
+  CANCELLATION("An instance is cancelled or completes, never both"),
   REFUSAL("A refused or rejected attempt is not applied"),
   IDEMPOTENCY("A repeated idempotency key gets the first result and has no effect"),
   JOB_ONCE("Each step creates exactly one job"),
@@ -24,6 +26,7 @@ public enum Promise {
   INSTANCE_ENDS("Every acknowledged instance reaches its end"),
   ONE_ENGINE("A partition has one engine and one recorded leader per term"),
   RECORD_CATCHES_UP("Record and engines match within 5 s of an election"),
+  VALID_RESPONSES("The recorder could process every response"),
   RECOVERY("The cluster becomes healthy after a fault, without an operator");
 
   private final String description;

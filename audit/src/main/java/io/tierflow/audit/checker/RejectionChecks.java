@@ -31,27 +31,30 @@ record RejectionChecks(CaseHistory history, Report report) {
     boolean isNotFound = rejection.getOutcome() == Outcome.NOT_FOUND;
     long endMicros = rejection.getEndMicros();
     return switch (rejection.getKind()) {
-      case PUBLISH ->
+      case PUBLISH, CREATE ->
           rejection.getOutcome() == Outcome.ALREADY_EXISTS
               && rejection.getDeduplication() == Deduplication.MESSAGE_ID
               && mayBeAppliedBefore(
                   filterEvents(
-                      history.getEvents(Kind.PUBLISH),
+                      history.getEvents(rejection.getKind()),
                       other -> other.getOperationId() == rejection.getOperationId()),
                   endMicros);
-      case COMPLETE -> isNotFound && mayBeCompleted(rejection);
+      case COMPLETE -> isNotFound && mayJobHaveEnded(rejection);
       // A failure of a job whose lease has expired is a legitimate FAILED_PRECONDITION.
-      case FAIL -> !isNotFound || mayBeCompleted(rejection);
-      case READ, SET_VARIABLES ->
+      case FAIL -> !isNotFound || mayJobHaveEnded(rejection);
+      case READ, SET_VARIABLES -> isNotFound && history.mayHaveEndedBefore(endMicros);
+      // All attempts have one idempotency key, so none explains the rejection of another.
+      case CANCEL ->
           isNotFound && mayBeAppliedBefore(history.getEvents(Kind.COMPLETE, Step.CLOSE), endMicros);
       default -> false;
     };
   }
 
-  private boolean mayBeCompleted(Event rejection) {
-    return mayBeAppliedBefore(
-        filterEvents(
-            history.getEvents(Kind.COMPLETE), other -> other.getKey() == rejection.getKey()),
-        rejection.getEndMicros());
+  private boolean mayJobHaveEnded(Event rejection) {
+    return mayBeAppliedBefore(history.getEvents(Kind.CANCEL), rejection.getEndMicros())
+        || mayBeAppliedBefore(
+            filterEvents(
+                history.getEvents(Kind.COMPLETE), other -> other.getKey() == rejection.getKey()),
+            rejection.getEndMicros());
   }
 }

@@ -47,7 +47,10 @@ record StateChecks(CaseHistory history, Report report) {
             read);
       }
     }
-    filterEvents(history.getCreations(), CaseHistory::isAcknowledged).stream()
+    filterEvents(history.getEvents(Kind.CANCEL), CaseHistory::isAcknowledged).stream()
+        .findFirst()
+        .ifPresent(this::checkCancellation);
+    filterEvents(history.getCreations(), CaseHistory::isConfirmation).stream()
         .findFirst()
         .ifPresent(this::checkEnd);
   }
@@ -88,10 +91,27 @@ record StateChecks(CaseHistory history, Report report) {
     report.addCheck(Promise.RESULT, isFinal, "not the final variables", result);
   }
 
+  private void checkCancellation(Event cancellation) {
+    boolean hasContinued =
+        history.getEvents().stream()
+            .anyMatch(event ->
+                event.getKind() != Kind.CANCEL
+                    && event.getKind() != Kind.CREATE
+                    && CaseHistory.isAcknowledged(event)
+                    && (event.getKind() == Kind.COMPLETE
+                        ? event.getStep() == Step.CLOSE
+                        : event.getStartMicros() > cancellation.getEndMicros()));
+    report.addCheck(
+        Promise.CANCELLATION,
+        !hasContinued,
+        "the instance completed, or was seen later",
+        cancellation);
+  }
+
   private void checkEnd(Event creation) {
     List<Event> reads = history.getEvents(Kind.READ);
     boolean hasEnded =
-        history.findFinalState().isPresent()
+        (history.findFinalState().isPresent() || history.isCancelled())
             && !reads.isEmpty()
             && reads.getLast().getOutcome() == Outcome.NOT_FOUND;
     report.addCheck(

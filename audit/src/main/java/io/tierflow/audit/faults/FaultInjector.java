@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Injects one random fault at a time, and waits until the cluster is healthy after each. */
@@ -83,6 +84,8 @@ public final class FaultInjector {
         System.err.println(Instant.now() + " " + description);
         injectFault(fault, victimId);
       }
+      description = "the last resize";
+      waitUntil(status -> isHealthy(status) && status.operations().isEmpty());
     } catch (IOException exception) {
       recoveryFailures.add("after " + description + ": " + exception.getMessage());
       System.err.println(recoveryFailures.getLast());
@@ -136,14 +139,19 @@ public final class FaultInjector {
     cluster.startNodes();
   }
 
-  /** Waits until every node in turn reports full health. */
   private ClusterStatus waitUntilHealthy() throws IOException, InterruptedException {
+    return waitUntil(FaultInjector::isHealthy);
+  }
+
+  /** Waits until the status of every node in turn meets the condition. */
+  private ClusterStatus waitUntil(Predicate<ClusterStatus> condition)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
     int healthyCount = 0;
     while (true) {
       Thread.sleep(400);
       Optional<ClusterStatus> status = queries.fetchStatus(healthyCount);
-      healthyCount = status.filter(FaultInjector::isHealthy).isPresent() ? healthyCount + 1 : 0;
+      healthyCount = status.filter(condition).isPresent() ? healthyCount + 1 : 0;
       if (healthyCount == allNodeIds.size()) {
         return status.orElseThrow();
       }

@@ -90,7 +90,7 @@ final class Caller {
         gateways.reportFailure(gatewayIndex);
       }
     }
-    return recordAttempt(attempt);
+    return session.recordAttempt(attempt);
   }
 
   /** Reads the instance once through REST. */
@@ -120,19 +120,17 @@ final class Caller {
             read.setOutcome(Outcome.REJECTED).setDetail(response.body());
           }
         });
-    return recordAttempt(read);
+    return session.recordAttempt(read);
   }
 
-  private Event recordAttempt(Event.Builder attempt) {
-    Event event = attempt.setEndMicros(session.getMicros()).build();
-    session.history.appendEvent(event);
-    return event;
+  static Outcome classifyFailure(StatusRuntimeException exception) {
+    return classifyStatus(exception.getStatus(), isSentByServer(exception));
   }
 
   /** Applies the table of statuses in docs/api.md. */
-  static Outcome classifyFailure(StatusRuntimeException exception) {
-    Status status = exception.getStatus();
+  static Outcome classifyStatus(Status status, boolean isSentByServer) {
     return switch (status.getCode()) {
+      case OK -> Outcome.OK;
       case NOT_FOUND -> Outcome.NOT_FOUND;
       case ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;
       case INVALID_ARGUMENT,
@@ -142,7 +140,7 @@ final class Caller {
           UNAUTHENTICATED ->
           Outcome.REJECTED;
       case UNAVAILABLE, RESOURCE_EXHAUSTED -> {
-        if (isSentByServer(exception)) {
+        if (isSentByServer) {
           yield Outcome.REFUSED;
         }
         yield status.getCause() instanceof ConnectException ? Outcome.NOT_SENT : Outcome.UNKNOWN;

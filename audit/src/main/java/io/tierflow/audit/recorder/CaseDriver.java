@@ -1,5 +1,6 @@
 package io.tierflow.audit.recorder;
 
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
@@ -12,8 +13,9 @@ import io.tierflow.audit.history.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Drives one instance from its creation to its end, one operation at a time. */
 final class CaseDriver {
@@ -30,11 +32,12 @@ final class CaseDriver {
   private final Session session;
   private final Caller caller;
   private final int caseId;
-  private final CountDownLatch caseEnd = new CountDownLatch(1);
+  private final FeedPublisher feed;
   private final List<PastOperation> repeatableOperations = new ArrayList<>();
   private final Random random = new Random();
 
-  CaseDriver(Session session, Caller caller, int caseId) {
+  CaseDriver(Session session, Caller caller, FeedPublisher feed, int caseId) {
+    this.feed = feed;
     this.session = session;
     this.caller = caller;
     this.caseId = caseId;
@@ -42,11 +45,12 @@ final class CaseDriver {
 
   /** Cases with an even id run ledger.bpmn, and the others timer.bpmn. */
   void startCase() {
-    session.openCases.put(caseId, caseEnd);
+    session.openCases.put(caseId, 0L);
     session.startTask(() -> {
       try {
         Event creation = caseId % 2 == 0 ? runLedger() : createTimer();
-        if (creation.getOutcome() == Outcome.OK) {
+        if (creation.getOutcome() == Outcome.OK
+            || creation.getOutcome() == Outcome.ALREADY_EXISTS) {
           awaitEnd(creation.getInstanceKey());
         }
       } finally {
@@ -57,7 +61,7 @@ final class CaseDriver {
 
   private Event runLedger() {
     if (Session.drawPercent(20)) {
-      publishMessage(Session.drawPercent(50) ? Step.LOCAL : Step.REMOTE, "WAIT");
+      publishMessage(selectLoop(), "WAIT");
     }
     Event creation = createInstance("ledger", Deduplication.IDEMPOTENCY_KEY, 0);
     if (creation.getOutcome() != Outcome.OK) {
@@ -71,9 +75,10 @@ final class CaseDriver {
     for (int remainingCount = random.nextInt(2 * MEAN_MESSAGE_COUNT - 4);
         remainingCount > 0 && !session.isDraining;
         remainingCount--) {
-      publishMessage(
-          Session.drawPercent(25) ? Step.REMOTE : Step.LOCAL,
-          Session.drawPercent(8) ? "JOB" : "WAIT");
+      publishMessage(selectLoop(), Session.drawPercent(8) ? "JOB" : "WAIT");
+      if (Session.drawPercent(0.3)) {
+        publishFeed();
+      }
       if (Session.drawPercent(4)) {
         repeatPastOperation();
       }
@@ -95,8 +100,18 @@ final class CaseDriver {
   private Event createTimer() {
     Deduplication deduplication =
         Session.drawPercent(30) ? Deduplication.IDEMPOTENCY_KEY : Deduplication.NONE;
+    if (Session.drawPercent(20)) {
+      return publishStartMessage(random.nextInt(1, 16));
+    }
     if (Session.drawPercent(70)) {
-      return createInstance("timer", deduplication, random.nextInt(1, 16));
+      int delaySeconds = random.nextInt(1, 16);
+      Event creation = createInstance("timer", deduplication, delaySeconds);
+      if (creation.getOutcome() == Outcome.OK && Session.drawPercent(20)) {
+        // The cancellation races with the timer and the last job.
+        Session.sleepMillis(delaySeconds * 1000L + random.nextInt(150));
+        cancelInstance(creation.getInstanceKey());
+      }
+      return creation;
     }
     int delaySeconds = random.nextInt(1, 3);
     return executeOperation(
@@ -132,6 +147,35 @@ final class CaseDriver {
         .build();
   }
 
+  private Event publishStartMessage(int delaySeconds) {
+    return executeOperation(
+        Event.newBuilder().setKind(Kind.CREATE).setDeduplication(Deduplication.MESSAGE_ID),
+        (stub, attempt) ->
+            stub.publishMessage(
+                buildMessage(
+                    "start",
+                    attempt,
+                    Variables.formatStartVariables(
+                        session.runId, caseId, attempt.getToken(), delaySeconds))));
+  }
+
+  private void cancelInstance(long instanceKey) {
+    Event cancellation =
+        executeOperation(
+            Event.newBuilder()
+                .setKind(Kind.CANCEL)
+                .setInstanceKey(instanceKey)
+                .setDeduplication(Deduplication.IDEMPOTENCY_KEY),
+            (stub, _) ->
+                stub.cancelProcessInstance(
+                    CancelProcessInstanceRequest.newBuilder()
+                        .setProcessInstanceKey(instanceKey)
+                        .build()));
+    if (cancellation.getOutcome() == Outcome.OK) {
+      session.openCases.put(caseId, instanceKey);
+    }
+  }
+
   private void publishMessage(Step loop, String action) {
     Deduplication deduplication =
         Session.drawPercent(15) ? Deduplication.IDEMPOTENCY_KEY : Deduplication.MESSAGE_ID;
@@ -146,20 +190,50 @@ final class CaseDriver {
             .setDeduplication(deduplication)
             .setCreatesJob(action.equals("JOB")),
         (stub, attempt) -> {
-          var request =
-              PublishMessageRequest.newBuilder()
-                  .setName((loop == Step.LOCAL ? "local-" : "remote-") + session.runId)
-                  .setCorrelationKey(Variables.getCorrelationKey(session.runId, caseId, loop))
-                  .setTimeToLive(MESSAGE_TTL_MILLIS)
-                  .setVariables(Variables.formatItem(attempt.getToken(), action));
-          if (attempt.getDeduplication() == Deduplication.MESSAGE_ID) {
-            request.setMessageId("m" + attempt.getOperationId());
-          }
-          long messageKey = stub.publishMessage(request.build()).getKey();
+          long messageKey = stub.publishMessage(buildLoopMessage(attempt, action)).getKey();
           if (attempt.getDeduplication() == Deduplication.IDEMPOTENCY_KEY) {
             attempt.setKey(messageKey);
           }
         });
+  }
+
+  private void publishFeed() {
+    Supplier<Event> templates =
+        () ->
+            Event.newBuilder()
+                .setKind(Kind.PUBLISH)
+                .setCaseId(caseId)
+                .setStep(selectLoop())
+                .setDeduplication(Deduplication.MESSAGE_ID)
+                .setOperationId(session.createToken())
+                .build();
+    feed.publishMessages(
+        Stream.generate(templates).limit(20).toList(),
+        attempt -> buildLoopMessage(attempt, "WAIT"));
+  }
+
+  private static Step selectLoop() {
+    return Session.drawPercent(25) ? Step.REMOTE : Step.LOCAL;
+  }
+
+  private PublishMessageRequest buildLoopMessage(Event.Builder attempt, String action) {
+    return buildMessage(
+        attempt.getStep() == Step.LOCAL ? "local" : "remote",
+        attempt,
+        Variables.formatItem(attempt.getToken(), action));
+  }
+
+  private PublishMessageRequest buildMessage(String name, Event.Builder attempt, String variables) {
+    return PublishMessageRequest.newBuilder()
+        .setName(name + "-" + session.runId)
+        .setCorrelationKey(Variables.getCorrelationKey(session.runId, caseId, attempt.getStep()))
+        .setMessageId(
+            attempt.getDeduplication() == Deduplication.MESSAGE_ID
+                ? "m" + attempt.getOperationId()
+                : "")
+        .setTimeToLive(MESSAGE_TTL_MILLIS)
+        .setVariables(variables)
+        .build();
   }
 
   private void writeRegister(long instanceKey) {
@@ -193,10 +267,11 @@ final class CaseDriver {
     }
   }
 
-  private void awaitEnd(long instanceKey) {
-    while (caseEnd.getCount() > 0 && !session.isStopped) {
+  private void awaitEnd(long createdKey) {
+    while (session.openCases.getOrDefault(caseId, 0L) == 0 && !session.isStopped) {
       Session.sleepMillis(200);
     }
+    long instanceKey = createdKey != 0 ? createdKey : session.openCases.getOrDefault(caseId, 0L);
     if (Session.drawPercent(20)) {
       repeatPastOperation();
     }

@@ -89,7 +89,7 @@ public final class Recorder {
     long startMicros = session.getMicros();
     for (int caseId = 1; !session.isDraining; caseId++) {
       if (session.openCases.size() < MAX_OPEN_CASES) {
-        new CaseDriver(session, caller, caseId).startCase();
+        new CaseDriver(session, caller, new FeedPublisher(session, gateways), caseId).startCase();
       }
       Session.sleepMillis(
           Math.max(0, (long) (startMicros + caseId * periodMicros - session.getMicros()) / 1000));
@@ -134,10 +134,7 @@ public final class Recorder {
     workers.forEach(Worker::closeConnection);
     session.executor.close();
     gateways.close();
-    if (session.failure != null) {
-      throw new IllegalStateException(
-          "A client failed, so the history is invalid", session.failure);
-    }
+
     session.history.finishHistory(
         new Manifest(
             Manifest.FORMAT_VERSION,
@@ -145,6 +142,7 @@ public final class Recorder {
             startTime.toString(),
             session.settings.jobTimeout().toMillis(),
             faultCounts,
-            recoveryFailures));
+            recoveryFailures,
+            session.failure));
   }
 }

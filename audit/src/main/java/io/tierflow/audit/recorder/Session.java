@@ -1,10 +1,11 @@
 package io.tierflow.audit.recorder;
 
+import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.HistoryWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,11 +19,11 @@ final class Session {
   final HistoryWriter history;
   final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Each latch opens when the last job of its case has a final result. */
-  final Map<Integer, CountDownLatch> openCases = new ConcurrentHashMap<>();
+  /** By case id: the instance's key once its last job has a final result, and 0 until then. */
+  final Map<Integer, Long> openCases = new ConcurrentHashMap<>();
 
-  /** The first exception of any client. It invalidates the recording. */
-  volatile @Nullable RuntimeException failure;
+  /** The first exception of any client. It fails the check. */
+  volatile @Nullable String failure;
 
   /** Cases send only what they need to end. */
   volatile boolean isDraining;
@@ -47,6 +48,12 @@ final class Session {
     return lastToken.incrementAndGet();
   }
 
+  Event recordAttempt(Event.Builder attempt) {
+    Event event = attempt.setEndMicros(getMicros()).build();
+    history.appendEvent(event);
+    return event;
+  }
+
   void startTask(Runnable task) {
     if (isStopped) {
       return;
@@ -57,7 +64,8 @@ final class Session {
             task.run();
           } catch (RuntimeException exception) {
             if (failure == null) {
-              failure = exception;
+              failure = exception + " at " + List.of(exception.getStackTrace());
+              System.err.println(failure);
             }
           }
         };

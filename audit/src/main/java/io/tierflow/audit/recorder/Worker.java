@@ -14,7 +14,6 @@ import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
 import io.tierflow.audit.history.State;
 import io.tierflow.audit.history.Step;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -140,9 +139,8 @@ final class Worker implements Runnable {
                         .setVariables(Variables.formatItem(attempt.getToken(), ""))
                         .build()));
     caller.executeOperation(completion, gatewayIndex);
-    CountDownLatch caseEnd = session.openCases.get(jobFields.getCaseId());
-    if (jobFields.getStep() == Step.CLOSE && caseEnd != null) {
-      caseEnd.countDown();
+    if (jobFields.getStep() == Step.CLOSE) {
+      session.openCases.replace(jobFields.getCaseId(), jobFields.getInstanceKey());
     }
     if (Session.drawPercent(3)) {
       Session.sleepMillis(ThreadLocalRandom.current().nextLong(5000));

@@ -137,6 +137,18 @@ class CaseChecksTest {
         new Defect(
             "swapped messages", Promise.MESSAGE_ORDER, test -> test.setFinalMessages(3, 7, 6)),
         new Defect(
+            "swapped feed messages",
+            Promise.FEED_ORDER,
+            test -> {
+              test.getEvent("publish 6").setFeedId(1).setEndMicros(4_105_000);
+              test.getEvent("publish 7").setFeedId(1);
+              test.setFinalMessages(3, 7, 6);
+            }),
+        new Defect(
+            "lost start message",
+            Promise.CREATION_DURABLE,
+            test -> test.getEvent("create").setDeduplication(Deduplication.MESSAGE_ID).setToken(9)),
+        new Defect(
             "accepted duplicate",
             Promise.MESSAGE_ID,
             test -> test.repeatEvent("publish 3", 2500).setToken(9)),
@@ -241,6 +253,10 @@ class CaseChecksTest {
             "early timer",
             Promise.TIMER_NOT_EARLY,
             test -> test.getEvent("deliver CLOSE").setEndMicros(2_090_000)),
+        new Defect(
+            "completion after cancellation",
+            Promise.CANCELLATION,
+            test -> test.addEvent("cancel", Kind.CANCEL, 9, 2205)),
         new Defect("lost timer", Promise.TIMER_ONCE, test -> test.events.remove("deliver CLOSE")),
         new Defect(
             "doubled timer",
@@ -293,6 +309,15 @@ class CaseChecksTest {
     repeatEvent("publish 3", 2050).setToken(9).setOutcome(Outcome.ALREADY_EXISTS);
     getEvent("complete OPEN").setOutcome(Outcome.UNKNOWN);
     repeatEvent("complete OPEN", 300).setToken(10).setOutcome(Outcome.NOT_FOUND);
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void acceptsLeaseThatBeganBeforeItsPoll() {
+    addLedger();
+    getEvent("deliver OPEN").setDeadlineMillis(1010);
+    getEvent("complete OPEN").setEndMicros(1_900_000);
+    repeatEvent("deliver OPEN", 1010).setDeadlineMillis(2010);
     assertThat(findViolations()).isEmpty();
   }
 

@@ -52,7 +52,8 @@ class HistoryCheckerTest {
             "",
             1000,
             Map.of("KILL", 2L),
-            List.of(recoveryFailures)));
+            List.of(recoveryFailures),
+            "invalid JSON"));
     return HistoryChecker.checkHistory(files, Duration.ZERO);
   }
 
@@ -92,6 +93,7 @@ class HistoryCheckerTest {
     assertThat(total.getTally(Promise.RECOVERY).checkCount).isEqualTo(4);
     assertThat(total.getTally(Promise.RECOVERY).violationCount).isEqualTo(2);
     assertThat(total.getTally(Promise.CREATION_DURABLE).violationCount).isEqualTo(2);
+    assertThat(total.getTally(Promise.VALID_RESPONSES).violationCount).isEqualTo(2);
     assertThat(total.hasPassed()).isFalse();
   }
 

@@ -1,0 +1,35 @@
+# An independent check of the promises
+
+## Problem
+
+`bench`, `chaos` and the simulator were written with the product and can share its wrong assumptions. The audit was
+written from the targets and the user documents alone, without reading those checkers. Product source was read only
+to explain a recorded violation.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| A general linearizability search | Needs a model of BPMN execution, and its cost grows with the number of unknown outcomes, which faults produce by the thousand. Not built |
+| A count and a checksum per instance | Shows that something is wrong, but not which attempt. With unknown outcomes it has several right values. Not built |
+| One token per attempt, appended to a variable | Chosen. The final variables name the attempts that applied, in order, so no check needs a search. "Refused means not applied" becomes checkable even when a retry succeeds |
+
+Instances share no keys, so the history is split into 256 files by instance and checked one file at a time. Measured: 27
+bytes per event after compression, and 8.5 s to check 630,000 events on a heavily loaded machine.
+
+`UNAVAILABLE` from the server means "not applied", and the same code from the client library means nothing. Its text is
+no reliable guide. The recorder tells them apart by the `content-type` of the trailers, which only a server sends.
+
+## A wrong check
+
+The first two long runs reported 4 of 66,311 leases as handed out before the previous deadline. In partition time none
+overlapped: the second lease began 25 to 165 ms after the first one's deadline. The failing comparison was the one in
+recorded time, which assumed that a lease begins after its poll was sent.
+
+No document promises that, and it is false. A gateway asks for jobs for all of its workers together, so a poll can get a
+job that was leased just before it arrived; here up to 350 ms before, on an overloaded machine. The worker gets that much less than its
+timeout, and `deadline` says so correctly.
+
+The replacement bounds a lease's start by the latest attempt that its variables show. That is still independent of the
+server's clock, and it also covers streams, for which the time of the call had said almost nothing. The exact comparison of
+deadlines is unchanged. Both histories pass when checked again; they were not recorded again.
