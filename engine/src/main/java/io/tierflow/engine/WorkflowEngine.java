@@ -93,6 +93,11 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
+  public void suspendJobDemand(int nodeId) {
+    services.jobDispatcher().suspendDemand(nodeId);
+  }
+
+  @Override
   public void onSlotsAcquired(SlotRange slots) {
     dueIndexes.forEach(index -> index.acquireSlots(slots));
     services.outbox().acquireSlots(slots);

@@ -19,6 +19,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.protocol.schema.Traffic;
+import io.tierflow.raft.Capacity;
 import io.tierflow.raft.LeaderSession;
 import io.tierflow.raft.ReplicaHost;
 import io.tierflow.raft.ReplicaObserver;
@@ -47,6 +48,7 @@ public final class NodeCore implements Network.Listener {
   private final Map<Integer, Group> reconciledGroups = new HashMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
   private boolean diskNearlyFull;
+  private boolean warmingUp;
   private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
 
   public NodeCore(
@@ -114,6 +116,17 @@ public final class NodeCore implements Network.Listener {
     partitions.setDiskNearlyFull(nearlyFull);
   }
 
+  /** While it is {@link Capacity#COLD}, the node serves calls but tells clients to avoid it. */
+  public void setCapacity(Capacity capacity) {
+    warmingUp = capacity == Capacity.COLD;
+    replicas.setCapacity(capacity);
+    gateway.setWarmingUp(warmingUp);
+  }
+
+  public boolean isWarmingUp() {
+    return warmingUp;
+  }
+
   public void setTrafficSource(Supplier<Traffic> source) {
     trafficSource = source;
   }
@@ -147,6 +160,7 @@ public final class NodeCore implements Network.Listener {
   public void onConnectionReset(int nodeId) {
     replicas.onConnectionReset(nodeId);
     control.onConnectionReset(nodeId);
+    partitions.onConnectionReset(nodeId);
     gateway.onConnectionReset(nodeId);
   }
 
@@ -191,6 +205,7 @@ public final class NodeCore implements Network.Listener {
             .setQueryId(query.getQueryId())
             .setNodeId(context.nodeId())
             .setDiskNearlyFull(diskNearlyFull)
+            .setWarmingUp(warmingUp)
             .setTraffic(trafficSource.get());
     for (ReplicaStatus replica : replicas.getStatuses()) {
       status

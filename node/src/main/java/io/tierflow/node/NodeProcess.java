@@ -11,6 +11,7 @@ import io.tierflow.node.console.ConsoleFiles;
 import io.tierflow.node.monitoring.EventMetrics;
 import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
+import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
@@ -37,6 +38,7 @@ public final class NodeProcess {
   private final NettyNetwork network;
   private final NodeCore core;
   private final Monitoring monitoring;
+  private final WarmUp warmUp;
   private final ClientServer clientServer;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
@@ -76,10 +78,18 @@ public final class NodeProcess {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);
     }
+    warmUp =
+        new WarmUp(
+            context.loop(),
+            core,
+            processes,
+            settings.dataDirectory().resolve("warm-up"),
+            settings.warmUpDuration());
     clientServer = startClientServer(settings, context, core, processes, monitoring);
     threads.loop.execute(() -> {
       network.start(core);
       core.start();
+      warmUp.start();
       diskMonitor.measureUsage();
       monitoring.sampleNode();
     });
@@ -123,6 +133,7 @@ public final class NodeProcess {
   public void stop() {
     LOG.info("Stopping: handing over leaderships");
     monitoring.reportStopping();
+    warmUp.cancel();
     CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
     threads.loop.execute(
         () -> core.getReplicaHost().handOverLeadership(() -> handedOver.complete(true)));

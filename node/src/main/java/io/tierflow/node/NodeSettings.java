@@ -11,6 +11,7 @@ import io.tierflow.storage.StorageSettings;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ record NodeSettings(
     int httpPort,
     int clusterPort,
     long minFreeDiskBytes,
+    Duration warmUpDuration,
     CoreSettings core,
     StorageSettings storage,
     @Nullable NodeSecurity security) {
@@ -36,6 +38,7 @@ record NodeSettings(
         config.getPort(Setting.HTTP_PORT),
         config.getPort(Setting.CLUSTER_PORT),
         config.getBytes(Setting.MIN_FREE_DISK, 0),
+        config.getDuration(Setting.WARM_UP, 0),
         new CoreSettings(
             createRaftSettings(config),
             createControlSettings(config),

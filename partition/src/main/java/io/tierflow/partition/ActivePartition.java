@@ -94,6 +94,10 @@ final class ActivePartition {
     }
   }
 
+  void onConnectionReset(int nodeId) {
+    engine.suspendJobDemand(nodeId);
+  }
+
   void onSessionProgress() {
     state.pipeline.runAppliedActions();
     state.scheduler.requestRun();

@@ -67,8 +67,8 @@ final class PartitionEngineHost implements EngineHost {
     KeyValueReader store = state.session.getStore();
     List<KeyRange> scannedRanges = List.copyOf(ranges);
     state.pipeline.runAfterApply(() ->
-        state.runInBackground(
-            () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback));
+        state.environment.scanQueue.submitScan(
+            state, () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback));
   }
 
   @Override

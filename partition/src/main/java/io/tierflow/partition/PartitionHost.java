@@ -83,6 +83,10 @@ public final class PartitionHost {
     }
   }
 
+  public void onConnectionReset(int nodeId) {
+    activePartitions.values().forEach(partition -> partition.onConnectionReset(nodeId));
+  }
+
   public void onSlotOwner(SlotAssignment owner) {
     if (environment.routingTable.mergeSlotOwner(owner)) {
       notifyRoutingChanged(false);

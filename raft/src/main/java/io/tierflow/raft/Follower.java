@@ -118,6 +118,7 @@ final class Follower {
         .setRound(round)
         .setAdmitted(replica.admission.isAdmitted())
         .setAcceptsLeadership(replica.canCampaign())
+        .setDefersPreferredLeadership(!replica.host.leadershipReturn.isInvited(replica))
         .setBacklogged(isBacklogged());
   }
 

@@ -22,6 +22,7 @@ final class HostServices {
   final ApplyBatcher applyBatcher;
   final HeartbeatOutbox heartbeatOutbox;
   final PeerClocks peerClocks;
+  final LeadershipReturn leadershipReturn = new LeadershipReturn();
   private long nextSnapshotChunkNanos;
   private boolean handingOver;
 

@@ -72,14 +72,24 @@ final class LeadershipTransfer {
           Math.max(1, ticker.toTicks(replica.host.settings.preferredLeaderDelayMillis()));
       startTransfer(
           "it is the preferred leader",
-          peer -> isPreferred(peer) && peer.health.getHealthyTicks() >= requiredTicks);
+          peer ->
+              isPreferred(peer)
+                  && !peer.health.defersPreferredLeadership()
+                  && peer.health.getHealthyTicks() >= requiredTicks);
     }
   }
 
   private boolean isPreferred(PeerReplicator peer) {
+    return getTargetRank(peer) == 0;
+  }
+
+  /** Choosing by rank spreads the groups of a stopping node over its peers. */
+  private int getTargetRank(PeerReplicator peer) {
     Assignment target = replica.getTarget();
-    return target.getEpoch() >= replica.getConfiguration().getEpoch()
-        && target.getReplicasList().indexOf(peer.id) == 0;
+    int rank = target.getReplicasList().indexOf(peer.id);
+    return rank >= 0 && target.getEpoch() >= replica.getConfiguration().getEpoch()
+        ? rank
+        : Integer.MAX_VALUE;
   }
 
   /** Does nothing unless some voter that accepts the leadership satisfies {@code isEligible}. */
@@ -92,7 +102,7 @@ final class LeadershipTransfer {
             .filter(isEligible)
             .max(
                 Comparator.comparing((PeerReplicator peer) -> peer.health.isCaughtUp())
-                    .thenComparing(peer -> peer.health.isCaughtUp() && isPreferred(peer))
+                    .thenComparingInt(peer -> peer.health.isCaughtUp() ? -getTargetRank(peer) : 0)
                     .thenComparingLong(PeerReplicator::getCountedIndex))
             .orElse(null);
     if (successor != null) {

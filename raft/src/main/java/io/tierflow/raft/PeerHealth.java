@@ -79,6 +79,10 @@ final class PeerHealth {
     return isResponsive() && status.getAcceptsLeadership();
   }
 
+  boolean defersPreferredLeadership() {
+    return status.getDefersPreferredLeadership();
+  }
+
   boolean isBacklogged() {
     return status.getBacklogged();
   }

@@ -51,7 +51,9 @@ public final class ReplicaHost {
       }
     }
     host.ticker.start(() -> {
-      getReplicas().forEach(Replica::onTick);
+      List<Replica> replicas = getReplicas();
+      replicas.forEach(Replica::onTick);
+      host.leadershipReturn.onTick(replicas);
       host.heartbeatOutbox.sendHeartbeats();
     });
   }
@@ -96,6 +98,11 @@ public final class ReplicaHost {
   /** Followers of a leader on {@code nodeId} start a pre-vote without waiting for their timeout. */
   public void onConnectionReset(int nodeId) {
     getReplicas().forEach(replica -> replica.onConnectionReset(nodeId));
+  }
+
+  /** Paces the return of preferred leaderships. The initial value is {@link Capacity#SPARE}. */
+  public void setCapacity(Capacity capacity) {
+    host.leadershipReturn.setCapacity(capacity);
   }
 
   /** Returns the open replicas in the order of their group ids. */

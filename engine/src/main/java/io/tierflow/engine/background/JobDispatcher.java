@@ -153,6 +153,12 @@ public final class JobDispatcher {
     answerSyncRequest(registration);
   }
 
+  public void suspendDemand(int nodeId) {
+    registrations.values().stream()
+        .filter(registration -> registration.gateway.nodeId() == nodeId)
+        .forEach(this::detachConsumers);
+  }
+
   public void acquireSlots(SlotRange slots) {
     unprobedSlots.set(slots.getStart(), slots.getEnd());
     probeSlots();

@@ -34,7 +34,8 @@ public final class ClientApi {
               + " idempotency-key. Check that the process is deployed");
 
   private static final CallResult NOT_JOINED =
-      CallResult.createFailure(Outcome.UNAVAILABLE, "The node has not joined its cluster yet");
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE, "The node has not joined its cluster yet, or is warming up");
 
   private static final long DEFAULT_POLL_MILLIS = 10_000;
   private static final long DEFAULT_RESULT_MILLIS = 15_000;

@@ -24,10 +24,10 @@ final class Topologies {
 
   private Topologies() {}
 
-  /** Call on the core's loop. Returns null before the first slot map. */
+  /** Call on the core's loop. Returns null before the first slot map and during the warm-up. */
   static @Nullable TopologyResponse describeCluster(GatewayCore core) {
     Metadata metadata = core.getMetadata();
-    if (metadata.getSlotMapCount() == 0) {
+    if (metadata.getSlotMapCount() == 0 || core.isWarmingUp()) {
       return null;
     }
     TopologyResponse.Builder topology =

@@ -26,6 +26,7 @@ public final class GatewayCore {
 
   private final CoreContext context;
   private final RequestRouter router;
+  private boolean isWarmingUp;
   private final JobBroker jobs;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
@@ -223,5 +224,13 @@ public final class GatewayCore {
   private void flush() {
     jobs.prepareDemands();
     router.flush();
+  }
+
+  public void setWarmingUp(boolean warmingUp) {
+    isWarmingUp = warmingUp;
+  }
+
+  public boolean isWarmingUp() {
+    return isWarmingUp;
   }
 }

@@ -109,6 +109,9 @@ public final class StatusDocument {
                 : member.getState().name())
         .put("httpAddress", member.getHttpAddress())
         .put("zone", member.getZone());
+    if (status != null && status.getWarmingUp()) {
+      problems.add("Node %d is warming up".formatted(member.getNodeId()));
+    }
     if (status != null && status.getDiskNearlyFull()) {
       problems.add(
           "The disk of node %d is nearly full; its partitions refuse new instances and messages"

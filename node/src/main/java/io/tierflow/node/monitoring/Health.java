@@ -64,6 +64,9 @@ final class Health {
     if (sample.metadata().getSlotMapCount() == 0) {
       return "The node has not joined a cluster";
     }
+    if (sample.warmingUp()) {
+      return "The node is warming up";
+    }
     for (ReplicaStatus replica : sample.replicas()) {
       if (!replica.admitted()
           || replica.leaderNodeId() == ReplicaStatus.NO_LEADER

@@ -21,7 +21,8 @@ record NodeSample(
     List<ReplicaStatus> replicas,
     List<EngineStatus> engines,
     Map<Integer, Double> recordLagSeconds,
-    GatewayStats gateway) {
+    GatewayStats gateway,
+    boolean warmingUp) {
 
   /** Call on the core's loop. */
   static NodeSample create(NodeCore core, EventMetrics events) {
@@ -42,6 +43,7 @@ record NodeSample(
         core.getReplicaHost().getStatuses(),
         engines,
         recordLagSeconds,
-        core.getGateway().getStats());
+        core.getGateway().getStats(),
+        core.isWarmingUp());
   }
 }

@@ -1,0 +1,229 @@
+package io.tierflow.node.warmup;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.control.ControlSettings;
+import io.tierflow.gateway.ClientServer;
+import io.tierflow.gateway.ClientServerSettings;
+import io.tierflow.gateway.core.GatewaySettings;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.node.CoreSettings;
+import io.tierflow.node.NodeCore;
+import io.tierflow.node.NodeDisk;
+import io.tierflow.node.monitoring.EventMetrics;
+import io.tierflow.partition.PartitionSettings;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.raft.RaftSettings;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.Network;
+import io.tierflow.storage.DataDirectory;
+import io.tierflow.storage.StorageSettings;
+import io.tierflow.storage.log.LogSettings;
+import io.tierflow.storage.state.StateSettings;
+import io.tierflow.transport.NettyEventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.MDC;
+
+/**
+ * Two throwaway nodes that share nothing with the real one except its classes. They talk to each
+ * other in memory. Their one gateway listens on loopback and answers only to a random secret.
+ */
+final class ScratchCluster implements AutoCloseable {
+  static final String HOST = "127.0.0.1";
+  static final Metadata.Key<String> SECRET_HEADER =
+      Metadata.Key.of("warm-up-secret", Metadata.ASCII_STRING_MARSHALLER);
+
+  /** The logging configuration drops the lines of threads that have this key. */
+  private static final String LOG_CONTEXT_KEY = "warmUp";
+
+  /** Recorded in the metadata, and never dialled. */
+  private static final String UNUSED_ADDRESS = "warm-up.invalid:1";
+
+  private static final Map<Integer, String> MEMBERS =
+      Map.of(0, "first." + UNUSED_ADDRESS, 1, "second." + UNUSED_ADDRESS);
+  private static final StorageSettings STORAGE =
+      new StorageSettings(
+          LogSettings.DEFAULT.withRetentionBytes(32 << 20), new StateSettings(32 << 20, 1));
+
+  private final String secret = UUID.randomUUID().toString();
+  private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+  private final NettyEventLoop loop = new NettyEventLoop("warm-up-core", this::recordFailure);
+  private final ExecutorService logWriter = createPool(1);
+  private final ExecutorService stateWriter = createPool(1);
+  private final ExecutorService sharedPool = createPool(4);
+  private final ProcessCache processes = new ProcessCache();
+  private final List<DataDirectory> directories = new ArrayList<>();
+  private final List<NodeCore> cores = new ArrayList<>();
+  private @Nullable ClientServer clientServer;
+
+  /** Returns the gRPC port. */
+  int start(Path directory) throws IOException {
+    loop.execute(ScratchCluster::silenceThread);
+    LoopContext context = addNode(0, directory.resolve("0"));
+    addNode(1, directory.resolve("1"));
+    loop.execute(() -> cores.forEach(NodeCore::start));
+    NodeCore core = cores.getFirst();
+    clientServer =
+        ClientServer.start(
+            new ClientServerSettings(
+                HOST,
+                0,
+                0,
+                1,
+                null,
+                null,
+                List.of(),
+                List.of(new SecretCheck()),
+                List.of(),
+                _ -> new HttpReply(403, "text/plain", new byte[0], Map.of())),
+            core.getGateway(),
+            context,
+            (request, timeoutMillis, callback) ->
+                loop.execute(() -> core.getControlPlane().submit(request, timeoutMillis, callback)),
+            processes);
+    return clientServer.getGrpcPort();
+  }
+
+  String getSecret() {
+    return secret;
+  }
+
+  /** Moves the leaderships of the gateway's node to the other node. */
+  void handOverLeaderships() {
+    loop.execute(() -> cores.getFirst().getReplicaHost().handOverLeadership(() -> {}));
+  }
+
+  /** Throws if a task of the cluster has thrown. */
+  @Override
+  public void close() {
+    if (clientServer != null) {
+      clientServer.shutdown(0);
+    }
+    loop.close();
+    List.of(logWriter, stateWriter, sharedPool).forEach(ExecutorService::close);
+    directories.forEach(DataDirectory::close);
+    Throwable failure = firstFailure.get();
+    if (failure != null) {
+      throw new IllegalStateException("A task of the warm-up cluster failed", failure);
+    }
+  }
+
+  private LoopContext addNode(int nodeId, Path root) {
+    DataDirectory directory =
+        DataDirectory.open(root, nodeId, STORAGE, logWriter, sharedPool, sharedPool);
+    directories.add(directory);
+    LoopContext context =
+        new LoopContext(
+            nodeId,
+            loop,
+            new SplittableRandom(),
+            new MemoryNetwork(nodeId),
+            sharedPool,
+            stateWriter,
+            sharedPool);
+    String clusterAddress = MEMBERS.getOrDefault(nodeId, UNUSED_ADDRESS);
+    EventMetrics events = new EventMetrics();
+    NodeCore core =
+        new NodeCore(
+            context,
+            new CoreSettings(
+                RaftSettings.createDefault(),
+                ControlSettings.createDefault(
+                    clusterAddress, UNUSED_ADDRESS, UNUSED_ADDRESS, MEMBERS),
+                PartitionSettings.createDefault(),
+                GatewaySettings.createDefault()),
+            new NodeDisk(
+                directory.getLogStorage(),
+                directory.getStateStorage(),
+                directory.getMetadataFiles()),
+            processes,
+            events);
+    core.getGateway().setCallObserver(events);
+    cores.add(core);
+    return context;
+  }
+
+  private ExecutorService createPool(int threadCount) {
+    Thread.Builder builder =
+        Thread.ofPlatform()
+            .name("warm-up-pool")
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> recordFailure(failure));
+    return new ThreadPoolExecutor(
+        threadCount,
+        threadCount,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        work ->
+            builder.unstarted(() -> {
+              silenceThread();
+              work.run();
+            }),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+
+  private static void silenceThread() {
+    MDC.put(LOG_CONTEXT_KEY, "true");
+  }
+
+  private void recordFailure(Throwable failure) {
+    firstFailure.compareAndSet(null, failure);
+  }
+
+  /** Serializes what it sends to the other node, because the parsers are hot code too. */
+  private final class MemoryNetwork implements Network {
+    private final int localNodeId;
+
+    MemoryNetwork(int localNodeId) {
+      this.localNodeId = localNodeId;
+    }
+
+    @Override
+    public void send(int nodeId, Envelope envelope) {
+      try {
+        Envelope received =
+            nodeId == localNodeId ? envelope : Envelope.parseFrom(envelope.toByteArray());
+        loop.execute(() -> cores.get(nodeId).onMessage(localNodeId, received));
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void setPeerAddress(int nodeId, String address) {}
+
+    @Override
+    public void setClusterId(long clusterId) {}
+  }
+
+  private final class SecretCheck implements ServerInterceptor {
+    @Override
+    public <Q, R> ServerCall.Listener<Q> interceptCall(
+        ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+      if (secret.equals(headers.get(SECRET_HEADER))) {
+        return next.startCall(call, headers);
+      }
+      call.close(Status.UNAUTHENTICATED.withDescription("This port is internal"), new Metadata());
+      return new ServerCall.Listener<>() {};
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.tierflow.node.warmup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.node.NodeCore;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.raft.Capacity;
+import io.tierflow.raft.Role;
+import io.tierflow.runtime.EventLoop;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets the {@link Capacity} of a node: cold during the synthetic load, and afterwards by the
+ * utilization of its event loop. The node replicates and votes from the start. The warm-up is
+ * skipped in a cluster without deployments, and ends when the node has to lead a group. See
+ * journal/failover-stall.md.
+ */
+public final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final long COLD_POLL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final double BUSY_UTILIZATION = 0.5;
+  private static final int MAX_PRECOMPILED_RESOURCES = 64;
+
+  private final EventLoop loop;
+  private final NodeCore core;
+  private final ProcessCache processes;
+  private final Path directory;
+  private final Duration duration;
+  private final CountDownLatch cancelled = new CountDownLatch(1);
+  private volatile boolean isFinished;
+  private boolean isStarted;
+
+  /** The warm-up writes only below {@code directory}, and deletes it. */
+  public WarmUp(
+      EventLoop loop, NodeCore core, ProcessCache processes, Path directory, Duration duration) {
+    this.loop = loop;
+    this.core = core;
+    this.processes = processes;
+    this.directory = directory;
+    this.duration = duration;
+  }
+
+  /** Call on the core's loop, in the task that starts the core. */
+  public void start() {
+    core.setCapacity(Capacity.COLD);
+    pollColdNode();
+  }
+
+  /** Does not wait. The next start deletes whatever the warm-up leaves behind. */
+  public void cancel() {
+    cancelled.countDown();
+  }
+
+  private void pollColdNode() {
+    Metadata metadata = core.getMetadata();
+    boolean hasJoined = metadata.getSlotMapCount() > 0;
+    if (isFinished
+        || duration.isZero()
+        || (hasJoined && metadata.getDeploymentsCount() == 0)
+        || core.getReplicaHost().getStatuses().stream()
+            .anyMatch(replica -> replica.role() == Role.LEADER)) {
+      cancel();
+      core.setCapacity(Capacity.SPARE);
+      sampleUtilization();
+      return;
+    }
+    if (hasJoined && !isStarted) {
+      isStarted = true;
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
+    }
+    loop.schedule(COLD_POLL_NANOS, this::pollColdNode);
+  }
+
+  private void sampleUtilization() {
+    long startNanos = loop.getMonotonicNanos();
+    long startCpuNanos = getThreadCpuNanos();
+    loop.schedule(
+        SAMPLE_INTERVAL_NANOS,
+        () -> {
+          long elapsedNanos = loop.getMonotonicNanos() - startNanos;
+          boolean isBusy = getThreadCpuNanos() - startCpuNanos > BUSY_UTILIZATION * elapsedNanos;
+          core.setCapacity(isBusy ? Capacity.BUSY : Capacity.SPARE);
+          sampleUtilization();
+        });
+  }
+
+  private static long getThreadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private void runWarmUp(Metadata metadata) {
+    long startNanos = System.nanoTime();
+    try {
+      deleteDirectory();
+      long callCount = runSyntheticLoad(directory, duration, cancelled);
+      compileDeployments(metadata.getDeploymentsList());
+      deleteDirectory();
+      LOG.info(
+          "Warmed up with {} synthetic calls in {} ms",
+          callCount,
+          Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    } catch (IOException | InterruptedException | InvalidModelException | RuntimeException e) {
+      LOG.warn("The warm-up failed, so the first requests will be slow", e);
+    } finally {
+      isFinished = true;
+    }
+  }
+
+  /** Returns the number of successful calls. A handover in the middle exercises the failover. */
+  static long runSyntheticLoad(Path directory, Duration duration, CountDownLatch cancelled)
+      throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    try (ScratchCluster cluster = new ScratchCluster()) {
+      try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret())) {
+        load.start();
+        long handoverNanos = (endNanos - System.nanoTime()) * 2 / 3;
+        if (!cancelled.await(handoverNanos, NANOSECONDS)) {
+          cluster.handOverLeaderships();
+          cancelled.await(endNanos - System.nanoTime(), NANOSECONDS);
+        }
+        return load.getCallCount();
+      }
+    }
+  }
+
+  /** An engine would otherwise compile a model on the event loop, at its first request. */
+  private void compileDeployments(List<Deployment> deployments) throws InvalidModelException {
+    List<Resource> newestResources =
+        deployments.reversed().stream()
+            .flatMap(deployment -> deployment.getResourcesList().stream())
+            .filter(resource -> resource.getProcessesCount() > 0)
+            .limit(MAX_PRECOMPILED_RESOURCES)
+            .toList();
+    for (Resource resource : newestResources) {
+      processes.getOrCompileDeployed(resource.getName(), resource.getContent().toByteArray());
+    }
+  }
+
+  private void deleteDirectory() throws IOException {
+    if (Files.exists(directory)) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tierflow.node.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyRequest;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.NettyChannelBuilder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class WarmUpTest {
+  @TempDir Path directory;
+
+  @Test
+  void syntheticLoadRunsBeforeAndAfterTheHandover() throws Exception {
+    try (ScratchCluster cluster = new ScratchCluster();
+        SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret())) {
+      load.start();
+      waitUntilCallCount(load, 3_000);
+      cluster.handOverLeaderships();
+      waitUntilCallCount(load, 6_000);
+      assertThat(load.getJobCount()).isPositive();
+    }
+  }
+
+  @Test
+  void cancelledWarmUpDoesNotWaitForItsDuration() throws Exception {
+    assertThat(WarmUp.runSyntheticLoad(directory, Duration.ofHours(1), new CountDownLatch(0)))
+        .isLessThan(3_000);
+  }
+
+  @Test
+  void scratchGatewayRefusesCallsWithoutTheSecret() throws Exception {
+    try (ScratchCluster cluster = new ScratchCluster()) {
+      ManagedChannel channel =
+          NettyChannelBuilder.forAddress(ScratchCluster.HOST, cluster.start(directory))
+              .usePlaintext()
+              .build();
+      Assertions.assertThatThrownBy(() ->
+              GatewayGrpc.newBlockingStub(channel).topology(TopologyRequest.getDefaultInstance()))
+          .isInstanceOfSatisfying(
+              StatusRuntimeException.class,
+              failure ->
+                  assertThat(failure.getStatus().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED));
+      channel.shutdownNow();
+    }
+  }
+
+  private static void waitUntilCallCount(SyntheticLoad load, long count) throws Exception {
+    while (load.getCallCount() < count) {
+      Thread.sleep(20);
+    }
+  }
+}
