@@ -50,7 +50,8 @@ public final class NodeProcess {
     network =
         new NettyNetwork(
             threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
-    network.bind(settings.host(), settings.clusterPort());
+    network.enableSentinels();
+network.bind(settings.host(), settings.clusterPort());
     network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
     LoopContext context =
         new LoopContext(

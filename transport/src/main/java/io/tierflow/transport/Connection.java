@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One socket. It is established once the peer's handshake has been accepted. */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final long HANDSHAKE_TIMEOUT_NANOS = 5_000_000_000L;
+  private static final int KEEP_ALIVE_SECONDS = 10;
 
   private final NettyNetwork network;
   private final Channel channel;
@@ -20,10 +23,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final int expectedNodeId;
 
   private EventLoop.Timer handshakeTimer = () -> {};
+  private boolean isSentinel;
   private @Nullable Peer peer;
   private @Nullable Handshake peerHandshake;
 
-  Connection(NettyNetwork network, Channel channel, int expectedNodeId) {
+  Connection(NettyNetwork network, Channel channel, int expectedNodeId, boolean isSentinel) {
+    this.isSentinel = isSentinel;
     this.network = network;
     this.channel = channel;
     this.expectedNodeId = expectedNodeId;
@@ -54,7 +59,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (message instanceof Handshake handshake) {
       network.getLoop().runTask(() -> receiveHandshake(handshake));
-    } else if (peer != null) {
+    } else if (peer != null && !isSentinel) {
       network.deliverEnvelope(peer.getNodeId(), (Envelope) message);
     }
   }
@@ -69,7 +74,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     handshakeTimer.cancel();
-    if (peer != null) {
+    if (peer != null && isSentinel) {
+      peer.sentinelLink.removeConnection(this);
+    } else if (peer != null) {
       peer.removeConnection(this);
     }
   }
@@ -115,9 +122,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** An idle connection would otherwise outlive a machine that lost power. */
+  private void enableKeepAlive() {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
+    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_SECONDS);
+    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
+  }
+
   private void sendHandshake() {
     ByteBuf buffer = channel.alloc().ioBuffer();
-    network.createHandshake(expectedNodeId).writeFrame(buffer);
+    network
+        .createHandshake(expectedNodeId)
+        .withSentinel(isSentinel && isOutbound())
+        .writeFrame(buffer);
     writeFrames(buffer);
   }
 
@@ -135,8 +153,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
       peer = network.getPeer(remote.nodeId());
       if (!isOutbound()) {
         peer.setAddress(remote.address());
+        isSentinel = remote.isSentinel();
       }
-      peer.addConnection(this);
+      if (isSentinel) {
+        enableKeepAlive();
+        peer.sentinelLink.addConnection(this);
+      } else {
+        peer.addConnection(this);
+      }
     }
   }
 

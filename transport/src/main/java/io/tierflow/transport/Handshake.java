@@ -10,24 +10,37 @@ import io.netty.handler.codec.CorruptedFrameException;
  *
  * @param expectedNodeId the node that the sender means to reach, or {@link #ANY_NODE}
  * @param clusterId 0 until the sender has joined a cluster
+ * @param isSentinel whether the sender dialled only to announce its death; see {@link Sentinel}
  */
-record Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress address) {
+record Handshake(
+    int nodeId, int expectedNodeId, long clusterId, PeerAddress address, boolean isSentinel) {
   static final int ANY_NODE = -1;
   static final int MAX_BYTES = 512;
 
   private static final int MAGIC = 0x54464C57; // "TFLW"
+  private static final int SENTINEL_MAGIC = 0x54464C53; // "TFLS"
   private static final int WIRE_VERSION = 1;
   private static final int FIXED_BYTES = 24;
+
+  Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress address) {
+    this(nodeId, expectedNodeId, clusterId, address, false);
+  }
+
+  Handshake withSentinel(boolean sentinel) {
+    return new Handshake(nodeId, expectedNodeId, clusterId, address, sentinel);
+  }
 
   void writeFrame(ByteBuf target) {
     byte[] addressBytes = address.toString().getBytes(US_ASCII);
     FrameType.HANDSHAKE.writeHeader(target, FIXED_BYTES + addressBytes.length);
-    target.writeInt(MAGIC).writeInt(WIRE_VERSION).writeInt(nodeId).writeInt(expectedNodeId);
+    target.writeInt(isSentinel ? SENTINEL_MAGIC : MAGIC);
+    target.writeInt(WIRE_VERSION).writeInt(nodeId).writeInt(expectedNodeId);
     target.writeLong(clusterId).writeBytes(addressBytes);
   }
 
   static Handshake decodePayload(ByteBuf payload) {
-    if (payload.readableBytes() < FIXED_BYTES || payload.readInt() != MAGIC) {
+    int magic = payload.readableBytes() < FIXED_BYTES ? 0 : payload.readInt();
+    if (magic != MAGIC && magic != SENTINEL_MAGIC) {
       throw new CorruptedFrameException("the peer is not a Tierflow node");
     }
     int version = payload.readInt();
@@ -39,6 +52,7 @@ record Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress add
         payload.readInt(),
         payload.readInt(),
         payload.readLong(),
-        PeerAddress.parseAddress(payload.toString(US_ASCII)));
+        PeerAddress.parseAddress(payload.toString(US_ASCII)),
+        magic == SENTINEL_MAGIC);
   }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
@@ -56,6 +57,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private volatile @Nullable Channel serverChannel;
   private volatile @Nullable PeerAddress advertisedAddress;
   private volatile @Nullable Listener listener;
+  private volatile boolean usesSentinels;
 
   // Confined to the loop.
   private final Map<Integer, Peer> peers = new HashMap<>();
@@ -87,7 +89,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .channel(NettyEventLoop.getServerChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
-            .childHandler(createInitializer(Handshake.ANY_NODE, null))
+            .childHandler(createInitializer(Handshake.ANY_NODE, null, false))
             .bind(host, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -113,6 +115,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   public String getAdvertisedAddress() {
     return Objects.requireNonNull(advertisedAddress, "bind has not been called").toString();
+  }
+
+  /** Lets the peers that receive heartbeats learn of this process's death at once. */
+  public void enableSentinels() {
+    usesSentinels = Epoll.isAvailable();
+  }
+
+  boolean usesSentinels() {
+    return usesSentinels;
   }
 
   /** Starts to accept and send. {@code listener} runs on the loop. */
@@ -171,6 +182,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     loop.execute(() ->
         loop.executeAfterIteration(() -> {
           List.copyOf(connections).forEach(Connection::closeChannel);
+          peers.values().forEach(peer -> peer.sentinelLink.close());
           server.close().syncUninterruptibly();
         }));
     if (!loop.isCurrentThread()) {
@@ -215,11 +227,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   /** Runs {@code onClosed} on the loop when the attempt has failed or its connection has ended. */
-  void openConnection(int nodeId, PeerAddress address, Runnable onClosed) {
+  void openConnection(int nodeId, PeerAddress address, boolean isSentinel, Runnable onClosed) {
     Runnable resolveAndConnect =
         () -> {
           InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connectChannel(nodeId, address, resolved, onClosed));
+          loop.execute(() -> connectChannel(nodeId, address, resolved, isSentinel, onClosed));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       resolveAndConnect.run();
@@ -230,7 +242,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void connectChannel(
-      int nodeId, PeerAddress address, InetSocketAddress resolved, Runnable onClosed) {
+      int nodeId,
+      PeerAddress address,
+      InetSocketAddress resolved,
+      boolean isSentinel,
+      Runnable onClosed) {
     if (listener == null) {
       return;
     }
@@ -244,7 +260,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .group(loop.getIoEventLoop())
             .channel(NettyEventLoop.getChannelType())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(createInitializer(nodeId, address))
+            .handler(createInitializer(nodeId, address, isSentinel))
             .connect(resolved);
     connecting.addListener(_ -> {
       if (connecting.isSuccess()) {
@@ -256,11 +272,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private ChannelInitializer<Channel> createInitializer(
-      int expectedNodeId, @Nullable PeerAddress dialledAddress) {
+      int expectedNodeId, @Nullable PeerAddress dialledAddress, boolean isSentinel) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        Connection connection = new Connection(NettyNetwork.this, channel, expectedNodeId);
+        Connection connection =
+            new Connection(NettyNetwork.this, channel, expectedNodeId, isSentinel);
         if (listener == null
             || (dialledAddress == null && connections.size() >= MAX_CONNECTION_COUNT)) {
           connection.closeChannel();

@@ -19,6 +19,7 @@ final class Peer {
   /** With the socket's own buffers, this bounds the bytes that a heartbeat can wait behind. */
   private static final int WRITE_BYTES = 256 << 10;
 
+  final SentinelLink sentinelLink;
   private final NettyNetwork network;
   private final int nodeId;
   private final boolean preferOutbound;
@@ -37,6 +38,7 @@ final class Peer {
   Peer(NettyNetwork network, int localNodeId, int nodeId) {
     this.network = network;
     this.nodeId = nodeId;
+    this.sentinelLink = new SentinelLink(network, nodeId);
     this.preferOutbound = localNodeId < nodeId;
   }
 
@@ -51,6 +53,10 @@ final class Peer {
   void sendEnvelope(Envelope envelope) {
     if (address == null) {
       return;
+    }
+    // Heartbeats pass only between nodes that share a group.
+    if (envelope.hasHeartbeat() && network.usesSentinels() && selectConnection() != null) {
+      sentinelLink.dialIfAbsent(address);
     }
     if (!queue.offerEnvelope(envelope)) {
       network.logWarning("Dropping messages for node " + nodeId + ": its send queue is full");
@@ -120,7 +126,7 @@ final class Peer {
   private void dialPeer() {
     if (!dialling) {
       dialling = true;
-      network.openConnection(nodeId, Objects.requireNonNull(address), this::startBackoff);
+      network.openConnection(nodeId, Objects.requireNonNull(address), false, this::startBackoff);
     }
   }
 
