@@ -51,7 +51,7 @@ public final class NodeProcess {
         new NettyNetwork(
             threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
     network.enableSentinels();
-network.bind(settings.host(), settings.clusterPort());
+    network.bind(settings.host(), settings.clusterPort());
     network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
     LoopContext context =
         new LoopContext(

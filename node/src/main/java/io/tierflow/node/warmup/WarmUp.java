@@ -12,7 +12,6 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.raft.Capacity;
-import io.tierflow.raft.Role;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -26,8 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets the {@link Capacity} of a node: cold during the synthetic load, and afterwards by the
- * utilization of its event loop. The node replicates and votes from the start. The warm-up is
- * skipped in a cluster without deployments, and ends when the node has to lead a group. See
+ * utilization of its event loop. The node replicates and votes from the start. The warm-up ends
+ * when the node has to lead a partition. In a new cluster no node is cold, and one that leads
+ * nothing runs the load in the background after the first deployment. See
  * journal/failover-stall.md.
  */
 public final class WarmUp {
@@ -69,18 +69,17 @@ public final class WarmUp {
 
   private void pollColdNode() {
     Metadata metadata = core.getMetadata();
-    boolean hasJoined = metadata.getSlotMapCount() > 0;
-    if (isFinished
-        || duration.isZero()
-        || (hasJoined && metadata.getDeploymentsCount() == 0)
-        || core.getReplicaHost().getStatuses().stream()
-            .anyMatch(replica -> replica.role() == Role.LEADER)) {
-      cancel();
+    boolean isNewCluster = metadata.getSlotMapCount() > 0 && metadata.getDeploymentsCount() == 0;
+    boolean isDone = isFinished || duration.isZero() || !core.getEngineStatuses().isEmpty();
+    if (core.isWarmingUp() && (isDone || isNewCluster)) {
       core.setCapacity(Capacity.SPARE);
       sampleUtilization();
+    }
+    if (isDone) {
+      cancel();
       return;
     }
-    if (hasJoined && !isStarted) {
+    if (metadata.getDeploymentsCount() > 0 && !isStarted) {
       isStarted = true;
       Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
     }
