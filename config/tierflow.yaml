@@ -56,6 +56,9 @@
 # The shortest time between two batches. An idle node does not wait. (TIME)
 #batch-interval: 2ms
 
+# The synthetic load that a restarted node runs before it reports ready. (TIME)
+#warm-up: 5s
+
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m
 
