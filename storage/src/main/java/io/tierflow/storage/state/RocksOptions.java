@@ -13,9 +13,8 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IndexType;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
@@ -35,8 +34,9 @@ final class RocksOptions implements AutoCloseable {
   RocksOptions(StateSettings settings) {
     RocksDB.loadLibrary();
     writeBufferBytes = settings.memoryBytes() / 2;
-    // Index and filter blocks have priority in the cache: a miss on them adds a read to a lookup.
-    cache = addResource(new LRUCache(settings.memoryBytes() - writeBufferBytes, 4, false, 0.5));
+    // Lock-free, so that a descheduled compaction thread cannot block a read.
+    cache =
+        addResource(new HyperClockCache(settings.memoryBytes() - writeBufferBytes, 0, -1, false));
     database = createDatabaseOptions(settings);
     columnFamily = createColumnFamilyOptions();
     ingestion =
@@ -64,26 +64,27 @@ final class RocksOptions implements AutoCloseable {
   }
 
   private ColumnFamilyOptions createColumnFamilyOptions() {
+    // Indexes and filters are not partitioned: that adds a search per table to each lookup.
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setFilterPolicy(addResource(new BloomFilter(10)))
-            .setIndexType(IndexType.kTwoLevelIndexSearch)
-            .setPartitionFilters(true)
+            .setBlockSize(8 << 10)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinTopLevelIndexAndFilter(true)
             .setEnableIndexCompression(false);
     return addResource(new ColumnFamilyOptions())
         .setTableFormatConfig(format)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // Bounds the cost of reading a whole index or filter when the cache is too small.
+        .setTargetFileSizeBase(16 << 20)
         // Costs less CPU than leveled compaction for random overwrites, and more disk space.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setCompactionOptionsUniversal(
             addResource(new CompactionOptionsUniversal())
                 .setMinMergeWidth(4)
                 .setSizeRatio(20)
-                .setMaxSizeAmplificationPercent(100))
+                .setMaxSizeAmplificationPercent(40))
         .setLevel0FileNumCompactionTrigger(8)
         .setLevel0SlowdownWritesTrigger(40)
         .setLevel0StopWritesTrigger(80);

@@ -3,6 +3,7 @@ package io.tierflow.storage.state;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -29,9 +30,16 @@ final class RocksStore implements RocksReader {
     T call() throws RocksDBException;
   }
 
+  /**
+   * One read in this many adds its blocks to the cache. Hot blocks get in soon enough, and reads of
+   * random instances do not each pay for an insertion and an eviction.
+   */
+  private static final int CACHE_ADMISSION_INTERVAL = 16;
+
   private final RocksDatabase database;
   private final ColumnFamilyHandle handle;
-  private final ReadOptions readOptions = new ReadOptions();
+  private final ReadOptions cachingOptions = new ReadOptions();
+  private final ReadOptions nonCachingOptions = new ReadOptions().setFillCache(false);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   /** The write lock is taken only after the state has left OPEN. */
@@ -81,7 +89,9 @@ final class RocksStore implements RocksReader {
 
   @Override
   public <T> T runRead(Read<T> read, T emptyResult) {
-    return callIfOpen(() -> read.apply(database.db(), handle, readOptions), emptyResult);
+    boolean isAdmitted = ThreadLocalRandom.current().nextInt(CACHE_ADMISSION_INTERVAL) == 0;
+    ReadOptions options = isAdmitted ? cachingOptions : nonCachingOptions;
+    return callIfOpen(() -> read.apply(database.db(), handle, options), emptyResult);
   }
 
   /** Waits for the calls in progress, and durably drops the column family. */
@@ -105,7 +115,8 @@ final class RocksStore implements RocksReader {
     lock.writeLock().lock();
     try {
       snapshots.forEach(RocksSnapshot::releaseView);
-      readOptions.close();
+      cachingOptions.close();
+      nonCachingOptions.close();
     } finally {
       lock.writeLock().unlock();
     }
