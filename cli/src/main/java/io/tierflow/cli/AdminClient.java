@@ -1,5 +1,6 @@
 package io.tierflow.cli;
 
+import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
@@ -81,7 +82,7 @@ final class AdminClient implements AutoCloseable {
         failures.add(
             status.getCause() == null
                 ? address + ": " + failure.getMessage()
-                : status.getCause().getMessage());
+                : Throwables.getRootCause(failure).getMessage());
         // A failed channel waits for its reconnect backoff; a new one connects at once.
         Objects.requireNonNull(channelByAddress.remove(address)).shutdownNow();
       }
