@@ -92,7 +92,7 @@ final class CertificatesCommand implements Callable<Integer> {
     Path keyFile = outputDirectory.resolve(CA_KEY_FILE_NAME);
     if (Files.exists(certificateFile) || Files.exists(keyFile)) {
       return new CertificateAuthority(
-          NodeSecurity.readCertificates(certificateFile).getFirst(),
+          NodeSecurity.readCertificate(certificateFile),
           CertificateAuthority.readPrivateKey(keyFile));
     }
     CertificateAuthority authority = CertificateAuthority.generate();

@@ -197,11 +197,17 @@ class SecurityTest {
     assertStartFails("--insecure", "--host=0.0.0.0", "--advertised-host=localhost");
     assertStartFails("tls.crt", "--security-dir=" + directory);
 
+    assertStartFails(
+        "name the host 127.0.0.2", "--security-dir=" + files, "--advertised-host=127.0.0.2");
+
+    for (String name : List.of("ca.crt", "tls.key")) {
+      Files.writeString(
+          files.resolve(name), Files.readString(getNodeDirectory(other).resolve(name)));
+      assertStartFails(name, "--security-dir=" + files);
+      generateCertificates("damaged");
+    }
     Files.writeString(files.resolve("client.token"), "short");
     assertStartFails("client.token", "--security-dir=" + files);
-
-    Files.writeString(files.resolve("ca.crt"), Files.readString(other.resolve("ca.crt")));
-    assertStartFails("ca.crt", "--security-dir=" + files);
   }
 
   private static void assertStartFails(String expectedText, String... flags) {

@@ -93,7 +93,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (failure instanceof IOException) {
       closeChannel();
     } else {
-      rejectConnection(String.valueOf(failure.getMessage()));
+      // TLS wraps the reason why a certificate was rejected.
+      Throwable rootCause = failure;
+      while (rootCause.getCause() != null) {
+        rootCause = rootCause.getCause();
+      }
+      rejectConnection(String.valueOf(rootCause.getMessage()));
     }
   }
 

@@ -1,6 +1,11 @@
 package io.tierflow.node.security;
 
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
 import io.grpc.netty.GrpcSslContexts;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -15,17 +20,11 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertPathValidator;
-import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXParameters;
-import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,11 +52,15 @@ public record NodeSecurity(
       }
       Path directory = Path.of(config.getString(Setting.SECURITY_DIR));
       try {
-        return readDirectory(directory);
-      } catch (IOException | GeneralSecurityException | IllegalArgumentException failure) {
+        NodeSecurity security = readDirectory(directory);
+        security.verifyHandshake(
+            HostAndPort.fromString(config.getAdvertisedAddress(Setting.CLUSTER_PORT)).getHost());
+        return security;
+      } catch (IOException | CertificateException | IllegalArgumentException failure) {
         throw new ConfigException(
             "Cannot use the security-dir %s: %s. 'tierflow certificates' generates its files"
-                .formatted(directory, failure));
+                .formatted(
+                    directory, failure instanceof IOException ? failure : failure.getMessage()));
       }
     }
     if (!isLoopback(config)) {
@@ -71,49 +74,56 @@ public record NodeSecurity(
     return null;
   }
 
-  /** Returns the one or more certificates of a PEM file. */
-  public static List<X509Certificate> readCertificates(Path file)
+  public static X509Certificate readCertificate(Path file)
       throws IOException, CertificateException {
     try (InputStream input = Files.newInputStream(file)) {
-      List<X509Certificate> certificates =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
-      if (certificates.isEmpty()) {
-        throw new CertificateException(file + " has no certificate");
-      }
-      return certificates;
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     }
   }
 
-  /** A node that its peers would reject fails at its start, where the cause is visible. */
-  private static X509Certificate validateChain(Path directory)
-      throws IOException, GeneralSecurityException {
-    List<X509Certificate> chain = readCertificates(directory.resolve(CERTIFICATE_FILE_NAME));
-    PKIXParameters parameters =
-        new PKIXParameters(
-            readCertificates(directory.resolve(CA_FILE_NAME)).stream()
-                .map(authority -> new TrustAnchor(authority, null))
-                .collect(Collectors.toSet()));
-    parameters.setRevocationEnabled(false);
+  /**
+   * Shakes hands with itself in memory, so that a node that its peers would reject fails at once.
+   */
+  private void verifyHandshake(String advertisedHost) {
+    ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
+    EmbeddedChannel server = new EmbeddedChannel(clusterContexts.server().newHandler(allocator));
+    EmbeddedChannel client =
+        new EmbeddedChannel(clusterContexts.client().newHandler(allocator, advertisedHost, 0));
     try {
-      CertPathValidator.getInstance("PKIX")
-          .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), parameters);
-    } catch (CertPathValidatorException failure) {
-      throw new CertificateException(
-          "%s has expired or was not issued by %s (%s)"
-              .formatted(CERTIFICATE_FILE_NAME, CA_FILE_NAME, failure.getMessage()),
+      while (forwardBytes(client, server)) {
+        forwardBytes(server, client);
+      }
+    } catch (DecoderException failure) {
+      throw new IllegalArgumentException(
+          "%s must be unexpired, match %s, come from %s and name the host %s (%s)"
+              .formatted(
+                  CERTIFICATE_FILE_NAME,
+                  KEY_FILE_NAME,
+                  CA_FILE_NAME,
+                  advertisedHost,
+                  Throwables.getRootCause(failure).getMessage()),
           failure);
+    } finally {
+      for (EmbeddedChannel channel : List.of(client, server)) {
+        var _ = channel.close();
+        channel.releaseOutbound();
+      }
     }
-    return chain.getFirst();
+  }
+
+  private static boolean forwardBytes(EmbeddedChannel sender, EmbeddedChannel receiver) {
+    Object[] buffers = sender.outboundMessages().toArray();
+    sender.outboundMessages().clear();
+    receiver.writeInbound(buffers);
+    return buffers.length > 0;
   }
 
   private static NodeSecurity readDirectory(Path directory)
-      throws IOException, GeneralSecurityException {
+      throws IOException, CertificateException {
     File authority = directory.resolve(CA_FILE_NAME).toFile();
     File chain = directory.resolve(CERTIFICATE_FILE_NAME).toFile();
     File key = directory.resolve(KEY_FILE_NAME).toFile();
-    X509Certificate certificate = validateChain(directory);
+    X509Certificate certificate = readCertificate(chain.toPath());
     return new NodeSecurity(
         new TlsContexts(
             SslContextBuilder.forServer(chain, key)
