@@ -163,6 +163,31 @@ final class StateApplier {
     }
   }
 
+  /**
+   * The store also flushes by itself, in larger files and not for all groups at once. If it has,
+   * that answers the request; the log repeats it if it needs more.
+   */
+  private void advanceFlushedIndex() {
+    KeyValueStore targetStore = store;
+    long knownIndex = flushedIndex;
+    long appliedIndex = getAppliedIndex();
+    flushing = true;
+    storeQueue.submit(
+        () -> {
+          long index = StoreRecords.readFlushedIndex(targetStore);
+          if (index > knownIndex) {
+            return Math.min(index, appliedIndex);
+          }
+          targetStore.flush();
+          return appliedIndex;
+        },
+        index -> {
+          flushing = false;
+          flushedIndex = Math.max(flushedIndex, index);
+          requestedFlushIndex = flushedIndex;
+        });
+  }
+
   /** The log keeps the entries above {@code retainedIndex} for followers that are catching up. */
   void onTick(long retainedIndex) {
     requestApply();
@@ -173,13 +198,7 @@ final class StateApplier {
         && flushedIndex <= retainedIndex
         && flushedIndex < Math.min(index, requestedFlushIndex)
         && index >= Math.min(requestedFlushIndex, log.getCommitIndex())) {
-      flushing = true;
-      storeQueue.run(
-          store::flush,
-          () -> {
-            flushing = false;
-            flushedIndex = Math.max(flushedIndex, index);
-          });
+      advanceFlushedIndex();
     }
     if (Math.min(flushedIndex, retainedIndex) > compactableIndex) {
       compactableIndex = Math.min(flushedIndex, retainedIndex);

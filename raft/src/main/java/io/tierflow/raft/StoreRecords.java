@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of what the replica driver reads from and writes to a key-value store. */
 final class StoreRecords {
@@ -29,7 +30,15 @@ final class StoreRecords {
 
   /** Blocks. An empty store is at index 0. */
   static RaftAppliedState readAppliedState(KeyValueReader store) {
-    ByteString value = store.get(APPLIED_STATE_KEY);
+    return parseAppliedState(store.get(APPLIED_STATE_KEY));
+  }
+
+  /** Blocks. Returns an applied index that survives a crash. */
+  static long readFlushedIndex(KeyValueStore store) {
+    return parseAppliedState(store.getFlushed(APPLIED_STATE_KEY)).getIndex();
+  }
+
+  private static RaftAppliedState parseAppliedState(@Nullable ByteString value) {
     try {
       return value == null
           ? RaftAppliedState.getDefaultInstance()
