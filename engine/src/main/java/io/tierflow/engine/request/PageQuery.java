@@ -58,7 +58,8 @@ final class PageQuery {
     if (request.hasFindInstances()) {
       Mailbox mailbox =
           execution.getState().getMailbox(request.getFindInstances().getCorrelationKey());
-      transaction.afterSuccess(() -> findInstances(mailbox));
+      Set<Long> keys = collectInlineInstanceKeys(mailbox);
+      transaction.afterSuccess(() -> findInstances(mailbox, keys));
     } else {
       ListRecords query =
           request.hasListIncidents() ? request.getListIncidents() : request.getListUserTasks();
@@ -67,15 +68,19 @@ final class PageQuery {
     }
   }
 
-  private void findInstances(Mailbox mailbox) {
-    int limit = clampLimit(request.getFindInstances().getLimit());
+  private static Set<Long> collectInlineInstanceKeys(Mailbox mailbox) {
     Set<Long> keys = new TreeSet<>();
     if (mailbox.getInstanceKey() != 0) {
       keys.add(mailbox.getInstanceKey());
     }
-    for (Channel channel : mailbox.getLoadedChannels()) {
+    for (Channel channel : mailbox.getInlineChannels()) {
       channel.getLoadedSubscribers().forEach(subscriber -> keys.add(getInstanceKey(subscriber)));
     }
+    return keys;
+  }
+
+  private void findInstances(Mailbox mailbox, Set<Long> keys) {
+    int limit = clampLimit(request.getFindInstances().getLimit());
     List<KeyRange> ranges =
         Stream.of(RecordKind.PLACED_INSTANCE, RecordKind.SUBSCRIBER, RecordKind.CHANNEL)
             .map(kind -> mailbox.startKey(kind).buildRange())

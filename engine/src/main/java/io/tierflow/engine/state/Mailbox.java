@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The record of one correlation key: its channels, its start locks and one embedded instance. */
 public final class Mailbox {
@@ -17,7 +19,7 @@ public final class Mailbox {
   private final ByteString storageKey;
   private final ByteString storedBytes;
   private final MailboxRecord.Builder record;
-  private final SpillMap<String, ChannelRecord, Channel> channels;
+  private @Nullable SpillMap<String, ByteString, Channel> channels;
 
   Mailbox(WorkflowState state, String correlationKey) {
     this.state = state;
@@ -26,21 +28,7 @@ public final class Mailbox {
     state.getBudget().chargeRead();
     this.storedBytes =
         Objects.requireNonNullElse(state.getTransaction().get(storageKey), ByteString.EMPTY);
-    MailboxRecord stored = Records.parse(MailboxRecord.parser(), storedBytes);
-    this.record = stored.toBuilder().clearChannels();
-    this.channels =
-        new SpillMap<>(
-            state,
-            new SpillMap.Layout<>(
-                MAX_INLINE_CHANNELS,
-                Channel::getName,
-                name -> startKey(RecordKind.CHANNEL).addString(name).build(),
-                channel -> new Channel(state, this, channel),
-                Channel::save,
-                bytes -> Records.parse(ChannelRecord.parser(), bytes),
-                ChannelRecord::toByteString),
-            stored.getChannelsList(),
-            stored.getSpilledChannelCount());
+    this.record = Records.parse(MailboxRecord.parser(), storedBytes).toBuilder();
   }
 
   public static ByteString createStorageKey(int slot, String correlationKey) {
@@ -58,17 +46,22 @@ public final class Mailbox {
 
   /** Returns the channel, which is empty if it has no record. */
   public Channel getChannel(String name) {
-    Channel channel = channels.find(name);
+    Channel channel = getChannels().find(name);
     if (channel == null) {
       channel = new Channel(state, this, ChannelRecord.newBuilder().setName(name).build());
-      channels.add(name, channel);
+      getChannels().add(name, channel);
     }
     return channel;
   }
 
-  /** Returns the inline channels and those that this transaction has used. */
-  public Collection<Channel> getLoadedChannels() {
-    return channels.getLoadedEntries();
+  /** Returns the inline channels and the spilled ones that this transaction has used. */
+  public Collection<Channel> getInlineChannels() {
+    return getChannels().getLoadedEntries();
+  }
+
+  /** Returns the channels that this transaction may have changed. */
+  Collection<Channel> getLoadedChannels() {
+    return channels == null ? List.of() : channels.getLoadedEntries();
   }
 
   public boolean isStartLocked(String processId) {
@@ -99,14 +92,9 @@ public final class Mailbox {
   }
 
   void save() {
-    for (Channel channel : List.copyOf(channels.getLoadedEntries())) {
-      if (channel.removeUnusedState()) {
-        // Saving it deletes the records of the subscribers that it has just lost.
-        channel.save();
-        channels.remove(channel.getName());
-      }
+    if (channels != null) {
+      saveChannels(channels);
     }
-    record.addAllChannels(channels.save()).setSpilledChannelCount(channels.getSpilledCount());
     ByteString bytes = record.build().toByteString();
     if (bytes.equals(storedBytes)) {
       return;
@@ -116,5 +104,38 @@ public final class Mailbox {
     } else {
       state.getTransaction().put(storageKey, bytes);
     }
+  }
+
+  private void saveChannels(SpillMap<String, ByteString, Channel> loaded) {
+    for (Channel channel : List.copyOf(loaded.getLoadedEntries())) {
+      if (channel.removeUnusedState()) {
+        // Saving it deletes the records of the subscribers that it has just lost.
+        channel.save();
+        loaded.remove(channel.getName());
+      }
+    }
+    record
+        .clearChannels()
+        .addAllChannels(loaded.save())
+        .setSpilledChannelCount(loaded.getSpilledCount());
+  }
+
+  private SpillMap<String, ByteString, Channel> getChannels() {
+    if (channels == null) {
+      channels =
+          new SpillMap<>(
+              state,
+              new SpillMap.Layout<>(
+                  MAX_INLINE_CHANNELS,
+                  Channel::getName,
+                  name -> startKey(RecordKind.CHANNEL).addString(name).build(),
+                  bytes -> new Channel(state, this, Records.parse(ChannelRecord.parser(), bytes)),
+                  channel -> channel.save().toByteString(),
+                  Function.identity(),
+                  Function.identity()),
+              record.getChannelsList(),
+              record.getSpilledChannelCount());
+    }
+    return channels;
   }
 }
