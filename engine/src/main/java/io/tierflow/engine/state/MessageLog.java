@@ -5,9 +5,11 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.MessageLogRecord;
 import io.tierflow.engine.schema.MessagePage;
 import io.tierflow.engine.schema.MessageRecord;
+import io.tierflow.engine.schema.PageSummary;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -36,7 +38,7 @@ public final class MessageLog {
   private final Function<RecordKind, KeyBuilder> keyPrefix;
   private final MessageLogRecord.Builder record;
   private final List<MessageRecord> tail;
-  private final PageSummaries summaries;
+  private final List<PageSummary> summaries;
   private final Map<Long, List<MessageRecord>> loadedPages = new HashMap<>();
 
   /**
@@ -55,9 +57,9 @@ public final class MessageLog {
       WorkflowState state, Function<RecordKind, KeyBuilder> keyPrefix, MessageLogRecord stored) {
     this.state = state;
     this.keyPrefix = keyPrefix;
-    this.record = stored.toBuilder().clearTail();
+    this.record = stored.toBuilder().clearTail().clearSummaries();
     this.tail = new ArrayList<>(stored.getTailList());
-    this.summaries = new PageSummaries(stored.getSummaries());
+    this.summaries = new ArrayList<>(stored.getSummariesList());
   }
 
   public boolean isEmpty() {
@@ -80,12 +82,20 @@ public final class MessageLog {
 
   /** Returns the time after which {@link #purge} removes all that it can, or 0 if that is none. */
   public long getPurgeTimeMillis() {
-    return Math.max(computePurgeTimeMillis(tail), summaries.getMaxPurgeTimeMillis());
+    long timeMillis = computePurgeTimeMillis(tail);
+    for (PageSummary summary : summaries) {
+      timeMillis = Math.max(timeMillis, summary.getPurgeTimeMillis());
+    }
+    return timeMillis;
   }
 
   /** Returns the size of the summarized pages, each rounded down. */
   public long getSummarizedKibibytes() {
-    return summaries.getTotalKibibytes();
+    long total = 0;
+    for (PageSummary summary : summaries) {
+      total += summary.getSizeKibibytes();
+    }
+    return total;
   }
 
   /** Appends a message. At most one page's worth may be appended before {@link #sealFullTail}. */
@@ -131,8 +141,12 @@ public final class MessageLog {
     }
     List<ByteString> tokens = Messages.getTokens(probe);
     for (ByteString token : tokens) {
-      summaries.forEachPageWithFingerprint(
-          Messages.computeFingerprint(token), page -> candidates.addAll(readPage(page)));
+      int fingerprint = Messages.computeFingerprint(token);
+      for (PageSummary summary : summaries) {
+        if (summary.getFingerprintsList().contains(fingerprint)) {
+          candidates.addAll(readPage(summary.getPage()));
+        }
+      }
     }
     if (record.getIndexedPageCount() > 0) {
       tokens.forEach(token -> state.getTransaction().prefetch(createDedupKey(token)));
@@ -149,7 +163,13 @@ public final class MessageLog {
   /** Removes the tail's messages and the summarized pages with a purge time before the limit. */
   public void purge(long limitMillis) {
     tail.removeIf(message -> Messages.getPurgeTimeMillis(message) < limitMillis);
-    summaries.removePages(limitMillis, this::deletePage);
+    for (Iterator<PageSummary> iterator = summaries.iterator(); iterator.hasNext(); ) {
+      PageSummary summary = iterator.next();
+      if (summary.getPurgeTimeMillis() < limitMillis) {
+        deletePage(summary.getPage());
+        iterator.remove();
+      }
+    }
   }
 
   /** Deletes the page if its purge time is before the limit and returns 0, or else that time. */
@@ -199,8 +219,14 @@ public final class MessageLog {
     loadedPages.put(page, messages);
     ByteString bytes = MessagePage.newBuilder().addAllMessages(messages).build().toByteString();
     transaction.put(createPageKey(page), bytes);
-    if (summaries.countPages() < MAX_SUMMARY_COUNT) {
-      summaries.addPage(page, purgeTimeMillis, bytes.size(), getTokens(messages));
+    if (summaries.size() < MAX_SUMMARY_COUNT) {
+      PageSummary.Builder summary =
+          PageSummary.newBuilder()
+              .setPage(page)
+              .setPurgeTimeMillis(purgeTimeMillis)
+              .setSizeKibibytes(bytes.size() / 1024);
+      getTokens(messages).forEach(id -> summary.addFingerprints(Messages.computeFingerprint(id)));
+      summaries.add(summary.build());
       return null;
     }
     getTokens(messages).forEach(id -> transaction.put(createDedupKey(id), encodePageNumber(page)));
@@ -220,7 +246,7 @@ public final class MessageLog {
   }
 
   MessageLogRecord save() {
-    return record.addAllTail(tail).setSummaries(summaries.getBytes()).build();
+    return record.addAllTail(tail).addAllSummaries(summaries).build();
   }
 
   private long getTailPage() {
@@ -233,7 +259,12 @@ public final class MessageLog {
         record.getIndexedPageCount() > 0
             ? Math.max(minPage, record.getFirstIndexedPage())
             : getTailPage();
-    return Math.min(page, summaries.findPage(minPage));
+    for (PageSummary summary : summaries) {
+      if (summary.getPage() >= minPage) {
+        return Math.min(page, summary.getPage());
+      }
+    }
+    return page;
   }
 
   private List<MessageRecord> readPage(long page) {
