@@ -38,7 +38,10 @@ Freeing the remainder after a partial acknowledgement looked simpler and is wron
 wait start can take the head of the queue, while a repeat of the old batch still applies the same messages.
 
 **Recreated subscribers** are removed when their `opened` acknowledgement or their first delivery finds no
-subscription. One whose acknowledgement is lost too stays until the next message with its name and key.
+subscription. At first that acknowledgement was sent once, on the guess that a late open together with a
+lost acknowledgement is too rare to matter. The cluster simulation left such a subscriber behind within 100
+seeds. `opened` now stays in the outbox until it is confirmed, which costs one put and one delete per open,
+or 0.03 mutations per message of the workload.
 
 ## Time
 

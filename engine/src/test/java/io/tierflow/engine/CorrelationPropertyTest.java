@@ -161,11 +161,7 @@ class CorrelationPropertyTest {
               .toList(),
           MESSAGE_COUNT);
     }
-    // A subscriber that a duplicate recreated is removed by the next message at the latest.
-    cluster.runFor(5_000);
     cluster.lossProbability = 0;
-    cluster.duplicationProbability = 0;
-    client.publish("scan", "k", 0, "");
     cluster.assertNoRecordRemains();
   }
 
