@@ -1,5 +1,6 @@
 // Runs shipments one after another with @camunda8/sdk, and prints a line for each.
 // Arguments: grpc, stream or rest; the model file; the process id. The environment has the addresses.
+const assert = require('node:assert');
 const { Camunda8 } = require('@camunda8/sdk');
 
 const [mode, modelFile, processId] = process.argv.slice(2);
@@ -11,6 +12,17 @@ async function runShipments() {
   await (mode === 'rest'
     ? client.deployResourcesFromFiles([modelFile])
     : client.deployResource({ processFilename: modelFile }));
+  if (mode === 'grpc') {
+    // After DEADLINE_EXCEEDED, this call would start instances for ever and never return.
+    await assert.rejects(
+      client.createProcessInstanceWithResult({
+        bpmnProcessId: processId,
+        variables: { shipmentId: 'timed-out' },
+        requestTimeout: 2000,
+      }),
+      /has not ended in time/,
+    );
+  }
   for (const type of [`${processId}-book-carrier`, `${processId}-send-invoice`]) {
     const settings = { type, worker: 'sdk', timeout: 60_000 };
     if (mode === 'rest') {

@@ -96,7 +96,7 @@ final class IncidentCommand {
             incident.path("processDefinitionId").asText(),
             incident.path("elementId").asText(),
             incident.path("errorType").asText(),
-            incident.path("errorMessage").asText());
+            incident.path("errorMessage").asText().lines().findFirst().orElse(""));
   }
 
   private static JsonNode searchIncidents(

@@ -63,8 +63,8 @@ class ClientCommandsTest extends ClusterTest {
     deployOneTask();
     IntStream.range(0, 7).forEach(index -> createInstance("{}"));
     List<ActivatedJob> jobs = activateJobs("work", 7);
-    jobs.forEach(
-        job -> client.newFailCommand(job).retries(0).errorMessage("\033[2J\nbad").execute());
+    jobs.forEach(job ->
+        client.newFailCommand(job).retries(0).errorMessage("\033[2Jbad\nat trace").execute());
     List<String> keys = new ArrayList<>();
 
     for (String cursor = "0"; cursor != null; ) {
@@ -80,7 +80,7 @@ class ClientCommandsTest extends ClusterTest {
     assertThat(runText("incident", "list", "--instance=" + jobs.getFirst().getProcessInstanceKey()))
         .hasLineCount(1)
         .contains("JOB_NO_RETRIES", "bad")
-        .doesNotContain("\033");
+        .doesNotContain("\033", "trace");
     runJson("incident", "resolve", keys.getFirst(), "--retries=4", "--variables={\"fixed\":true}");
     assertThat(activateJob("work"))
         .returns(4, ActivatedJob::getRetries)

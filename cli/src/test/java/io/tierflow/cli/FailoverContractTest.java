@@ -1,7 +1,9 @@
 package io.tierflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.camunda.client.api.command.ClientException;
 import io.camunda.client.api.response.ActivatedJob;
 import io.camunda.zeebe.model.bpmn.Bpmn;
 import java.time.Duration;
@@ -52,6 +54,40 @@ class FailoverContractTest extends LeaderKillTest {
         .map(ActivatedJob::getProcessInstanceKey)
         .containsExactlyInAnyOrderElementsOf(createdKeys);
     assertNoJob("work");
+  }
+
+  @Test
+  void createsAtMostOneInstanceForARequestThatTimesOut() throws Exception {
+    deployOneTask();
+    createInstance("{'index':-1}");
+    List<Integer> pausedIds = List.of(leaderId, (leaderId + 2) % 3);
+    try {
+      for (int nodeId : pausedIds) {
+        cluster.faults.pauseNode(nodeId);
+      }
+      IntStream.range(0, INSTANCE_COUNT)
+          .mapToObj(index ->
+              prepareCreation("{'index':" + index + "}")
+                  .requestTimeout(Duration.ofSeconds(3))
+                  .send())
+          .toList()
+          .forEach(
+              creation -> assertThatThrownBy(creation::join).isInstanceOf(ClientException.class));
+    } finally {
+      for (int nodeId : pausedIds) {
+        cluster.faults.resumeNode(nodeId);
+      }
+    }
+    restoreCluster();
+
+    List<Object> indexes = new ArrayList<>();
+    var activation = prepareActivation("work", 100).requestTimeout(Duration.ofSeconds(2));
+    for (List<ActivatedJob> jobs = activateJobs("work", 1);
+        !jobs.isEmpty();
+        jobs = activation.execute().getJobs()) {
+      jobs.forEach(job -> indexes.add(job.getVariable("index")));
+    }
+    assertThat(indexes).contains(-1).doesNotHaveDuplicates();
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** The base of the tests that kill the node with the most leaders, and use another as gateway. */
 abstract class LeaderKillTest extends ClusterTest {
-  private int leaderId;
+  int leaderId;
 
   @Override
   @BeforeEach

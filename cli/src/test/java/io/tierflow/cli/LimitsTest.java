@@ -5,10 +5,12 @@ import static io.grpc.Status.Code.UNIMPLEMENTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.camunda.client.api.CamundaFuture;
 import io.camunda.client.api.search.enums.IncidentErrorType;
 import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -133,6 +135,21 @@ class LimitsTest extends ClusterTest {
   }
 
   @Test
+  void servesAKeyWithManyExpiredMessages() {
+    for (int round = 0; round < 10; round++) {
+      IntStream.range(0, 200)
+          .mapToObj(index ->
+              prepareMessage("neighbor", "k", "{'isExpired':true}")
+                  .timeToLive(Duration.ofMillis(1))
+                  .send())
+          .toList()
+          .forEach(CamundaFuture::join);
+    }
+
+    runNeighbors("expired messages", () -> true);
+  }
+
+  @Test
   void servesTheSlotOfAnEndlessLoop() {
     deployModel(
         startModel()
@@ -195,7 +212,8 @@ class LimitsTest extends ClusterTest {
     for (int index = 0; index < 50 || !isDone.getAsBoolean(); index++) {
       long startNanos = System.nanoTime();
       publishMessage("neighbor", "k", "{}");
-      client.newCreateInstanceCommand().bpmnProcessId(id).latestVersion().withResult().execute();
+      var creation = client.newCreateInstanceCommand().bpmnProcessId(id).latestVersion();
+      assertJson(creation.withResult().execute().getVariables(), "{}");
       maxNanos = Math.max(maxNanos, System.nanoTime() - startNanos);
     }
     System.out.printf("Slowest neighbor of the %s: %d ms%n", label, maxNanos / 1_000_000);

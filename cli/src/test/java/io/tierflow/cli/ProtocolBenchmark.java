@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class ProtocolBenchmark extends ClusterTest {
   @ParameterizedTest
-  @CsvSource({"100, 1, 1500", "100, 32, 30000", "250000, 1, 300"})
+  @CsvSource({"100, 64, 15000", "100, 1, 300", "250000, 1, 60"})
   void timePublications(int payloadBytes, int threadCount, int callCount) {
     Map<String, Object> variables = new HashMap<>();
     IntStream.range(0, payloadBytes / 50)

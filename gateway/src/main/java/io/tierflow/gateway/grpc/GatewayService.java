@@ -67,7 +67,9 @@ public final class GatewayService {
     addJobMethods();
     addDeployProcess();
     addMethod(GatewayGrpc.getCreateProcessInstanceMethod(), this::createInstance);
-    addMethod(GatewayGrpc.getCreateProcessInstanceWithResultMethod(), this::createWithResult);
+    service.addMethod(
+        GatewayGrpc.getCreateProcessInstanceWithResultMethod(),
+        GrpcCalls.preventNodeRetries(GrpcCalls.createHandler(this::createWithResult)));
     addMethod(GatewayGrpc.getTopologyMethod(), (request, options, call) -> sendTopology(call));
     addMethod(
         GatewayGrpc.getDeployResourceMethod(),

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.Context;
 import io.grpc.Deadline;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -20,6 +21,8 @@ import java.util.function.Function;
 final class GrpcCalls {
   private static final Metadata.Key<String> IDEMPOTENCY_KEY =
       Metadata.Key.of(CallOptions.IDEMPOTENCY_KEY, Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> USER_AGENT =
+      Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
 
   /** The gateway answers this long before a deadline, so that the client learns the outcome. */
   private static final long MAX_DEADLINE_MARGIN_MILLIS = 200;
@@ -43,6 +46,30 @@ final class GrpcCalls {
                 request, new CallOptions(getTimeoutMillis(), headers.get(IDEMPOTENCY_KEY)), call);
           }
         };
+  }
+
+  /**
+   * Replaces DEADLINE_EXCEEDED by INTERNAL for Node.js clients. Their SDK repeats a call without
+   * limit after that status, and each repeat of a creation starts another instance.
+   */
+  static <Q, R> ServerCallHandler<Q, R> preventNodeRetries(ServerCallHandler<Q, R> handler) {
+    return (call, headers) -> {
+      if (!String.valueOf(headers.get(USER_AGENT)).contains("grpc-node-js")) {
+        return handler.startCall(call, headers);
+      }
+      return handler.startCall(
+          new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void close(Status status, Metadata trailers) {
+              super.close(
+                  status.getCode() == Status.Code.DEADLINE_EXCEEDED
+                      ? Status.INTERNAL.withDescription(status.getDescription())
+                      : status,
+                  trailers);
+            }
+          },
+          headers);
+    };
   }
 
   /** Returns the time that the current call has left. */
