@@ -1,0 +1,90 @@
+#!/usr/bin/env bash
+# Shows that the simulator detects the removal of each safety rule.
+#
+#   simulation/rule-removals/run.sh [RULE...]    # RULE is a patch name; default: all patches
+#
+# Applies each patch to a temporary copy of the files that it names, compiles them, and puts them
+# first on the class path. Then runs the scripted scenarios and the random seeds. Exits with 1 if a
+# patch does not apply, if the unpatched code fails, or if a removal passes both.
+#
+#   SEEDS             the seeds per rule (default 1-200)
+#   FAULTS            fault types that every seed includes (default RESIZE)
+#   OUTPUT_DIRECTORY  receives the logs (default simulation/target/rule-removals)
+#   TEST_CLASSPATH    a compiled simulator with JUnit's console launcher, which skips the build
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+source bin/find-jdk.sh
+
+output_directory=${OUTPUT_DIRECTORY:-simulation/target/rule-removals}
+scratch_directory=$(mktemp -d)
+trap 'rm -rf "$scratch_directory"' EXIT
+mkdir -p "$output_directory"
+
+build_classpath() {
+  bin/build -q -pl simulation -am test-compile dependency:build-classpath \
+    -Dmdep.outputFile=target/classpath.txt >&2
+  echo "simulation/target/test-classes:$(<simulation/target/classpath.txt)"
+}
+
+compile_patch() {
+  local patch_file=simulation/rule-removals/$1.patch source_files
+  mapfile -t source_files < <(sed -n 's|^+++ b/||p' "$patch_file")
+  cp --parents "${source_files[@]}" "$scratch_directory/$1"
+  patch --silent --force --strip=1 --directory="$scratch_directory/$1" <"$patch_file"
+  "$JAVA_HOME/bin/javac" -proc:none -cp "$classpath" -d "$scratch_directory/$1/classes" \
+    "${source_files[@]/#/$scratch_directory/$1/}"
+}
+
+# Writes the log $2 of rule $1. The other arguments select the tests.
+run_tests() {
+  "$JAVA_HOME/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
+    -cp "$scratch_directory/$1/classes:$classpath" \
+    -Dsimulation.seeds="${SEEDS:-1-200}" -Dsimulation.faults="${FAULTS-RESIZE}" \
+    -Djunit.jupiter.execution.parallel.enabled=true \
+    -Djunit.jupiter.execution.parallel.mode.default=concurrent \
+    org.junit.platform.console.ConsoleLauncher execute --disable-ansi-colors --details=summary \
+    --fail-if-no-tests "${@:3}" >"$output_directory/$1-$2.log" 2>&1
+}
+
+# Returns 0 if all scenarios and seeds pass.
+run_simulator() {
+  local status=0
+  run_tests "$1" scenarios --select-package=io.tierflow.simulation \
+    --include-classname='.*\.(Failover|Durability|TopologyChange|SlotMove|HandoffRule)Test' ||
+    status=1
+  run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest || status=1
+  return $status
+}
+
+print_failures() {
+  local seeds_log=$output_directory/$1-seeds.log
+  echo "$1: $(grep -Eo '[0-9]+ of [0-9]+ seeds passed' "$seeds_log")"
+  sed -En 's/^(Seed [0-9]+ failed)/  \1/p' "$seeds_log" | sort -k2,2n | sed -n 1p | cut -c1-200
+  sed -En "s/.*className = '.*\.(\w+)', methodName = '(\w+)'.*/  \1.\2/p" \
+    "$output_directory/$1-scenarios.log" | sort -u
+}
+
+classpath=${TEST_CLASSPATH:-$(build_classpath)}
+rules=("$@")
+if (($# == 0)); then
+  mapfile -t rules < <(basename -s .patch simulation/rule-removals/*.patch)
+fi
+for rule in "${rules[@]}"; do
+  mkdir "$scratch_directory/$rule"
+  compile_patch "$rule"
+done
+
+if ! run_simulator unpatched; then
+  print_failures unpatched
+  exit 1
+fi
+exit_status=0
+for rule in "${rules[@]}"; do
+  if run_simulator "$rule"; then
+    echo "$rule: NOT DETECTED"
+    exit_status=1
+  else
+    print_failures "$rule"
+  fi
+done
+exit $exit_status
