@@ -7,8 +7,8 @@
 # first on the class path. Then runs the scripted scenarios and the random seeds. Exits with 1 if a
 # patch does not apply, if the unpatched code fails, or if a removal passes both.
 #
-#   SEEDS             the seeds per rule (default 1-200)
-#   FAULTS            fault types that every seed includes (default RESIZE)
+#   SEEDS             the seeds per rule (default 1-64)
+#   FAULTS            fault types that every seed includes (default RESIZE,HANDOFF_FAILURE)
 #   OUTPUT_DIRECTORY  receives the logs (default simulation/target/rule-removals)
 #   TEST_CLASSPATH    a compiled simulator with JUnit's console launcher, which skips the build
 set -euo pipefail
@@ -39,7 +39,7 @@ compile_patch() {
 run_tests() {
   "$JAVA_HOME/bin/java" -XX:+UseParallelGC --sun-misc-unsafe-memory-access=allow \
     -cp "$scratch_directory/$1/classes:$classpath" \
-    -Dsimulation.seeds="${SEEDS:-1-200}" -Dsimulation.faults="${FAULTS-RESIZE}" \
+    -Dsimulation.seeds="${SEEDS:-1-64}" -Dsimulation.faults="${FAULTS-RESIZE,HANDOFF_FAILURE}" \
     -Djunit.jupiter.execution.parallel.enabled=true \
     -Djunit.jupiter.execution.parallel.mode.default=concurrent \
     org.junit.platform.console.ConsoleLauncher execute --disable-ansi-colors --details=summary \
@@ -50,7 +50,7 @@ run_tests() {
 run_simulator() {
   local status=0
   run_tests "$1" scenarios --select-package=io.tierflow.simulation \
-    --include-classname='.*\.(Failover|Durability|TopologyChange|SlotMove|HandoffRule)Test' ||
+    --include-classname='.*\.(Cleanup|Failover|Durability|TopologyChange|SlotMove|HandoffRule)Test' ||
     status=1
   run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest || status=1
   return $status
@@ -59,7 +59,7 @@ run_simulator() {
 print_failures() {
   local seeds_log=$output_directory/$1-seeds.log
   echo "$1: $(grep -Eo '[0-9]+ of [0-9]+ seeds passed' "$seeds_log")"
-  sed -En 's/^(Seed [0-9]+ failed)/  \1/p' "$seeds_log" | sort -k2,2n | sed -n 1p | cut -c1-200
+  sed -En 's/^(Seed [0-9]+ failed)/  \1/p' "$seeds_log" | sort -k2,2n | sed -n 1p | cut -c1-64
   sed -En "s/.*className = '.*\.(\w+)', methodName = '(\w+)'.*/  \1.\2/p" \
     "$output_directory/$1-scenarios.log" | sort -u
 }

@@ -1,17 +1,20 @@
 package io.tierflow.simulation;
 
-import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierflow.gateway.core.JobReceiver;
 import io.tierflow.gateway.core.JobSelection;
-import io.tierflow.simulation.invariant.Violation;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.TrafficMeter.Purpose;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
+import io.tierflow.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +24,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tierflow.simulation.TrafficMeter.Purpose;
 
 /**
  * Prints the traffic of a cluster that gets no requests. The system properties simulation.nodes and

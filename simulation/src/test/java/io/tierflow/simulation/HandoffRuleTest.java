@@ -1,8 +1,12 @@
 package io.tierflow.simulation;
 
-import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import static io.tierflow.simulation.SlotMoveScenario.LAST_CHUNK;
+import static io.tierflow.simulation.SlotMoveScenario.SOURCE_ID;
+import static io.tierflow.simulation.SlotMoveScenario.TARGET_ID;
+import static io.tierflow.simulation.SlotMoveScenario.requireOk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import io.tierflow.simulation.workload.Commands;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Envelope;
@@ -10,22 +14,18 @@ import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import static io.tierflow.simulation.SlotMoveScenario.LAST_CHUNK;
-import static io.tierflow.simulation.SlotMoveScenario.SOURCE_ID;
-import static io.tierflow.simulation.SlotMoveScenario.TARGET_ID;
-import static io.tierflow.simulation.SlotMoveScenario.requireOk;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
 
 /** Each test creates the situation in which a client depends on one rule of the slot handoff. */
 class HandoffRuleTest {
@@ -130,7 +130,7 @@ class HandoffRuleTest {
   void timeOfAMovedSlotDoesNotGoBackWithTheClocks() {
     String id = move.createId(true);
     long firstKey = move.createRegister(id).getInstanceKey();
-    scenario.cluster.setAllClockSkews(Duration.ofSeconds(-60));
+    scenario.cluster.getMachines().forEach(machine -> machine.getClock().setSkewMillis(-60_000));
     move.resizeUntil(CHUNK);
     move.completeMoveAndVerify();
 

@@ -1,12 +1,12 @@
 package io.tierflow.simulation;
 
-import io.tierflow.protocol.schema.ControlRequest.ResizeAction;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import io.tierflow.simulation.workload.Commands;
 import io.tierflow.gateway.core.CallResult;
-import io.tierflow.simulation.invariant.Violation;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlRequest.ResizeAction;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.InstanceView;
@@ -16,7 +16,9 @@ import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.invariant.Violation;
 import io.tierflow.simulation.workload.ClusterClient;
+import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +26,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A resize from one partition to two, with clients whose state is in the slots of the first move.

@@ -1,12 +1,11 @@
 package io.tierflow.simulation;
 
-import io.tierflow.runtime.testing.SimulatedProcess.Termination;
-import com.google.protobuf.Parser;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.ParameterizedTest;
+import static io.tierflow.simulation.SlotMoveScenario.SOURCE_ID;
+import static io.tierflow.simulation.SlotMoveScenario.TARGET_ID;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.MoveReport;
@@ -14,14 +13,16 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
 import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.workload.Workload.CaseType;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import static io.tierflow.simulation.SlotMoveScenario.SOURCE_ID;
-import static io.tierflow.simulation.SlotMoveScenario.TARGET_ID;
-import io.tierflow.simulation.workload.Workload.CaseType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Kills each leader at each step of one move. Meanwhile the moving slots receive writes, reads,

@@ -1,11 +1,12 @@
 package io.tierflow.simulation;
 
-import java.util.stream.LongStream;
-import java.util.LongSummaryStatistics;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
+
 /** Counts the messages between nodes, and their serialized bytes, by purpose and by node. */
 final class TrafficMeter implements ClusterObserver {
   enum Purpose {
@@ -52,7 +53,8 @@ final class TrafficMeter implements ClusterObserver {
     for (Purpose purpose : Purpose.values()) {
       LongSummaryStatistics messages =
           LongStream.of(messageCounts[purpose.ordinal()]).summaryStatistics();
-      LongSummaryStatistics bytes = LongStream.of(byteCounts[purpose.ordinal()]).summaryStatistics();
+      LongSummaryStatistics bytes =
+          LongStream.of(byteCounts[purpose.ordinal()]).summaryStatistics();
       double seconds = duration.toMillis() / 1_000.0;
       System.out.printf(
           Locale.ROOT,

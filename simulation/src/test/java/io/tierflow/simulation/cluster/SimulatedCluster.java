@@ -14,6 +14,7 @@ import io.tierflow.simulation.invariant.PartitionTimeInvariant;
 import io.tierflow.simulation.invariant.ReplicaAgreementInvariant;
 import io.tierflow.simulation.invariant.SingleLeaderInvariant;
 import io.tierflow.simulation.invariant.SlotOwnershipInvariant;
+import io.tierflow.simulation.invariant.SlotTransferInvariant;
 import io.tierflow.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ public final class SimulatedCluster {
             new LeaderRecordInvariant(),
             new ReplicaAgreementInvariant(),
             new SlotOwnershipInvariant(),
+            new SlotTransferInvariant(),
             new PartitionTimeInvariant(scheduler)));
     for (int index = 0; index < settings.nodeCount(); index++) {
       addMachine();
