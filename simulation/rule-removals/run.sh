@@ -50,7 +50,7 @@ run_tests() {
 run_simulator() {
   local status=0
   run_tests "$1" scenarios --select-package=io.tierflow.simulation \
-    --include-classname='.*\.(Cleanup|Failover|Durability|TopologyChange|SlotMove|HandoffRule)Test' ||
+    --include-classname='.*\.(Cleanup|Failover|Recovery|Durability|TopologyChange|SlotMove|HandoffRule)Test' ||
     status=1
   run_tests "$1" seeds --select-class=io.tierflow.simulation.RandomSimulationTest || status=1
   return $status
@@ -59,7 +59,7 @@ run_simulator() {
 print_failures() {
   local seeds_log=$output_directory/$1-seeds.log
   echo "$1: $(grep -Eo '[0-9]+ of [0-9]+ seeds passed' "$seeds_log")"
-  sed -En 's/^(Seed [0-9]+ failed)/  \1/p' "$seeds_log" | sort -k2,2n | sed -n 1p | cut -c1-64
+  sed -En 's/^(Seed [0-9]+ failed)/  \1/p' "$seeds_log" | sort -k2,2n | sed -n 1p | cut -c1-200
   sed -En "s/.*className = '.*\.(\w+)', methodName = '(\w+)'.*/  \1.\2/p" \
     "$output_directory/$1-scenarios.log" | sort -u
 }

@@ -1,0 +1,186 @@
+package io.tierflow.simulation;
+
+import java.util.stream.LongStream;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.JobReceiver;
+import io.tierflow.gateway.core.JobSelection;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.workload.Commands;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interrupted engine starts, stale deadlines, one-sided suspicion and repeated snapshots. */
+class RecoveryTest {
+  private static final int PARTITION_ID = 1;
+
+  /** Collects the jobs of one stream or poll. */
+  private record JobCollector(List<LeasedJob> jobs) implements JobReceiver {
+    @Override
+    public void onJobs(List<LeasedJob> received) {
+      jobs.addAll(received);
+    }
+
+    @Override
+    public void onStreamClosed() {
+      throw new AssertionError("The job stream was closed");
+    }
+  }
+
+  @Test
+  void leaderThatIsDeposedDuringItsEngineStartRunsNoEngine() {
+    Scenario scenario = new Scenario(1, 3, 1).startLoad(10);
+    int interruptedStartCount = 0;
+    for (int delayMicros = 0; delayMicros <= 3_000; delayMicros += 250) {
+      Machine oldLeader = scenario.getLeader(PARTITION_ID);
+      oldLeader.getNode().process().setPaused(true);
+      scenario.scheduler.waitUntil(
+          "a successor",
+          () -> scenario.cluster.findLeader(PARTITION_ID) != oldLeader.getNode(),
+          Scenario.TIMEOUT);
+      RunningNode successor = scenario.getLeader(PARTITION_ID).getNode();
+      scenario.scheduler.runFor(Duration.ofNanos(delayMicros * 1_000L));
+      interruptedStartCount += successor.core().getEngineStatuses().isEmpty() ? 1 : 0;
+      successor.process().setDiskStalled(true);
+      oldLeader.getNode().process().setPaused(false);
+      scenario.runForMillis(1_500);
+      successor.process().setDiskStalled(false);
+      scenario.waitForRecord();
+    }
+
+    scenario.finishAndVerify();
+    assertThat(interruptedStartCount).isBetween(2, 12);
+  }
+
+  @Test
+  void leaderWithAStalledDiskDoesNotExpireALeaseThatItsSuccessorExtended() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    List<LeasedJob> jobs = openJobStream(gateway, 2_000);
+    createJob(scenario, gateway);
+    Request.Builder extension = Request.newBuilder();
+    extension
+        .getUpdateJobBuilder()
+        .setJobKey(scenario.waitForResult(jobs).getLease().getJobKey())
+        .setTimeoutMillis(60_000);
+
+    leader.getNode().process().setDiskStalled(true);
+    scenario.cluster.waitUntil(
+        "a successor", () -> scenario.getLeader(PARTITION_ID) != leader, Scenario.TIMEOUT);
+    assertThat(scenario.callGateway(gateway, extension).outcome()).isEqualTo(Outcome.OK);
+    scenario.runForMillis(4_000);
+    leader.getNode().process().setDiskStalled(false);
+    scenario.runForMillis(20_000);
+
+    assertThat(jobs).hasSize(1);
+    scenario.runForMillis(40_000);
+    assertThat(jobs).hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void jobStreamRegistersAgainAfterAOneWayCutAndAFastRestart(boolean leaderHearsNothing) {
+    Scenario scenario = new Scenario(1, 4, 1);
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine gateway =
+        scenario.cluster.getMachines().stream()
+            .filter(machine -> machine.getNode().findReplica(PARTITION_ID) == null)
+            .findFirst()
+            .orElseThrow();
+    List<LeasedJob> jobs = openJobStream(gateway, 3_600_000);
+    scenario.runForMillis(1_000);
+
+    Machine sender = leaderHearsNothing ? gateway : leader;
+    Machine receiver = leaderHearsNothing ? leader : gateway;
+    scenario.network.setLinkCut(sender.getNodeId(), receiver.getNodeId(), true);
+    createJob(scenario, leader);
+    scenario.runForMillis(5_000);
+    createJob(scenario, leader);
+    scenario.network.healLinks();
+    scenario.cluster.waitUntil("two jobs", () -> jobs.size() == 2, Scenario.CATCH_UP_LIMIT);
+
+    leader.stop(Termination.POWER_LOSS);
+    leader.start();
+    createJob(scenario, gateway);
+    scenario.cluster.waitUntil("the third job", () -> jobs.size() == 3, Scenario.CATCH_UP_LIMIT);
+  }
+
+  @Test
+  void followerCatchesUpFromARepeatedSnapshotAtTheStartOfTheLeadersLog() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    Machine follower = scenario.getFollowers(PARTITION_ID).getFirst();
+    Machine gateway = scenario.getLeader(PARTITION_ID);
+    long idleKey = createRegister(scenario, true);
+    long busyKey = createRegister(scenario, false);
+    follower.stop(Termination.KILL);
+    scenario.writeRegister(gateway, idleKey, 1);
+    // The groups share one log, so the other partition's writes compact this one up to its end.
+    for (int value = 0; value < 2_000; value++) {
+      scenario.startCall(gateway, Commands.setVariable(busyKey, "x".repeat(900), value));
+      scenario.scheduler.runFor(Duration.ofMillis(1));
+    }
+    List<Envelope> messages = new ArrayList<>();
+    scenario.network.addFilter((_, toNodeId, envelope) -> {
+      if (toNodeId == follower.getNodeId() && envelope.getRaft().getGroupId() == PARTITION_ID) {
+        messages.add(envelope);
+      }
+      return SimulatedNetwork.Filter.PASS;
+    });
+
+    follower.start();
+    scenario.waitForConvergence();
+    scenario.writeRegister(gateway, idleKey, 2);
+    List<Envelope> chunks =
+        messages.stream().filter(envelope -> envelope.getRaft().hasSnapshotChunk()).toList();
+    chunks.forEach(chunk -> scenario.deliverMessage(gateway, follower, chunk));
+    scenario.writeRegister(gateway, idleKey, 3);
+    scenario.finishAndVerify();
+
+    // The leader probes at the start of its log before it sends a snapshot.
+    long logStartIndex =
+        messages.subList(0, messages.indexOf(chunks.getFirst())).stream()
+            .filter(envelope -> envelope.getRaft().hasAppend())
+            .mapToLong(envelope -> envelope.getRaft().getAppend().getPreviousIndex())
+            .min()
+            .orElseThrow();
+    assertThat(chunks.getFirst().getRaft().getSnapshotChunk().getState().getIndex())
+        .isEqualTo(logStartIndex);
+  }
+
+  private static long createRegister(Scenario scenario, boolean isInFirstPartition) {
+    return LongStream.generate(scenario::createRegister)
+        .filter(key -> Keys.getSlot(key) < Slots.COUNT / 2 == isInFirstPartition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static List<LeasedJob> openJobStream(Machine gateway, long jobTimeoutMillis) {
+    JobCollector collector = new JobCollector(new ArrayList<>());
+    JobSelection selection = new JobSelection("work", jobTimeoutMillis, List.of());
+    RunningNode node = gateway.getNode();
+    node.loop().execute(() -> node.core().getGateway().openJobStream(selection, collector));
+    return collector.jobs();
+  }
+
+  private static void createJob(Scenario scenario, Machine gateway) {
+    RunningNode node = gateway.getNode();
+    Request request = Commands.createInstance("jobs", Commands.createVariables("")).build();
+    List<CallResult> results = new ArrayList<>();
+    node.loop().execute(() -> node.core().getGateway().submit(request, 20_000, null, results::add));
+    assertThat(scenario.waitForResult(results).outcome()).isEqualTo(Outcome.OK);
+  }
+}
