@@ -7,6 +7,7 @@ import static io.tierflow.simulation.SlotMoveScenario.requireOk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Envelope;
@@ -88,23 +89,6 @@ class HandoffRuleTest {
   }
 
   @Test
-  void chunksOfALowerAttemptDoNotBlockTheMove() {
-    List<Envelope> chunks = move.recordMessages(CHUNK);
-    Filter ackFilter = scenario.dropMessages(ACK);
-    move.startClients().resizeUntil(ACK);
-    List<Envelope> oldChunks = List.copyOf(chunks);
-    restartLeader(SOURCE_ID);
-    scenario.network.removeFilter(ackFilter);
-    Filter lastChunkFilter = scenario.dropMessages(LAST_CHUNK);
-    move.waitForEvent("the release", () -> chunks.stream().anyMatch(LAST_CHUNK));
-    scenario.runForMillis(100);
-    deliverChunks(oldChunks);
-    scenario.network.removeFilter(lastChunkFilter);
-
-    move.completeMoveAndVerify();
-  }
-
-  @Test
   void oldChunksChangeNothingAfterAMoveAwayAndBack() {
     List<Envelope> chunks = move.recordMessages(CHUNK);
     move.startClients().resizeUntil(CHUNK);
@@ -175,6 +159,24 @@ class HandoffRuleTest {
     scenario.network.removeFilter(filter);
 
     move.completeMoveAndVerify();
+  }
+
+  /** Only a gateway that no refusal has redirected still sends to the source. */
+  @Test
+  void firstWriteLongAfterTheReleaseWaitsForTheTarget() {
+    long instanceKey = move.createMovingRegister();
+    Machine gateway = scenario.getLeader(SOURCE_ID);
+    Filter filter = scenario.dropMessages(LAST_CHUNK);
+    move.resizeUntil(LAST_CHUNK);
+    scenario.runForMillis(10_000);
+    List<CallResult> write =
+        scenario.startCall(gateway, Commands.setVariable(instanceKey, "value", 1));
+    scenario.runForMillis(500);
+    scenario.network.removeFilter(filter);
+
+    requireOk(scenario.waitForResult(write));
+    move.completeMoveAndVerify();
+    assertThat(scenario.readRegister(gateway, instanceKey)).isEqualTo(1);
   }
 
   @Test

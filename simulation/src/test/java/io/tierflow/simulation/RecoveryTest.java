@@ -1,6 +1,7 @@
 package io.tierflow.simulation;
 
-import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.JobReceiver;
 import io.tierflow.gateway.core.JobSelection;
@@ -11,15 +12,15 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.tierflow.runtime.testing.SimulatedProcess.Termination;
-import io.tierflow.simulation.workload.Commands;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -128,6 +129,7 @@ class RecoveryTest {
     long busyKey = createRegister(scenario, false);
     follower.stop(Termination.KILL);
     scenario.writeRegister(gateway, idleKey, 1);
+    scenario.runForMillis(15_000);
     // The groups share one log, so the other partition's writes compact this one up to its end.
     for (int value = 0; value < 2_000; value++) {
       scenario.startCall(gateway, Commands.setVariable(busyKey, "x".repeat(900), value));
