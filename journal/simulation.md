@@ -20,6 +20,13 @@ nothing ran the real modules together.
 Measured on a shared 32-core machine with a load average of 20 to 90: a seed simulates about 38 s in
 120,000 events, and 10 threads ran 8.5 to 10 seeds a second.
 
+## Seeds passed
+
+| Commit | Seeds | Simulated time | Note |
+| --- | --- | --- | --- |
+| fc3b754 | 1 to 7,000 | 73 hours | Before the fix of bug 6, time leaps and messages without a key |
+| f11e751 | 7,001 to 10,000 | 31 hours | |
+
 ## Bugs found
 
 Each has a scripted test. The tests of 3 to 6 were also run against the unfixed code, and failed.
@@ -49,7 +56,8 @@ group still passes through two voters. A second failure in that window stops it.
 - "A cluster is initialised once" is too strong at metadata index 1. If the creator loses its disk before
   any other node has joined, it rightly creates another cluster.
 - One step of the clocks does not empty the stores. A purge that finds the watermark behind doubles its
-  delay, so the check steps them repeatedly.
+  delay, so the check steps them repeatedly. It must also correct the wrong clock first: with one voter
+  broken no two clocks agree, and partition time rightly ignores the step.
 
 ## Can it fail?
 
