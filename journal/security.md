@@ -55,6 +55,18 @@ with the load average of the 32-core machine in parentheses. All runs had 0 viol
 **These runs do not resolve the cost.** Other work shared the machine, and CPU per message falls as the machine gets busier, presumably because
 a delayed node forms larger batches. That effect is larger than TLS. Runs at nearly equal load (577 and 580; 436 and 457) differ by 0 to 5%.
 
+Running a plaintext and a BoringSSL cluster at the same time gives both the same disturbance. At `--scale 0.1 --warm-up 30s --duration 30s`,
+with a load average of 80 to 110:
+
+| Round | Plaintext | TLS and tokens | Difference |
+| --- | --- | --- | --- |
+| 1 | 743 | 798 | +7.4% |
+| 2 | 609 | 666 | +9.3% |
+| 3 | 740 | 771 | +4.2% |
+
+So TLS adds 4 to 9% at this load, where batches are small and the JIT compiler is still active. One such pair at scale 0.3 gave 475 and 477,
+but the machine could not sustain that load, so it proves little. The measurement should be repeated on idle machines.
+
 ## Metrics on the hot path
 
 Recording one request in Micrometer, a timer with 18 buckets and a counter, takes about 170 ns and allocates nothing (measured in a loop that
