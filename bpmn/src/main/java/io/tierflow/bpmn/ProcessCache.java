@@ -18,6 +18,7 @@ public final class ProcessCache {
   private final long maxContentBytes;
   private final Map<ByteBuffer, CachedResource> resources = new LinkedHashMap<>(16, 0.75f, true);
   private long contentBytes;
+  private boolean skipsValidation;
 
   public ProcessCache() {
     this(DEFAULT_MAX_CONTENT_BYTES);
@@ -27,12 +28,19 @@ public final class ProcessCache {
     this.maxContentBytes = maxContentBytes;
   }
 
+  /** Returns a cache for models that ship with the product, which need no validation. */
+  public static ProcessCache createTrusting() {
+    ProcessCache cache = new ProcessCache();
+    cache.skipsValidation = true;
+    return cache;
+  }
+
   /**
    * Returns the result of {@link BpmnCompiler#compile}. Concurrent callers compile a resource once.
    */
   public List<ExecutableProcess> getOrCompile(String resourceName, byte[] content)
       throws InvalidModelException {
-    return getProcesses(resourceName, content, true);
+    return getProcesses(resourceName, content, !skipsValidation);
   }
 
   /**

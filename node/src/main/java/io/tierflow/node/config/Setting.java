@@ -33,7 +33,8 @@ public enum Setting {
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
   BATCH_INTERVAL(
       "TIME", "2ms", "The shortest time between two batches. An idle node does not wait."),
-  WARM_UP("TIME", "5s", "The synthetic load that a restarted node runs before it reports ready."),
+  WARM_UP(
+      "TIME", "12s", "The limit of the synthetic load that precedes a restarted node's readiness."),
   REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
   MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
   SNAPSHOT_RATE("SIZE", "64MiB", "Bytes per second of all snapshots that this node sends."),

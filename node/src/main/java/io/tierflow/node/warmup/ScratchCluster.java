@@ -69,7 +69,7 @@ final class ScratchCluster implements AutoCloseable {
   private final ExecutorService logWriter = createPool(1);
   private final ExecutorService stateWriter = createPool(1);
   private final ExecutorService sharedPool = createPool(4);
-  private final ProcessCache processes = new ProcessCache();
+  private final ProcessCache processes = ProcessCache.createTrusting();
   private final List<DataDirectory> directories = new ArrayList<>();
   private final List<NodeCore> cores = new ArrayList<>();
   private @Nullable ClientServer clientServer;

@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 
 /** Closed-loop clients and workers for warm-up.bpmn. All of them run on one thread. */
 final class SyntheticLoad implements AutoCloseable {
-  private static final int CONCURRENT_INSTANCES = 96;
+  private static final int CONCURRENT_INSTANCES = 256;
   private static final int MESSAGES_PER_INSTANCE = 12;
   private static final int WORKER_COUNT = 8;
 

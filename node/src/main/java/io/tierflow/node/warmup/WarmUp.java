@@ -36,6 +36,10 @@ public final class WarmUp {
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final double BUSY_UTILIZATION = 0.5;
   private static final int MAX_PRECOMPILED_RESOURCES = 64;
+  private static final long HANDOVER_CALL_COUNT = 12_000;
+
+  /** Several times the 5,000 invocations at which the JVM selects a method for C2. */
+  private static final long FINAL_CALL_COUNT = 40_000;
 
   private final EventLoop loop;
   private final NodeCore core;
@@ -128,13 +132,20 @@ public final class WarmUp {
     try (ScratchCluster cluster = new ScratchCluster()) {
       try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret())) {
         load.start();
-        long handoverNanos = (endNanos - System.nanoTime()) * 2 / 3;
-        if (!cancelled.await(handoverNanos, NANOSECONDS)) {
-          cluster.handOverLeaderships();
-          cancelled.await(endNanos - System.nanoTime(), NANOSECONDS);
-        }
+        waitUntilCallCount(load, HANDOVER_CALL_COUNT, endNanos, cancelled);
+        cluster.handOverLeaderships();
+        waitUntilCallCount(load, FINAL_CALL_COUNT, endNanos, cancelled);
         return load.getCallCount();
       }
+    }
+  }
+
+  private static void waitUntilCallCount(
+      SyntheticLoad load, long callCount, long endNanos, CountDownLatch cancelled)
+      throws InterruptedException {
+    boolean isCancelled = false;
+    while (!isCancelled && load.getCallCount() < callCount && System.nanoTime() - endNanos < 0) {
+      isCancelled = cancelled.await(COLD_POLL_NANOS, NANOSECONDS);
     }
   }
 
