@@ -56,8 +56,8 @@
 # The shortest time between two batches. An idle node does not wait. (TIME)
 #batch-interval: 2ms
 
-# The synthetic load that a restarted node runs before it reports ready. (TIME)
-#warm-up: 5s
+# The limit of the synthetic load that precedes a restarted node's readiness. (TIME)
+#warm-up: 12s
 
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m

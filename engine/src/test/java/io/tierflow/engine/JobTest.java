@@ -96,6 +96,16 @@ class JobTest extends EngineFixture {
   }
 
   @Test
+  void suspendedDemandGetsNoJobsUntilItIsRefreshed() {
+    client.sendDemand(GATEWAY, 1, TestClient.createSubscription("work", 2));
+    cluster.partitions.forEach(partition -> partition.engine.suspendJobDemand(GATEWAY.nodeId()));
+    client.createInstance(PROCESS, "k", "");
+    assertThat(client.takePushedJobs()).isEmpty();
+    client.sendDemand(GATEWAY, 1, TestClient.createSubscription("work", 2));
+    assertThat(client.takePushedJobs()).hasSize(1);
+  }
+
+  @Test
   void newTermHonorsAndOffersALeaseAndAReturnEndsIt() {
     client.createInstance(PROCESS, "k", "");
     Lease lease = client.activateJob("work").getLease();

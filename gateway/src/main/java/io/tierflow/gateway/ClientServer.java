@@ -34,6 +34,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 
 /** The gRPC and HTTP listeners of a gateway. */
 public final class ClientServer {
@@ -52,6 +54,17 @@ public final class ClientServer {
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long SHUTDOWN_POLL_MILLIS = 5;
   private static final long LAST_ANSWERS_MILLIS = 200;
+
+  /**
+   * Writes a stack trace on the I/O thread for each answer to a client that has gone. The field
+   * keeps the logger, and so its level, from being collected.
+   */
+  private static final Logger STREAM_ERROR_LOG =
+      Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+  static {
+    STREAM_ERROR_LOG.setLevel(Level.SEVERE);
+  }
 
   private final EventLoopGroup ioThreads;
   private final CoreBridge bridge;

@@ -1,0 +1,56 @@
+package io.tierflow.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Node 0 is the preferred leader of all groups, and has just restarted. */
+class LeadershipReturnTest {
+  private static final int GROUP_COUNT = 4;
+
+  private final TestCluster cluster = new TestCluster(1, TestCluster.SETTINGS, 3, 3, GROUP_COUNT);
+  private final TestNode node = cluster.getNode(0);
+
+  LeadershipReturnTest() {
+    cluster.waitUntil("node 0 leads all groups", () -> countLeaderships() == GROUP_COUNT);
+    cluster.runForMillis(500);
+    node.restart();
+    setCapacity(Capacity.COLD);
+    cluster.runForMillis(10_000);
+  }
+
+  @Test
+  void coldNodeGetsNoLeadershipAndThenOneAtATime() {
+    assertThat(countLeaderships()).isZero();
+    setCapacity(Capacity.SPARE);
+    for (int count = 1; count <= GROUP_COUNT; count++) {
+      int expectedCount = count;
+      cluster.waitUntil("the next transfer", () -> countLeaderships() >= expectedCount);
+      cluster.runForMillis(100);
+      assertThat(countLeaderships()).isEqualTo(expectedCount);
+    }
+  }
+
+  @Test
+  void busyNodeGetsItsLeadershipsSlowly() {
+    setCapacity(Capacity.BUSY);
+    cluster.runForMillis(5_000);
+    assertThat(countLeaderships()).isEqualTo(1);
+    cluster.waitUntil("node 0 leads all groups", () -> countLeaderships() == GROUP_COUNT);
+  }
+
+  @Test
+  void coldNodeStillKeepsTheQuorum() {
+    cluster.getNode(1).kill();
+    cluster.waitForWrites();
+    assertThat(cluster.findLeader()).isNotNull();
+  }
+
+  private void setCapacity(Capacity capacity) {
+    node.execute(() -> node.host.setCapacity(capacity));
+  }
+
+  private long countLeaderships() {
+    return node.host.getStatuses().stream().filter(status -> status.role() == Role.LEADER).count();
+  }
+}
