@@ -30,14 +30,14 @@ import org.junit.jupiter.api.Test;
  * simulation.partitions set its size. See journal/scale-limits.md.
  */
 class BackgroundTrafficTest {
-  private static final int NODE_COUNT = Integer.getInteger("simulation.nodes", 48);
+  private static final int MACHINE_COUNT = Integer.getInteger("simulation.nodes", 48);
   private static final int PARTITION_COUNT = Integer.getInteger("simulation.partitions", 64);
   private static final Duration WINDOW = Duration.ofSeconds(4);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(scheduler, ClusterSettings.createDefault(NODE_COUNT, PARTITION_COUNT));
+      new SimulatedCluster(scheduler, ClusterSettings.createDefault(MACHINE_COUNT, PARTITION_COUNT));
 
   @Test
   void measuresIdleClusterLossOfATenthAndAttachedWorkers() {
@@ -61,7 +61,7 @@ class BackgroundTrafficTest {
   }
 
   private TrafficMeter measureTraffic(String phase, Runnable firstStep) {
-    TrafficMeter meter = new TrafficMeter(NODE_COUNT);
+    TrafficMeter meter = new TrafficMeter(MACHINE_COUNT);
     long startNanos = scheduler.getNowNanos();
     cluster.addObserver(meter);
     firstStep.run();
@@ -80,7 +80,7 @@ class BackgroundTrafficTest {
             .collect(Collectors.toCollection(ArrayList::new));
     Collections.shuffle(candidateIds, scheduler.getRandom());
     candidateIds.addFirst(cluster.findLeader(Scenario.CONTROL_GROUP_ID).getNodeId());
-    return new TreeSet<>(candidateIds.subList(0, Math.ceilDiv(NODE_COUNT, 10)));
+    return new TreeSet<>(candidateIds.subList(0, Math.ceilDiv(MACHINE_COUNT, 10)));
   }
 
   private void loseNodes(Set<Integer> lostNodeIds) {
@@ -90,7 +90,7 @@ class BackgroundTrafficTest {
     Duration catchUpTime = waitForLeaders(lostNodeIds);
     System.out.printf(
         "%d nodes, %d lost: %d partitions have no quorum; every node knows the others' leaders after %d ms%n",
-        NODE_COUNT, lostNodeIds.size(), groupCountWithoutQuorum, catchUpTime.toMillis());
+        MACHINE_COUNT, lostNodeIds.size(), groupCountWithoutQuorum, catchUpTime.toMillis());
     assertThat(catchUpTime).isLessThan(Scenario.CATCH_UP_LIMIT);
   }
 

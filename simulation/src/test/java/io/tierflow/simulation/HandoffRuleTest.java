@@ -61,6 +61,21 @@ class HandoffRuleTest {
   }
 
   @Test
+  void sourceAndThenTargetFailAtTheChangeOfOwner() {
+    Filter filter = scenario.dropMessages(LAST_CHUNK);
+    move.startClients().resizeUntil(LAST_CHUNK);
+    restartLeader(SOURCE_ID);
+    scenario.runForMillis(500);
+    List<Envelope> lastAcks =
+        move.recordMessages(envelope -> envelope.getHandoff().getAck().getFinished());
+    scenario.network.removeFilter(filter);
+    move.waitForEvent("the acquisition", () -> !lastAcks.isEmpty());
+    restartLeader(TARGET_ID);
+
+    move.completeMoveAndVerify();
+  }
+
+  @Test
   void lostChunkIsNotSkipped() {
     Filter filter =
         scenario.dropMessages(envelope -> envelope.getHandoff().getChunk().getSequence() == 1);
