@@ -37,7 +37,8 @@ class BackgroundTrafficTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedCluster cluster =
-      new SimulatedCluster(scheduler, ClusterSettings.createDefault(MACHINE_COUNT, PARTITION_COUNT));
+      new SimulatedCluster(
+          scheduler, ClusterSettings.createDefault(MACHINE_COUNT, PARTITION_COUNT));
 
   @Test
   void measuresIdleClusterLossOfATenthAndAttachedWorkers() {

@@ -1,7 +1,10 @@
 package io.tierflow.simulation;
 
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.testing.Scheduler;
+import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
 import io.tierflow.simulation.fault.FaultInjector;
 import io.tierflow.simulation.fault.FaultType;
@@ -28,8 +31,9 @@ final class RandomSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(RandomSimulation.class);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(120);
 
-  /** What a passed run did. */
-  record Summary(long traceHash, long eventCount, long simulatedMillis, int caseCount) {}
+  /** What a passed run did. {@code resized} is whether a resize completed at least one move. */
+  record Summary(
+      long traceHash, long eventCount, long simulatedMillis, int caseCount, boolean resized) {}
 
   private final Scheduler scheduler;
   private final RandomGenerator random;
@@ -38,6 +42,7 @@ final class RandomSimulation {
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
+  private boolean resized;
 
   private RandomSimulation(long seed, List<FaultType> requiredFaultTypes) {
     scheduler = new Scheduler(seed);
@@ -56,6 +61,13 @@ final class RandomSimulation {
             cluster,
             Collections.disjoint(faultTypes, List.of(FaultType.CLOCK_SKEW, FaultType.TIME_LEAP)));
     faults = new FaultInjector(cluster);
+    cluster.addObserver(
+        new ClusterObserver() {
+          @Override
+          public void onMetadataChanged(RunningNode node, Metadata metadata) {
+            resized |= metadata.getResize().getMovedSlotCount() > 0;
+          }
+        });
     LOG.info("Seed {}: {}, {}, {}", seed, faultTypes, caseTypes, cluster.getSettings());
   }
 
@@ -98,7 +110,8 @@ final class RandomSimulation {
         scheduler.getTraceHash(),
         scheduler.getEventCount(),
         scheduler.getNowNanos() / 1_000_000,
-        workload.getCaseCount());
+        workload.getCaseCount(),
+        resized);
   }
 
   private <T> List<T> selectSubset(T[] values, double probability) {

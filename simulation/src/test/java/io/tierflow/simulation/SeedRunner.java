@@ -41,13 +41,14 @@ final class SeedRunner {
       LongStream.of(seeds).forEach(seed -> executor.execute(() -> runSeed(seed)));
     }
     System.out.printf(
-        "%d of %d seeds passed in %d s: %d simulated seconds, %d events, %d workload cases%n",
+        "%d of %d seeds passed in %d s: %d simulated seconds, %d events, %d workload cases, %d seeds with a resize%n",
         summaries.size(),
         seeds.length,
         TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
         summaries.stream().mapToLong(Summary::simulatedMillis).sum() / 1_000,
         summaries.stream().mapToLong(Summary::eventCount).sum(),
-        summaries.stream().mapToLong(Summary::caseCount).sum());
+        summaries.stream().mapToLong(Summary::caseCount).sum(),
+        summaries.stream().filter(Summary::resized).count());
     if (!failuresBySeed.isEmpty()) {
       throw new AssertionError(
           "Failed seeds: " + failuresBySeed.keySet(), failuresBySeed.firstEntry().getValue());
