@@ -79,10 +79,7 @@ final class AdminClient implements AutoCloseable {
             && !method.equals(AdminService.GET_CLUSTER_VIEW)) {
           throw new CommandException(address + " answered " + failure.getMessage());
         }
-        failures.add(
-            status.getCause() == null
-                ? address + ": " + failure.getMessage()
-                : Throwables.getRootCause(failure).getMessage());
+        failures.add(address + ": " + Throwables.getRootCause(failure).getMessage());
         // A failed channel waits for its reconnect backoff; a new one connects at once.
         Objects.requireNonNull(channelByAddress.remove(address)).shutdownNow();
       }
