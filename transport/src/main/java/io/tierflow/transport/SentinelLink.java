@@ -54,9 +54,6 @@ final class SentinelLink {
       inbound = null;
       network.reportReset(nodeId);
       network.getLoop().schedule(REPEATED_REPORT_NANOS, () -> network.reportReset(nodeId));
-    } else if (connection.isOutbound() && sentinel != null && !sentinel.ownsSocket()) {
-      // The descriptor may already belong to another file.
-      sentinel.stop();
     }
   }
 
@@ -68,7 +65,10 @@ final class SentinelLink {
 
   /** If the thread ends without the socket, the connection stays as an ordinary idle one. */
   private void closeAfterHandoff(Sentinel receiver, Connection connection) {
-    if (receiver.ownsSocket()) {
+    if (!connection.getChannel().isOpen()) {
+      // The descriptor may already belong to another file.
+      receiver.stop();
+    } else if (receiver.ownsSocket()) {
       connection.closeChannel();
     } else if (receiver.isRunning()) {
       network.getLoop().schedule(HANDOFF_POLL_NANOS, () -> closeAfterHandoff(receiver, connection));
