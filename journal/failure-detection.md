@@ -62,3 +62,6 @@ The first replica of the target receives the leadership once it has been admitte
 within one timeout of the commit index, in applied entries, at every tick for 5 s. A failed transfer
 doubles the wait before the next. A node that restarts every 3 s never gets the leadership back
 (`ElectionTest.preferredReplicaLeadsAgainOnlyOnceItIsStable`).
+
+On real processes this was not enough: a fresh JVM keeps up as a follower long before it can lead, and
+the kernel delays the reset of a killed process. [The failover stall](failover-stall.md) has both.
