@@ -18,6 +18,9 @@ abstract class Command {
   /** The records that the last attempt read, while the command is parked. */
   List<StateOverlay.Cell> pinnedCells = List.of();
 
+  /** Positive only while the command waits behind another with its ordering key. */
+  int remainingPrefetchCount;
+
   Command(int slot, @Nullable Object orderingKey, int sizeBytes) {
     this.slot = slot;
     this.orderingKey = orderingKey;

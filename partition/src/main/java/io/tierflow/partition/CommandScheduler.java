@@ -23,6 +23,12 @@ final class CommandScheduler {
 
   private static final int COMMANDS_PER_CLOCK_READ = 8;
 
+  /** A message can miss its mailbox, then its request record, then its deduplication record. */
+  private static final int MAX_PREFETCH_COUNT = 4;
+
+  /** Behind fewer commands, a repeated prefetch costs more than the round trips that it saves. */
+  private static final int MIN_BLOCKED_FOR_REPEAT = 4;
+
   private final EventLoop loop;
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
@@ -33,6 +39,9 @@ final class CommandScheduler {
   private final BatchTrigger runTrigger;
   private final ArrayDeque<Command> newCommands = new ArrayDeque<>();
   private final ArrayDeque<Command> resumedCommands = new ArrayDeque<>();
+
+  /** Blocked commands whose prefetch has loaded, and which may miss further records. */
+  private final ArrayDeque<Command> prefetchedCommands = new ArrayDeque<>();
 
   /** The head of each queue is parked or resumed; the others wait for it. */
   private final Map<Object, ArrayDeque<Command>> blockedCommands = new HashMap<>();
@@ -67,7 +76,7 @@ final class CommandScheduler {
 
   /** Continues after the pipeline had no capacity. */
   void requestRun() {
-    if (!newCommands.isEmpty() || !resumedCommands.isEmpty()) {
+    if (!newCommands.isEmpty() || !resumedCommands.isEmpty() || !prefetchedCommands.isEmpty()) {
       runTrigger.requestRun();
     }
   }
@@ -92,11 +101,15 @@ final class CommandScheduler {
     clock.advanceTime();
     long deadlineNanos = loop.getMonotonicNanos() + MAX_RUN_NANOS;
     for (int count = 1; pipeline.ensureCapacity(); count++) {
-      Command command = resumedCommands.isEmpty() ? newCommands.poll() : resumedCommands.poll();
-      if (command == null) {
+      if (!resumedCommands.isEmpty()) {
+        runCommand(resumedCommands.remove());
+      } else if (!prefetchedCommands.isEmpty()) {
+        repeatPrefetch(prefetchedCommands.remove());
+      } else if (!newCommands.isEmpty()) {
+        runCommand(newCommands.remove());
+      } else {
         return;
       }
-      runCommand(command);
       if (count % COMMANDS_PER_CLOCK_READ == 0 && loop.getMonotonicNanos() > deadlineNanos) {
         requestRun();
         return;
@@ -109,6 +122,7 @@ final class CommandScheduler {
     ArrayDeque<Command> blocked = orderingKey == null ? null : blockedCommands.get(orderingKey);
     if (blocked != null && !command.equals(blocked.getFirst())) {
       blocked.addLast(command);
+      command.remainingPrefetchCount = MAX_PREFETCH_COUNT;
       prefetchRecords(command);
     } else if (tryExecute(command)) {
       commandCount--;
@@ -128,6 +142,7 @@ final class CommandScheduler {
 
   /** Returns false if the command was parked. */
   private boolean tryExecute(Command command) {
+    command.remainingPrefetchCount = 0;
     command.pinnedCells.forEach(StateOverlay.Cell::unpin);
     command.pinnedCells = List.of();
     if (!isExecutable(command)) {
@@ -152,10 +167,27 @@ final class CommandScheduler {
   /** Without this discarded attempt, a busy key would load one command's records per round trip. */
   private void prefetchRecords(Command command) {
     if (isExecutable(command)) {
-      OverlayTransaction transaction = createTransaction(command, () -> {});
+      OverlayTransaction transaction =
+          createTransaction(
+              command,
+              () -> {
+                prefetchedCommands.add(command);
+                runTrigger.requestRun();
+              });
       if (executeCatching(command, transaction) instanceof StateMiss) {
+        List<StateOverlay.Cell> earlierCells = command.pinnedCells;
         pinCells(command, transaction);
+        earlierCells.forEach(StateOverlay.Cell::unpin);
       }
+    }
+  }
+
+  private void repeatPrefetch(Command command) {
+    ArrayDeque<Command> blocked = blockedCommands.get(command.orderingKey);
+    if (--command.remainingPrefetchCount > 0
+        && blocked != null
+        && blocked.size() >= MIN_BLOCKED_FOR_REPEAT) {
+      prefetchRecords(command);
     }
   }
 

@@ -72,6 +72,26 @@ class EngineFencingTest {
         .doesNotHaveDuplicates();
   }
 
+  /** Each command misses the counter, and then its own record. The durations are virtual. */
+  @Test
+  void backlogOfOneKeyLoadsItsRecordsInParallel() {
+    long singleNanos = measureBacklogNanos("a", 1);
+    long backlogNanos = measureBacklogNanos("b", 500);
+    assertThat(backlogNanos).isLessThan(5 * singleNanos);
+  }
+
+  private long measureBacklogNanos(String key, int messageCount) {
+    long startNanos = fixture.scheduler.getNowNanos();
+    long callId = 0;
+    for (int i = 0; i < messageCount; i++) {
+      callId =
+          fixture.sendMessage(
+              1, 7, PublishMessage.newBuilder().setCorrelationKey(key).setMessageId(key + i));
+    }
+    assertThat(fixture.awaitResponse(callId).getKey()).isEqualTo(messageCount);
+    return fixture.scheduler.getNowNanos() - startNanos;
+  }
+
   @Test
   void refusesRequestsBeyondTheQueueLimitOnArrival() {
     for (int i = 0; i < 1000; i++) {
