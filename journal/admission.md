@@ -71,6 +71,19 @@ intact voter, who answers. The absent replica never votes or acknowledges. A rep
 is still opening must not answer at all, because it would count as a further damaged disk; its host
 drops messages until it is open (`openingReplicaDoesNotAnswerAsEmpty`).
 
+## Except for a retired group
+
+That argument assumes that a damaged disk stays damaged until it has caught up. A replica of a retired
+partition never catches up. Random seed 102442 (with `RESIZE`) restored one node from a copy made before
+a shrink, let it catch up in all live groups, and then restored a second. The tombstones answered
+"empty", both old replicas were admitted, and they elected a leader for slots that had moved away. The
+run stopped when their stores diverged from the earlier history. A gateway with the old metadata could
+have read stale values there, and had writes acknowledged and lost. It took 1 of 4,500 seeds.
+
+An answer now says that the group is retired, and the asker deletes its replica. Silence would also have
+kept it unadmitted, but only until a `confirm-disk` for another group's sake.
+`RecoveryTest.restoredDisksDoNotReviveARetiredPartition` fails without the change.
+
 ## Limits
 
 - A rollback of a majority, or of a sole voter, cannot be detected.

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class ReplicaLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
 
+  /** The removed epoch in the tombstone of a retired group. */
+  private static final long RETIRED_EPOCH = Long.MAX_VALUE;
+
   private final HostServices host;
   private final int groupId;
   private final StoreQueue storeQueue;
@@ -110,7 +113,7 @@ final class ReplicaLifecycle {
       deleteReplica(
           replica,
           Configurations.fromAssignment(current.getCommitted()),
-          current.getRetired() ? Long.MAX_VALUE : replica.id.getEpoch());
+          current.getRetired() ? RETIRED_EPOCH : replica.id.getEpoch());
     } else {
       replica.onGroupChanged(current);
     }
@@ -248,6 +251,9 @@ final class ReplicaLifecycle {
     boolean exists = replica != null && replica.id.equals(message.getReceiver());
     if (message.hasAdmissionQuery()) {
       answerQuery(message, exists);
+    } else if (replica != null && message.getAdmissionAnswer().getRetired()) {
+      // Replicas from old disks would otherwise form a quorum, and serve slots that have moved.
+      deleteReplica(replica, message.getAdmissionAnswer().getCommitted(), RETIRED_EPOCH);
     } else if (replica != null && exists) {
       replica.onMessage(message);
     } else if (replica != null && message.getHeartbeat().hasSettled()) {
@@ -293,8 +299,14 @@ final class ReplicaLifecycle {
             .setTerm(getHardState().getTerm())
             .setAdmissionAnswer(
                 answer
+                    .setRetired(isRetired())
                     .setRound(query.getAdmissionQuery().getRound())
                     .setAskerIncarnation(query.getIncarnation())));
+  }
+
+  private boolean isRetired() {
+    return getHardState().getRemovedEpoch() == RETIRED_EPOCH
+        || (group != null && group.getRetired());
   }
 
   private RaftMessage.Builder createReply(RaftMessage message) {

@@ -9,11 +9,13 @@ import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Interrupted engine starts, stale deadlines, one-sided suspicion and repeated snapshots. */
+/** Interrupted engine starts, stale deadlines, one-sided suspicion, snapshots, old disks. */
 class RecoveryTest {
   private static final int PARTITION_ID = 1;
 
@@ -161,6 +163,37 @@ class RecoveryTest {
             .orElseThrow();
     assertThat(chunks.getFirst().getRaft().getSnapshotChunk().getState().getIndex())
         .isEqualTo(logStartIndex);
+  }
+
+  @Test
+  void restoredDisksDoNotReviveARetiredPartition() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    long registerKey = createRegister(scenario, false);
+    List<Machine> restored = scenario.getFollowers(Scenario.CONTROL_GROUP_ID);
+    Machine gateway = restored.getLast();
+    scenario.writeRegister(gateway, registerKey, 1);
+    List<MachineDisk> backups =
+        restored.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    scenario.startResize(1);
+    scenario.runForMillis(100);
+    scenario.waitForConvergence();
+    assertThat(scenario.cluster.getActiveGroups()).extracting(Group::getGroupId).doesNotContain(2);
+    scenario.writeRegister(gateway, registerKey, 2);
+
+    // Each restored node catches up in the live groups, but keeps its old metadata.
+    SimulatedNetwork.Filter filter = scenario.dropMessages(Envelope::hasControl);
+    for (int index = 0; index < restored.size(); index++) {
+      restored.get(index).stop(Termination.POWER_LOSS);
+      restored.get(index).getDisk().restoreFrom(backups.get(index));
+      restored.get(index).start();
+      scenario.runForMillis(2_000);
+    }
+    List<CallResult> read = scenario.startCall(gateway, Commands.getInstance(registerKey));
+    scenario.runForMillis(1_000);
+    scenario.network.removeFilter(filter);
+
+    assertThat(Commands.getVariable(scenario.waitForResult(read), "value")).isEqualTo(2);
+    scenario.finishAndVerify();
   }
 
   private static long createRegister(Scenario scenario, boolean isInFirstPartition) {
