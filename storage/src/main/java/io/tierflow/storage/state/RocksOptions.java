@@ -86,8 +86,8 @@ final class RocksOptions implements AutoCloseable {
                 .setSizeRatio(20)
                 .setMaxSizeAmplificationPercent(40))
         .setLevel0FileNumCompactionTrigger(8)
-        .setLevel0SlowdownWritesTrigger(40)
-        .setLevel0StopWritesTrigger(80);
+        // Flushes wait at this number of sorted runs, before the disk fills.
+        .setLevel0StopWritesTrigger(40);
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {
