@@ -70,3 +70,21 @@ one message in flight per key, which limits one key to one message per commit an
 
 Accepting a rejection from any attempt, and reporting an abandoned attempt as not applied, were each
 planted in turn. Each fails its own scenario and the 100-seed random fault test.
+
+## Resends that turned a slow leader into a collapse
+
+During a resize from 16 to 64 partitions on 48 machines at 30,000 messages/s, one leader's event loop
+saturated while the JIT compiled the handoff code. Requests then waited up to 23 s, and the gateways
+counted 8.6 million resends for about 1.2 million calls. The same resize on warm JVMs showed nothing.
+Three rules fed each other:
+
+- After 250 ms of silence a gateway repeated its calls, and again after 2 and 4 s. With 48 gateways, each
+  sends too little to one partition to see that a slow leader still answers. The duplicates filled the
+  leader's queue.
+- A call refused as overloaded was retried every 25 ms, so the leader spent its time refusing.
+- The adaptive limit stopped at 256 calls per gateway, which is 12,000 for the partition.
+
+Now silence only suspends the link and starts the probes. A call is repeated after 1 s only if something
+sent after it has been answered, and otherwise after 4 s; a new leader or a reset connection still repeats
+it at once. An overload answer pauses the channel for 100 ms, and the limit goes down to 32.
+`slot-handoff.md` has the resize before and after.

@@ -12,7 +12,10 @@ final class AdaptiveLimit {
   private static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
   private static final long LEADER_WARM_UP_NANOS = SECONDS.toNanos(3);
   private static final int OBSERVATION_WINDOWS = 10;
-  private static final int MIN_LIMIT = 256;
+
+  /** Small, because the limits of all gateways add up at the partition. */
+  private static final int MIN_LIMIT = 32;
+
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
   private final long targetLatencyNanos;

@@ -65,6 +65,10 @@ final class LeaderLink {
     return leader.getTerm() != 0 && leader.getNodeId() == nodeId;
   }
 
+  long getSuspendedNanos() {
+    return suspendedNanos;
+  }
+
   boolean isRetired() {
     return group.getRetired();
   }

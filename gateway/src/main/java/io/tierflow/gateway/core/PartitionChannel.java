@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of one partition, queued or in flight, and their batching. */
@@ -22,6 +21,9 @@ final class PartitionChannel {
 
   private static final int MIN_WINDOW_CALLS = 64;
   private static final long WINDOW_BYTES = 8 << 20;
+
+  /** Without a pause, many gateways keep an overloaded leader busy with refusing their calls. */
+  private static final long OVERLOAD_PAUSE_NANOS = 100_000_000;
 
   final int partitionId;
   final LeaderLink link;
@@ -34,6 +36,9 @@ final class PartitionChannel {
   /** Whether job demand is registered here, so that a lost leader must be looked for. */
   boolean hasJobSession;
 
+  /** When the newest attempt or probe that has been answered was sent. */
+  long latestAnsweredSendNanos;
+
   private final CoreContext context;
   private final Alarm backoffAlarm;
   private final NavigableSet<Call> queued =
@@ -43,6 +48,7 @@ final class PartitionChannel {
   /** In-flight calls, without result waits. */
   private final CallBudget window = new CallBudget();
 
+  private long pausedUntilNanos;
   private int windowCalls = MAX_WINDOW_CALLS;
   private @Nullable JobDemand demand;
 
@@ -86,9 +92,14 @@ final class PartitionChannel {
     context.requestFlush();
   }
 
-  /** Gives up the attempts in flight that match, and queues their calls again. */
-  void abandonAttempts(Predicate<Call> filter) {
-    for (Call call : inFlight.stream().filter(filter).toList()) {
+  void recordAnsweredSend(long sentNanos) {
+    latestAnsweredSendNanos = Math.max(latestAnsweredSendNanos, sentNanos);
+  }
+
+  /** Gives up the attempts in flight, and queues their calls again. */
+  void abandonAttempts() {
+    pausedUntilNanos = 0;
+    for (Call call : List.copyOf(inFlight)) {
       call.abandonAttempt();
       requeueCall(call);
     }
@@ -109,6 +120,9 @@ final class PartitionChannel {
             isOverloaded ? windowCalls / 2 : windowCalls + answerCount,
             MIN_WINDOW_CALLS,
             MAX_WINDOW_CALLS);
+    if (isOverloaded) {
+      pausedUntilNanos = context.getNanos() + OVERLOAD_PAUSE_NANOS;
+    }
     if (window.callCount > 0 && link.isServing()) {
       link.expectAnswer();
     }
@@ -157,6 +171,10 @@ final class PartitionChannel {
   /** Moves calls into flight. A call in backoff holds back the later calls of its slot. */
   private List<Call> takeDueCalls(long nowNanos) {
     List<Call> due = new ArrayList<>();
+    if (nowNanos < pausedUntilNanos) {
+      backoffAlarm.runWithin(pausedUntilNanos - nowNanos);
+      return due;
+    }
     BitSet delayedSlots = new BitSet(0);
     Iterator<Call> calls = queued.iterator();
     while (calls.hasNext() && window.callCount < windowCalls && window.sizeBytes < WINDOW_BYTES) {

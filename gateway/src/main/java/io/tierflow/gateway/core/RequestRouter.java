@@ -185,7 +185,7 @@ final class RequestRouter {
   void handleConnectionReset(int nodeId) {
     for (PartitionChannel channel : channels.values()) {
       if (channel.link.isLeader(nodeId)) {
-        channel.abandonAttempts(call -> true);
+        channel.abandonAttempts();
         suspendLink(channel);
       }
     }
@@ -214,7 +214,13 @@ final class RequestRouter {
       }
       Call call = calls.get(Call.getNumber(response.getCallId()));
       if (call != null) {
+        if (response.getCallId() == call.getLatestCallId()) {
+          channel.recordAnsweredSend(call.sentNanos);
+        }
         handleResponse(call, response, nowNanos);
+      } else if (response.getCallId() == LeaderLink.PROBE_CALL_ID
+          && channel.link.isLeader(fromNodeId)) {
+        channel.recordAnsweredSend(channel.link.getSuspendedNanos());
       }
     }
     routingTable.mergeLeader(batch.getLeader());
@@ -298,7 +304,7 @@ final class RequestRouter {
     if (leader == null || leader.getTerm() <= channel.link.getTerm()) {
       return false;
     }
-    channel.abandonAttempts(call -> true);
+    channel.abandonAttempts();
     channel.link.setLeader(leader);
     channel.adaptiveLimit.resetForNewLeader(context.getNanos());
     notifyLinkChange(channel);
@@ -344,8 +350,7 @@ final class RequestRouter {
       if (nowNanos >= call.deadlineNanos) {
         expireCall(call);
       } else if (call.isInFlight
-          && nowNanos - call.sentNanos
-              >= resendNanos << Math.min(call.timeoutCount, MAX_RESEND_DOUBLINGS)) {
+          && nowNanos - call.sentNanos >= resendNanos << getResendDoublings(call)) {
         call.timeoutCount++;
         call.abandonAttempt();
         call.channel.requeueCall(call);
@@ -354,8 +359,8 @@ final class RequestRouter {
     boolean isAwaitingAnswer = false;
     for (PartitionChannel channel : channels.values()) {
       if (channel.link.isSilent()) {
-        // Once per call, so that a slow command is not repeated at the rate of the silence timeout.
-        channel.abandonAttempts(call -> call.timeoutCount++ == 0);
+        // Attempts stay in flight: if the leader is only slow, repeating them would double its
+        // load.
         suspendLink(channel);
       }
       isAwaitingAnswer |= channel.link.isAwaitingAnswer();
@@ -363,6 +368,13 @@ final class RequestRouter {
     if (isAwaitingAnswer || !calls.isEmpty()) {
       tickAlarm.runWithin(TICK_NANOS);
     }
+  }
+
+  /** Until something sent after it is answered, an attempt is more likely queued than lost. */
+  private static int getResendDoublings(Call call) {
+    return call.channel.latestAnsweredSendNanos > call.sentNanos
+        ? Math.min(call.timeoutCount, MAX_RESEND_DOUBLINGS)
+        : MAX_RESEND_DOUBLINGS;
   }
 
   void expireCalls() {

@@ -54,6 +54,17 @@ class OverloadTest {
   }
 
   @Test
+  void aSlowLeaderReceivesNoRepeatedCalls() {
+    fixture.serviceNanos = 30_000_000;
+    offerLoad(1, 100);
+    fixture.runMillis(5_000);
+
+    assertThat(counts).containsExactly(Map.entry(Outcome.OK, 100));
+    assertThat(maxLatencyMillis).isGreaterThan(2_000);
+    assertThat(core.getStats().resentCallCount()).isZero();
+  }
+
+  @Test
   void aOneSecondFailoverAtFullLoadRefusesNothing() {
     fixture.serviceNanos = 1_000_000_000 / 36_000;
     offerLoad(30, 500);
