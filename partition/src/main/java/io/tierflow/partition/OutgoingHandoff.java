@@ -139,12 +139,12 @@ final class OutgoingHandoff {
 
   private boolean isReadyForRelease() {
     if (lastAck == null
+        || !stream.isSnapshotConsumed()
         || lastAck.getDeploymentSequence() < state.counters.deploymentSequence
         || state.environment.getMonotonicMillis() - lastAckMillis > RESEND_TIMEOUT_MILLIS) {
       return false;
     }
-    return !stream.isSnapshotConsumed()
-        || catchUpChunkCount >= MAX_CATCH_UP_CHUNKS
+    return catchUpChunkCount >= MAX_CATCH_UP_CHUNKS
         || (unacknowledgedChunks.size() <= 1
             && stream.getBacklogBytes() <= state.environment.settings.handoffChunkBytes());
   }
