@@ -33,3 +33,12 @@ timeout, and `deadline` says so correctly.
 The replacement bounds a lease's start by the latest attempt that its variables show. That is still independent of the
 server's clock, and it also covers streams, for which the time of the call had said almost nothing. The exact comparison of
 deadlines is unchanged. Both histories pass when checked again; they were not recorded again.
+
+A third history from the first checker had 2 more such reports, with the same cause.
+
+## A negative control
+
+Planted histories test the checker, but not the recorder. So a real 3-node cluster had all three disks rolled back by 6 s
+under load, which is outside the fault model. The audit reported violations of 16 promises, among them 919 lost messages, 92
+jobs completed twice and 57 instances that never ended. It reported no lost creation, because it only requires that an acknowledged
+instance creates its first job; an instance that is lost later appears as one that never ends.
