@@ -57,10 +57,25 @@ and its own partition's bound, and not at all while a continuation is matching i
 ## One cursor per process
 
 A channel stores one position per process id instead of a set of consumers per message, so consuming writes
-nothing per message and costs the same behind 100,000 others. The price is one deviation. If two instances
-of one process compete for a key, and the first one's open is delayed until the second has consumed a later
-message, an older message that had expired for the second is not delivered to the first either. The queue is
-sorted by wait start to make that rare; an insertion looks at no more than 16 predecessors.
+nothing per message and costs the same behind 100,000 others. The first version had a deviation. If the
+open of one instance was delayed until another instance of its process had consumed a later message, an older
+message that had expired for the second was not delivered to the first either.
+
+The cursor now keeps the ranges that it skipped, each with its latest expiry, until the watermark passes them.
+Marking consumed messages in the log was the alternative, but it rewrites pages and makes a late subscriber read
+past consumed messages. The list is empty unless messages expire unconsumed. It holds at most 256 ranges, so the
+deviation remains for an open that is delayed past 256 such consumptions on one key.
+
+The queue is sorted by wait start, and an insertion looks at no more than 16 predecessors. A later open used to
+stay behind subscribers that matched nothing, and now goes to the head. A second open that is as late can then
+be ahead of an earlier one, which misses its expired messages until that second one has left.
+
+## Correlation without buffering
+
+The response named the first subscriber, which in another slot may have stopped waiting: of three quick calls to
+two instances with one catch event each, all succeeded. The channel now stores the request until an instance has
+applied its message, and the response waits for that. If the channel has nothing left to deliver, the message is
+removed, since a late open could still match it, and the response is `NOT_FOUND`. An ordinary publish is unchanged.
 
 ## Signals
 

@@ -33,10 +33,8 @@ public final class Correlator {
   private final Execution execution;
   private final Deque<MatchRequest> requests = new ArrayDeque<>();
 
-  /** The message that this transaction published, and the first instance that it started. */
+  /** The message that this transaction published. */
   private long publishedKey;
-
-  private long startedInstanceKey;
 
   /** Set if the response names the started instance, which must then be in this slot. */
   private boolean startsLocally;
@@ -76,11 +74,6 @@ public final class Correlator {
 
   public void requireLocalStart() {
     startsLocally = true;
-  }
-
-  /** Returns the instance that the published message has started, or 0. */
-  public long getStartedInstanceKey() {
-    return startedInstanceKey;
   }
 
   /** Returns whether a message published now would start an instance. */
@@ -248,8 +241,8 @@ public final class Correlator {
     group.setStartPosition(message.getPosition() + 1);
     for (StartSubscription start : readStartSubscriptions(channel)) {
       if (start.getProcessId().equals(processId)) {
-        group.getCursorBuilder().setPosition(message.getPosition() + 1);
-        startByMessage(start, mailbox, message);
+        consumeStartMessage(channel, group, message);
+        startByMessage(start, channel, message);
       }
     }
     if (group.getStartPosition() == log.getEndPosition()) {
@@ -260,7 +253,17 @@ public final class Correlator {
     return true;
   }
 
-  private void startByMessage(StartSubscription start, Mailbox mailbox, MessageRecord message) {
+  /** Older messages that could not start an instance stay available to subscribers. */
+  private static void consumeStartMessage(
+      Channel channel, GroupRecord.Builder group, MessageRecord message) {
+    MessageLog log = channel.getLog();
+    long firstPosition = log.search(group.getCursor().getPosition(), _ -> true).position();
+    long skippedExpiryMillis = firstPosition < message.getPosition() ? log.getMaxExpiryMillis() : 0;
+    channel.getCursor(group).consumeMessage(message.getPosition(), skippedExpiryMillis);
+  }
+
+  private void startByMessage(StartSubscription start, Channel channel, MessageRecord message) {
+    Mailbox mailbox = channel.getMailbox();
     if (mailbox.getCorrelationKey().isEmpty() && !startsLocally) {
       new SlotCommands(execution).startInOtherSlot(start, message.getVariables());
       return;
@@ -270,9 +273,7 @@ public final class Correlator {
       mailbox.lockStart(start.getProcessId());
       instance.getRecord().setHoldsStartLock(true);
     }
-    if (message.getKey() == publishedKey && startedInstanceKey == 0) {
-      startedInstanceKey = instance.getKey();
-    }
+    PendingCorrelations.onStarted(channel, message.getKey(), instance.getKey());
   }
 
   Instance startInstance(StartSubscription start, String placementKey, ByteString variables) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.Outbox;
-import io.tierflow.engine.schema.ConsumerCursor;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.Delivery;
 import io.tierflow.engine.schema.GroupRecord;
@@ -15,8 +14,8 @@ import io.tierflow.engine.schema.SubscriberRecord;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.MessageCursor;
 import io.tierflow.engine.state.MessageLog;
-import io.tierflow.engine.state.Messages;
 import io.tierflow.protocol.Keys;
 
 /**
@@ -66,20 +65,18 @@ final class Deliveries {
       return NO_MESSAGE;
     }
     SubscriberRecord.Builder subscriber = channel.getSubscriber(subscriberKey);
-    ConsumerCursor.Builder cursor = channel.getCursor(group, subscriber);
+    MessageCursor cursor = channel.getCursor(group, subscriber);
     MessageRecord message =
-        cursor.getPendingSubscriberKey() == 0
-            ? searchFromCursor(cursor, subscriber).message()
-            : null;
+        cursor.getPendingSubscriberKey() == 0 ? cursor.searchFirst(subscriber).message() : null;
     return message == null ? NO_MESSAGE : message.getKey();
   }
 
   Outcome deliverNext(SubscriberRecord.Builder subscriber) {
-    ConsumerCursor.Builder cursor = channel.getCursor(group, subscriber);
+    MessageCursor cursor = channel.getCursor(group, subscriber);
     if (cursor.getPendingSubscriberKey() != 0) {
       return Outcome.WAITING;
     }
-    MessageLog.SearchResult result = searchFromCursor(cursor, subscriber);
+    MessageLog.SearchResult result = cursor.searchFirst(subscriber);
     MessageRecord message = result.message();
     if (message == null && result.position() >= channel.getLog().getEndPosition()) {
       return Outcome.WAITING;
@@ -89,13 +86,13 @@ final class Deliveries {
     }
     if (Keys.getSlot(subscriber.getKey()) != execution.getTransaction().getSlot()) {
       cursor.setPendingSubscriberKey(subscriber.getKey());
-      sendBatch(subscriber, message);
+      sendBatch(cursor, subscriber, message);
       return Outcome.WAITING;
     }
     Instance instance = requireNonNull(execution.getState().findInstance(subscriber.getInstance()));
-    DeliveredMessage delivered = createDelivered(subscriber, message);
+    DeliveredMessage delivered = createDelivered(subscriber, message).build();
     if (execution.getSubscriptions().applyMessage(instance, subscriber.getKey(), delivered)) {
-      consume(cursor, delivered);
+      consume(cursor, subscriber, delivered);
     }
     return Outcome.DELIVERED;
   }
@@ -106,7 +103,7 @@ final class Deliveries {
    * them.
    */
   void settle(SubscriberRecord.Builder subscriber, long lastAppliedKey, boolean isClosed) {
-    ConsumerCursor.Builder cursor = channel.getCursor(group, subscriber);
+    MessageCursor cursor = channel.getCursor(group, subscriber);
     if (cursor.getPendingSubscriberKey() != subscriber.getKey()) {
       return;
     }
@@ -116,56 +113,34 @@ final class Deliveries {
     Delivery.Builder remainder = Delivery.newBuilder();
     for (DeliveredMessage message : entry.getCommand().getDelivery().getMessagesList()) {
       if (message.getKey() <= lastAppliedKey) {
-        consume(cursor, message);
+        consume(cursor, subscriber, message);
       } else {
         remainder.addMessages(message);
       }
     }
     if (isClosed || remainder.getMessagesCount() == 0) {
-      cursor.clearPendingSubscriberKey();
+      cursor.setPendingSubscriberKey(0);
       outbox.remove(transaction, subscriber.getKey());
     } else if (remainder.getMessagesCount() < entry.getCommand().getDelivery().getMessagesCount()) {
       putDelivery(subscriber, remainder);
     }
   }
 
-  /** Searches for the first match, and remembers the expired messages that it skipped. */
-  private MessageLog.SearchResult searchFromCursor(
-      ConsumerCursor.Builder cursor, SubscriberRecord.Builder subscriber) {
-    MessageLog log = channel.getLog();
-    long position = cursor.getPosition();
-    long openPosition = subscriber.getOpenPosition();
-    if (position >= openPosition || subscriber.getWaitStartMillis() >= log.getMaxExpiryMillis()) {
-      return log.search(Math.max(position, openPosition), _ -> true);
-    }
-    long skipExpiryMillis = 0;
-    if (subscriber.getWaitStartMillis() >= cursor.getSkipExpiryMillis()) {
-      position = Math.max(position, Math.min(cursor.getSkipPosition(), openPosition));
-      skipExpiryMillis = cursor.getSkipExpiryMillis();
-    }
-    MessageLog.SearchResult result = log.search(position, message -> isMatch(subscriber, message));
-    if (result.position() > position) {
-      cursor.setSkipPosition(Math.min(result.position(), openPosition));
-      cursor.setSkipExpiryMillis(Math.max(skipExpiryMillis, result.skippedExpiryMillis()));
-    }
-    return result;
-  }
-
-  private void sendBatch(SubscriberRecord.Builder subscriber, MessageRecord first) {
-    Delivery.Builder batch = Delivery.newBuilder();
-    int byteCount = 0;
-    MessageRecord message = first;
-    while (message != null) {
-      batch.addMessages(createDelivered(subscriber, message));
-      byteCount += message.getVariables().size();
-      if (batch.getMessagesCount() == MAX_BATCH_COUNT || byteCount >= MAX_BATCH_BYTES) {
+  private void sendBatch(
+      MessageCursor cursor, SubscriberRecord.Builder subscriber, MessageRecord first) {
+    Delivery.Builder batch = Delivery.newBuilder().addMessages(createDelivered(subscriber, first));
+    int byteCount = first.getVariables().size();
+    long position = first.getPosition();
+    while (batch.getMessagesCount() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES) {
+      MessageLog.SearchResult next = cursor.searchNext(subscriber, position);
+      MessageRecord message = next.message();
+      if (message == null) {
         break;
       }
-      message =
-          channel
-              .getLog()
-              .search(message.getPosition() + 1, next -> isMatch(subscriber, next))
-              .message();
+      batch.addMessages(
+          createDelivered(subscriber, message).setSkippedExpiryMillis(next.skippedExpiryMillis()));
+      byteCount += message.getVariables().size();
+      position = message.getPosition();
     }
     execution.getState().getBudget().chargeBytes(byteCount);
     putDelivery(subscriber, batch);
@@ -188,23 +163,19 @@ final class Deliveries {
     execution.getServices().outbox().put(execution.getTransaction(), subscriber.getKey(), entry);
   }
 
-  private static void consume(ConsumerCursor.Builder cursor, DeliveredMessage message) {
-    cursor.setPosition(message.getPosition() + 1).clearSkipPosition().clearSkipExpiryMillis();
+  private void consume(
+      MessageCursor cursor, SubscriberRecord.Builder subscriber, DeliveredMessage message) {
+    cursor.consumeMessage(message.getPosition(), message.getSkippedExpiryMillis());
+    PendingCorrelations.onApplied(channel, message.getKey(), Channel.getInstanceKey(subscriber));
   }
 
-  private static boolean isMatch(SubscriberRecord.Builder subscriber, MessageRecord message) {
-    return message.getPosition() >= subscriber.getOpenPosition()
-        || Messages.getExpiryMillis(message) > subscriber.getWaitStartMillis();
-  }
-
-  private static DeliveredMessage createDelivered(
+  private static DeliveredMessage.Builder createDelivered(
       SubscriberRecord.Builder subscriber, MessageRecord message) {
     return DeliveredMessage.newBuilder()
         .setKey(message.getKey())
         .setPosition(message.getPosition())
         .setMatchTimeMillis(
             Math.max(subscriber.getWaitStartMillis(), message.getPublishTimeMillis()))
-        .setVariables(message.getVariables())
-        .build();
+        .setVariables(message.getVariables());
   }
 }

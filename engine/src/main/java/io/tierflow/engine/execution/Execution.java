@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.WorkflowState;
 
 /**
@@ -83,7 +84,10 @@ public final class Execution {
     runUntilIdle();
     jobs.dispatchActivatableJobs();
     Retention retention = new Retention(this);
-    state.getLoadedChannels().forEach(retention::prepareForSave);
+    for (Channel channel : state.getLoadedChannels()) {
+      PendingCorrelations.settleRequests(this, channel);
+      retention.prepareForSave(channel);
+    }
     state.save();
   }
 

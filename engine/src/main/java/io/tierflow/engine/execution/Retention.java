@@ -25,7 +25,7 @@ final class Retention {
    * Must precede any matching in the transaction, whose deliveries the limit does not yet cover.
    */
   void purge(Channel channel) {
-    channel.getLog().purge(getPurgeLimitMillis(channel));
+    channel.purge(getPurgeLimitMillis(channel));
     if (channel.getRecord().getRequestRecordsUntilMillis() <= execution.getTimeMillis()) {
       channel.getRecord().clearRequestRecordsUntilMillis();
     }

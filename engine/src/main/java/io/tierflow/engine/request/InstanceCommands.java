@@ -85,7 +85,9 @@ final class InstanceCommands {
     if (waiters.isFull()) {
       throw new Rejection(Response.Status.OVERLOADED, "Too many calls wait for a result");
     }
-    execution.getTransaction().afterSuccess(() -> waiters.addWaiter(gateway, callId, command));
+    execution
+        .getTransaction()
+        .afterSuccess(() -> waiters.addWaiter(gateway, callId, key, command.getTimeoutMillis()));
     return null;
   }
 

@@ -1,18 +1,23 @@
 package io.tierflow.engine.request;
 
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.execution.Correlator;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.PendingCorrelations;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.schema.ChannelRecord;
 import io.tierflow.engine.schema.MessageRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Messages;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.BroadcastSignal;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes messages and signals. An ordinary publish uses its log entry as request record. */
 final class MessageCommands {
@@ -43,13 +48,18 @@ final class MessageCommands {
         Math.max(channel.getRequestRecordsUntilMillis(), RequestRecords.getExpiryMillis(request)));
   }
 
-  Response publishMessage() throws Rejection {
+  /** Returns null if the response follows when an instance has applied the message. */
+  @Nullable Response publishMessage(GatewayId gateway) throws Rejection {
     PublishMessage command = request.getPublishMessage();
     if (command.getName().isEmpty()) {
       throw new Rejection(
           Response.Status.INVALID_ARGUMENT, "Expected a message name, but it is empty");
     }
     Channel channel = getChannel();
+    if (command.getRequireCorrelation()) {
+      awaitCorrelation(gateway, channel);
+      return null;
+    }
     MessageRecord.Builder message = createMessage(command);
     List<MessageRecord> candidates = channel.getLog().findDuplicateCandidates(message.build());
     for (MessageRecord candidate : candidates) {
@@ -67,9 +77,9 @@ final class MessageCommands {
                 .formatted(command.getMessageId()));
       }
     }
-    return command.getRequireCorrelation()
-        ? correlateMessage(channel, message)
-        : Response.newBuilder().setKey(execution.getCorrelator().publish(channel, message)).build();
+    return Response.newBuilder()
+        .setKey(execution.getCorrelator().publish(channel, message))
+        .build();
   }
 
   Response broadcastSignal() {
@@ -83,28 +93,32 @@ final class MessageCommands {
     return Response.newBuilder().setKey(execution.getCorrelator().publish(channel, signal)).build();
   }
 
-  private Response correlateMessage(Channel channel, MessageRecord.Builder message)
-      throws Rejection {
+  private void awaitCorrelation(GatewayId gateway, Channel channel) throws Rejection {
+    long pendingKey = PendingCorrelations.findMessageKey(channel, request);
+    long messageKey = pendingKey == 0 ? startCorrelation(channel) : pendingKey;
+    ResultWaiters waiters = execution.getServices().resultWaiters();
+    execution
+        .getTransaction()
+        .afterSuccess(() ->
+            waiters.addWaiter(gateway, request.getCallId(), messageKey, Limits.MAX_RETRY_MILLIS));
+  }
+
+  /** Publishes the message and returns its key. */
+  private long startCorrelation(Channel channel) throws Rejection {
     Correlator correlator = execution.getCorrelator();
-    long subscribedKey =
-        channel.getGroups().stream()
-            .filter(group -> group.getFirstSubscriberKey() != 0)
-            .mapToLong(group ->
-                PageQuery.getInstanceKey(channel.getSubscriber(group.getFirstSubscriberKey())))
-            .findFirst()
-            .orElse(0);
-    if (subscribedKey == 0 && !correlator.canStartInstance(channel)) {
+    if (!channel.hasSubscribers() && !correlator.canStartInstance(channel)) {
+      throw new Rejection(Response.Status.NOT_FOUND, PendingCorrelations.formatNotFound(channel));
+    }
+    if (channel.getRecord().getPendingCorrelationsCount()
+        >= PendingCorrelations.MAX_COUNT_PER_CHANNEL) {
       throw new Rejection(
-          Response.Status.NOT_FOUND,
-          "Expected to find a subscription for the message with name '%s' and correlation key '%s', but none was found"
-              .formatted(channel.getName(), channel.getMailbox().getCorrelationKey()));
+          Response.Status.OVERLOADED, "Too many correlations are pending for this name and key");
     }
     correlator.requireLocalStart();
-    Response.Builder response = Response.newBuilder().setKey(correlator.publish(channel, message));
-    execution.runUntilIdle();
-    long startedKey = correlator.getStartedInstanceKey();
-    response.getInstanceBuilder().setInstanceKey(startedKey == 0 ? subscribedKey : startedKey);
-    return response.build();
+    long position = channel.getLog().getEndPosition();
+    long messageKey = correlator.publish(channel, createMessage(request.getPublishMessage()));
+    PendingCorrelations.addRequest(channel, request, messageKey, position);
+    return messageKey;
   }
 
   private MessageRecord.Builder createMessage(PublishMessage command) {

@@ -7,7 +7,6 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.schema.ChannelRecord;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.schema.SubscriberRecord;
-import io.tierflow.engine.schema.SubscriberRecordOrBuilder;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.Mailbox;
@@ -47,12 +46,6 @@ final class PageQuery {
     this.responder = responder;
   }
 
-  static long getInstanceKey(SubscriberRecordOrBuilder subscriber) {
-    return subscriber.getCalledInstanceKey() == 0
-        ? subscriber.getInstance().getInstanceKey()
-        : subscriber.getCalledInstanceKey();
-  }
-
   void start(Execution execution) {
     Transaction transaction = execution.getTransaction();
     if (request.hasFindInstances()) {
@@ -74,7 +67,9 @@ final class PageQuery {
       keys.add(mailbox.getInstanceKey());
     }
     for (Channel channel : mailbox.getInlineChannels()) {
-      channel.getLoadedSubscribers().forEach(subscriber -> keys.add(getInstanceKey(subscriber)));
+      channel
+          .getLoadedSubscribers()
+          .forEach(subscriber -> keys.add(Channel.getInstanceKey(subscriber)));
     }
     return keys;
   }
@@ -91,13 +86,14 @@ final class PageQuery {
         results -> {
           results.get(0).forEach(entry -> keys.add(KeyBuilder.readLastLong(entry.key())));
           for (KeyValue entry : results.get(1)) {
-            keys.add(getInstanceKey(Records.parse(SubscriberRecord.parser(), entry.value())));
+            keys.add(
+                Channel.getInstanceKey(Records.parse(SubscriberRecord.parser(), entry.value())));
           }
           for (KeyValue entry : results.get(2)) {
             ChannelRecord channel = Records.parse(ChannelRecord.parser(), entry.value());
             channel
                 .getSubscribersList()
-                .forEach(subscriber -> keys.add(getInstanceKey(subscriber)));
+                .forEach(subscriber -> keys.add(Channel.getInstanceKey(subscriber)));
           }
           keys.stream().limit(limit).forEach(page::addInstanceKeys);
           if (host.ownsSlot(request.getSlot())) {

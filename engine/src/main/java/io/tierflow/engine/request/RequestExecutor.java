@@ -92,6 +92,7 @@ public final class RequestExecutor {
     Response response = executeCommand();
     // A rejected retry is recorded, or else a delayed first attempt could still succeed.
     if (response != null
+        && response.getStatus() != Response.Status.OVERLOADED
         && (response.getStatus() == Response.Status.OK
             ? !recordSuccess.getAsBoolean()
             : request.getIsRetry())) {
@@ -106,7 +107,7 @@ public final class RequestExecutor {
     InstanceCommands instances = new InstanceCommands(execution);
     try {
       return switch (request.getCommandCase()) {
-        case PUBLISH_MESSAGE -> new MessageCommands(execution, request).publishMessage();
+        case PUBLISH_MESSAGE -> new MessageCommands(execution, request).publishMessage(gateway);
         case BROADCAST_SIGNAL -> new MessageCommands(execution, request).broadcastSignal();
         case COMPLETE_JOB -> jobs.completeJob(request.getCompleteJob());
         case FAIL_JOB -> jobs.failJob(request.getFailJob());

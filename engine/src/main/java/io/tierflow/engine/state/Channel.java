@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.schema.ChannelRecord;
 import io.tierflow.engine.schema.ChannelRef;
-import io.tierflow.engine.schema.ConsumerCursor;
 import io.tierflow.engine.schema.GroupRecord;
 import io.tierflow.engine.schema.SubscriberRecord;
+import io.tierflow.engine.schema.SubscriberRecordOrBuilder;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -104,18 +104,48 @@ public final class Channel {
   }
 
   /** Returns the cursor from which {@code subscriber} consumes. */
-  public ConsumerCursor.Builder getCursor(
-      GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
-    return isSignal() ? subscriber.getCursorBuilder() : group.getCursorBuilder();
+  public MessageCursor getCursor(GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
+    return isSignal() ? new MessageCursor(this, subscriber.getCursorBuilder()) : getCursor(group);
   }
 
-  /** Inserts a new subscriber behind those of its group that began to wait no later. */
+  /** Returns the cursor that a message channel's subscribers and start events of a group share. */
+  public MessageCursor getCursor(GroupRecord.Builder group) {
+    return new MessageCursor(this, group.getCursorBuilder());
+  }
+
+  /** Returns the key of the subscriber's process instance, which may be a called one. */
+  public static long getInstanceKey(SubscriberRecordOrBuilder subscriber) {
+    return subscriber.getCalledInstanceKey() == 0
+        ? subscriber.getInstance().getInstanceKey()
+        : subscriber.getCalledInstanceKey();
+  }
+
+  /** Removes the messages and skipped ranges that are not needed from {@code limitMillis} on. */
+  public void purge(long limitMillis) {
+    log.purge(limitMillis);
+    for (GroupRecord.Builder group : groups.values()) {
+      if (group.hasCursor()) {
+        MessageCursor.purgeRanges(group.getCursorBuilder(), limitMillis);
+      }
+    }
+  }
+
+  /**
+   * Inserts a new subscriber behind those of its group that began to wait no later, or at the head
+   * of the queue if more than {@link #MAX_INSERTION_STEPS} began to wait after it.
+   */
   public void addSubscriber(GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
     long previousKey = group.getLastSubscriberKey();
     long nextKey = 0;
-    for (int step = 0; previousKey != 0 && step < MAX_INSERTION_STEPS && !isSignal(); step++) {
+    for (int step = 0; previousKey != 0 && !isSignal(); step++) {
       SubscriberRecord.Builder previous = getSubscriber(previousKey);
       if (previous.getWaitStartMillis() <= subscriber.getWaitStartMillis()) {
+        break;
+      }
+      if (step == MAX_INSERTION_STEPS) {
+        // Behind a subscriber that matches nothing, it would miss the messages that expired since.
+        nextKey = group.getFirstSubscriberKey();
+        previousKey = 0;
         break;
       }
       nextKey = previousKey;
@@ -142,7 +172,10 @@ public final class Channel {
         .removeIf(group ->
             group.getFirstSubscriberKey() == 0
                 && (log.isEmpty() || isAtOrBefore(group, firstPosition)));
-    return groups.isEmpty() && log.isEmpty() && record.getRequestRecordsUntilMillis() == 0;
+    return groups.isEmpty()
+        && log.isEmpty()
+        && record.getRequestRecordsUntilMillis() == 0
+        && record.getPendingCorrelationsCount() == 0;
   }
 
   ChannelRecord save() {
@@ -155,9 +188,7 @@ public final class Channel {
   }
 
   private static boolean isAtOrBefore(GroupRecord.Builder group, long position) {
-    ConsumerCursor cursor = group.getCursor();
-    return group.getStartPosition() == 0
-        && Math.max(cursor.getPosition(), cursor.getSkipPosition()) <= position;
+    return group.getStartPosition() == 0 && group.getCursor().getPosition() <= position;
   }
 
   private void linkSubscribers(GroupRecord.Builder group, long previousKey, long nextKey) {

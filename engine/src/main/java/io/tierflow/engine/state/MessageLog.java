@@ -172,6 +172,15 @@ public final class MessageLog {
     }
   }
 
+  /** Removes the message at {@code position}, if it is retained. */
+  public void removeMessage(long position) {
+    long page = position >>> PAGE_BITS;
+    List<MessageRecord> messages = page == getTailPage() ? tail : new ArrayList<>(readPage(page));
+    if (messages.removeIf(message -> message.getPosition() == position) && page != getTailPage()) {
+      putPage(page, messages);
+    }
+  }
+
   /** Deletes the page if its purge time is before the limit and returns 0, or else that time. */
   public long expireIndexedPage(long page, long limitMillis) {
     List<MessageRecord> messages = readPage(page);
@@ -216,15 +225,13 @@ public final class MessageLog {
     record.setMaxPageExpiryMillis(getMaxExpiryMillis()).setSealedEndPosition(getEndPosition());
     record.setEndOffset(((page + 1) << PAGE_BITS) - FIRST_POSITION);
     tail.clear();
-    loadedPages.put(page, messages);
-    ByteString bytes = MessagePage.newBuilder().addAllMessages(messages).build().toByteString();
-    transaction.put(createPageKey(page), bytes);
+    int sizeBytes = putPage(page, messages);
     if (summaries.size() < MAX_SUMMARY_COUNT) {
       PageSummary.Builder summary =
           PageSummary.newBuilder()
               .setPage(page)
               .setPurgeTimeMillis(purgeTimeMillis)
-              .setSizeKibibytes(bytes.size() / 1024);
+              .setSizeKibibytes(sizeBytes / 1024);
       getTokens(messages).forEach(id -> summary.addFingerprints(Messages.computeFingerprint(id)));
       summaries.add(summary.build());
       return null;
@@ -279,6 +286,14 @@ public final class MessageLog {
     }
     state.getBudget().chargeBytes(stored.getSerializedSize());
     return stored.getMessagesList();
+  }
+
+  /** Returns the size of the page's record in bytes. */
+  private int putPage(long page, List<MessageRecord> messages) {
+    ByteString bytes = MessagePage.newBuilder().addAllMessages(messages).build().toByteString();
+    state.getTransaction().put(createPageKey(page), bytes);
+    loadedPages.put(page, messages);
+    return bytes.size();
   }
 
   private void deletePage(long page) {

@@ -1,0 +1,104 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.schema.ChannelRecord;
+import io.tierflow.engine.schema.PendingCorrelation;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+
+/**
+ * The requests with {@code require_correlation} whose outcome is open. A subscriber in another slot
+ * may have stopped waiting, so such a request succeeds only once an instance has applied its
+ * message. It fails once the channel has nothing left to deliver, and its message is then removed.
+ */
+public final class PendingCorrelations {
+  public static final int MAX_COUNT_PER_CHANNEL = 256;
+
+  private PendingCorrelations() {}
+
+  public static void addRequest(Channel channel, Request request, long messageKey, long position) {
+    PendingCorrelation.Builder pending = channel.getRecord().addPendingCorrelationsBuilder();
+    pending.setMessageKey(messageKey).setPosition(position);
+    if (request.hasRequestId()) {
+      pending
+          .getRequestBuilder()
+          .setRequestId(request.getRequestId())
+          .setIssuedAtMillis(request.getIssuedAtMillis());
+    }
+  }
+
+  /** Returns the key of the message that an earlier attempt of {@code request} published, or 0. */
+  public static long findMessageKey(Channel channel, Request request) {
+    return channel.getRecord().getPendingCorrelationsList().stream()
+        .filter(pending ->
+            pending.hasRequest()
+                && pending.getRequest().getRequestId().equals(request.getRequestId()))
+        .mapToLong(PendingCorrelation::getMessageKey)
+        .findFirst()
+        .orElse(0);
+  }
+
+  public static String formatNotFound(Channel channel) {
+    return "Expected to find a subscription for the message with name '%s' and correlation key '%s', but none was found"
+        .formatted(channel.getName(), channel.getMailbox().getCorrelationKey());
+  }
+
+  static void onApplied(Channel channel, long messageKey, long instanceKey) {
+    setInstanceKey(channel.getRecord(), messageKey, instanceKey, false);
+  }
+
+  /** A response names a started instance in preference to one that was waiting. */
+  static void onStarted(Channel channel, long messageKey, long instanceKey) {
+    setInstanceKey(channel.getRecord(), messageKey, instanceKey, true);
+  }
+
+  /** Records and answers the requests whose outcome is known. Must follow all matching. */
+  static void settleRequests(Execution execution, Channel channel) {
+    ChannelRecord.Builder record = channel.getRecord();
+    if (record.getPendingCorrelationsCount() == 0) {
+      return;
+    }
+    boolean isDelivering =
+        record.getMatchScheduled()
+            || channel.getGroups().stream()
+                .anyMatch(group -> group.getCursor().getPendingSubscriberKey() != 0);
+    List<PendingCorrelation> requests = List.copyOf(record.getPendingCorrelationsList());
+    record.clearPendingCorrelations();
+    for (PendingCorrelation pending : requests) {
+      Response.Builder response = Response.newBuilder();
+      if (pending.getInstanceKey() != 0) {
+        response.getInstanceBuilder().setInstanceKey(pending.getInstanceKey());
+        answerRequest(execution, pending, response.setKey(pending.getMessageKey()).build());
+      } else if (isDelivering) {
+        record.addPendingCorrelations(pending);
+      } else {
+        channel.getLog().removeMessage(pending.getPosition());
+        response.setStatus(Response.Status.NOT_FOUND).setErrorMessage(formatNotFound(channel));
+        answerRequest(execution, pending, response.build());
+      }
+    }
+  }
+
+  private static void setInstanceKey(
+      ChannelRecord.Builder record, long messageKey, long instanceKey, boolean overwrites) {
+    for (int index = 0; index < record.getPendingCorrelationsCount(); index++) {
+      PendingCorrelation pending = record.getPendingCorrelations(index);
+      if (pending.getMessageKey() == messageKey && (overwrites || pending.getInstanceKey() == 0)) {
+        record.getPendingCorrelationsBuilder(index).setInstanceKey(instanceKey);
+      }
+    }
+  }
+
+  private static void answerRequest(
+      Execution execution, PendingCorrelation pending, Response response) {
+    if (pending.hasRequest()) {
+      execution.getServices().requestRecords().put(execution, pending.getRequest(), response);
+    }
+    ResultWaiters waiters = execution.getServices().resultWaiters();
+    execution
+        .getTransaction()
+        .afterSuccess(() -> waiters.answerWaiters(pending.getMessageKey(), response));
+  }
+}

@@ -1,0 +1,165 @@
+package io.tierflow.engine.state;
+
+import io.tierflow.engine.schema.ConsumerCursor;
+import io.tierflow.engine.schema.MessageRecord;
+import io.tierflow.engine.schema.SkippedRange;
+import io.tierflow.engine.schema.SubscriberRecord;
+import io.tierflow.engine.state.MessageLog.SearchResult;
+
+/**
+ * The messages of a channel that one consumer has not consumed: some skipped ranges, and the open
+ * range from the cursor's position on. A search splits off what did not match, so that its result
+ * is the first message of a range, and a later search does not read those messages again.
+ */
+public final class MessageCursor {
+  /** Bounds the channel's record. Beyond it the first range is dropped. */
+  private static final int MAX_SKIPPED_RANGE_COUNT = 256;
+
+  private final Channel channel;
+  private final ConsumerCursor.Builder record;
+
+  MessageCursor(Channel channel, ConsumerCursor.Builder record) {
+    this.channel = channel;
+    this.record = record;
+  }
+
+  /** Returns the subscriber whose delivery is in the outbox, or 0. */
+  public long getPendingSubscriberKey() {
+    return record.getPendingSubscriberKey();
+  }
+
+  public void setPendingSubscriberKey(long key) {
+    record.setPendingSubscriberKey(key);
+  }
+
+  /** Searches for the oldest unconsumed message that matches {@code subscriber}. */
+  public SearchResult searchFirst(SubscriberRecord.Builder subscriber) {
+    int index = 0;
+    while (index < record.getSkippedRangesCount()) {
+      SkippedRange range = record.getSkippedRanges(index++);
+      long end = range.getEndPosition();
+      if (end > subscriber.getOpenPosition()
+          || range.getMaxExpiryMillis() > subscriber.getWaitStartMillis()) {
+        SearchResult result =
+            searchRange(subscriber, range.getStartPosition(), end, range.getMaxExpiryMillis());
+        if (result.position() < end) {
+          return result;
+        }
+        index = findRangeIndex(end);
+      }
+    }
+    MessageLog log = channel.getLog();
+    long position = record.getPosition();
+    return position >= subscriber.getOpenPosition()
+        ? log.search(position, _ -> true)
+        : searchRange(subscriber, position, log.getEndPosition(), log.getMaxExpiryMillis());
+  }
+
+  /** Searches for the next match behind {@code position} in the same range. Changes nothing. */
+  public SearchResult searchNext(SubscriberRecord.Builder subscriber, long position) {
+    int index = findRangeIndex(position);
+    long end =
+        index < record.getSkippedRangesCount()
+            ? record.getSkippedRanges(index).getEndPosition()
+            : channel.getLog().getEndPosition();
+    return searchLog(subscriber, position + 1, end);
+  }
+
+  /**
+   * Consumes the message at {@code position}. {@code skippedExpiryMillis} bounds the expiry of the
+   * messages before it in its range, and is 0 if there are none.
+   */
+  public void consumeMessage(long position, long skippedExpiryMillis) {
+    splitRange(position, position + 1, skippedExpiryMillis);
+  }
+
+  /** Drops the skipped ranges that no wait from {@code limitMillis} on can match. */
+  static void purgeRanges(ConsumerCursor.Builder record, long limitMillis) {
+    for (int index = record.getSkippedRangesCount() - 1; index >= 0; index--) {
+      if (record.getSkippedRanges(index).getMaxExpiryMillis() < limitMillis) {
+        record.removeSkippedRanges(index);
+      }
+    }
+  }
+
+  private SearchResult searchRange(
+      SubscriberRecord.Builder subscriber, long start, long end, long maxExpiryMillis) {
+    long firstCandidate =
+        maxExpiryMillis > subscriber.getWaitStartMillis()
+            ? start
+            : Math.clamp(subscriber.getOpenPosition(), start, end);
+    SearchResult result = searchLog(subscriber, firstCandidate, end);
+    if (result.position() > start) {
+      long expiryMillis = firstCandidate > start ? maxExpiryMillis : result.skippedExpiryMillis();
+      splitRange(result.position(), result.position(), expiryMillis);
+    }
+    return result;
+  }
+
+  private SearchResult searchLog(SubscriberRecord.Builder subscriber, long start, long end) {
+    if (start >= end) {
+      return new SearchResult(null, end, 0);
+    }
+    SearchResult result =
+        channel
+            .getLog()
+            .search(start, next -> next.getPosition() >= end || isMatch(subscriber, next));
+    return result.position() < end
+        ? result
+        : new SearchResult(null, end, result.skippedExpiryMillis());
+  }
+
+  /**
+   * Makes the range that holds {@code nextStart - 1} start at {@code nextStart}. Its messages
+   * before {@code skippedEnd} become a skipped range, unless {@code skippedExpiryMillis} is 0.
+   */
+  private void splitRange(long skippedEnd, long nextStart, long skippedExpiryMillis) {
+    int index = findRangeIndex(nextStart - 1);
+    boolean isOpenRange = index == record.getSkippedRangesCount();
+    long start =
+        isOpenRange ? record.getPosition() : record.getSkippedRanges(index).getStartPosition();
+    if (nextStart <= start) {
+      return;
+    }
+    if (isOpenRange) {
+      record.setPosition(nextStart);
+    } else if (nextStart < record.getSkippedRanges(index).getEndPosition()) {
+      record.getSkippedRangesBuilder(index).setStartPosition(nextStart);
+    } else {
+      record.removeSkippedRanges(index);
+    }
+    // A signal's cursor has one subscriber, for which a skipped signal never matches.
+    if (skippedExpiryMillis != 0 && skippedEnd > start && !channel.isSignal()) {
+      insertRange(index, start, skippedEnd, skippedExpiryMillis);
+    }
+  }
+
+  private void insertRange(int index, long start, long end, long expiryMillis) {
+    boolean isAdjacent = index > 0 && record.getSkippedRanges(index - 1).getEndPosition() == start;
+    SkippedRange.Builder range =
+        isAdjacent
+            ? record.getSkippedRangesBuilder(index - 1)
+            : record.addSkippedRangesBuilder(index).setStartPosition(start);
+    range
+        .setEndPosition(end)
+        .setMaxExpiryMillis(Math.max(range.getMaxExpiryMillis(), expiryMillis));
+    if (record.getSkippedRangesCount() > MAX_SKIPPED_RANGE_COUNT) {
+      record.removeSkippedRanges(0);
+    }
+  }
+
+  /** Returns the first skipped range that ends after {@code position}, or else their count. */
+  private int findRangeIndex(long position) {
+    int index = 0;
+    while (index < record.getSkippedRangesCount()
+        && record.getSkippedRanges(index).getEndPosition() <= position) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean isMatch(SubscriberRecord.Builder subscriber, MessageRecord message) {
+    return message.getPosition() >= subscriber.getOpenPosition()
+        || Messages.getExpiryMillis(message) > subscriber.getWaitStartMillis();
+  }
+}
