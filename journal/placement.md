@@ -54,6 +54,28 @@ to 1.2 times the mean. A busy slot moves only if its load is at most 75% of the 
 partition; the reverse move then fails the same test. A slot that is too busy stays, and the others
 leave until they carry under 5% of the load. These thresholds are reasoned, not tuned on real traffic.
 
+## Restoring an outgoing voter
+
+If a learner died and the only other candidate was the outgoing voter's node, that node got a new
+identity. Its disk holds one replica per group, so the group first ran with two voters.
+
+| Option | Result |
+| --- | --- |
+| Keep the dead learner in the target | Three voters, but the change never ends and blocks later repairs |
+| Put the old identity back | Unsafe if the group has removed it: promotion admits a learner, which assumes that it never voted |
+| The same, and the leader ignores a target that names a removed identity | Chosen |
+
+In the rare second case, the report of the committed voters makes the planner issue a new identity. The
+planner restores a voter only one epoch behind the target. After two unfinished changes the group may have
+dropped it without a new epoch, so the step with two voters remains for that case.
+
+## A new partition that never elects
+
+Admission needs all three initial replicas, so a node that died as its partition was created blocked the
+resize and every deployment until it returned. The coordinator now retires a partition that has no slot, no
+leader and a replica that is down, after the source has aborted any move to it, and creates another.
+Deployments no longer wait for a partition without slots or moves, since no move starts before it has them.
+
 ## What failed
 
 - Counting moves per node instead of summing their rates. Near the end of a resize fewer pairs remain,
@@ -61,7 +83,8 @@ leave until they carry under 5% of the load. These thresholds are reasoned, not 
 - Choosing the least loaded node in an unused zone, with random ties. The last idle nodes can all be
   in one zone, which forced a spread of two replicas (1 of 40 seeds). The emptiest zone now wins ties.
 - Reverting a stuck replica change to the old replica's identity, to save a copy. The group may
-  already have removed that replica, so an identity that has left the target never returns.
+  already have removed that replica, so control alone cannot decide it. It now works because the
+  group's log decides; see "Restoring an outgoing voter".
 - Letting the second rank succeed a replaced preferred leader. In a real wipe, two groups then took
   the leadership from the replica that had just won the election. The recorded leader now succeeds it.
 - Selecting nodes with a stream and chained comparators. Placing 2,048 partitions on 1,000 nodes took

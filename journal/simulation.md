@@ -43,8 +43,8 @@ Each has a scripted test. The tests of 3 to 6 were also run against the unfixed 
 No seed found bug 6. Line coverage over about 1,000 seeds showed that the fallback never ran, and a
 scripted test then reached it.
 
-What remains of bug 3: if the learner is down and the outgoing voter's node is the only candidate, the
-group still passes through two voters. A second failure in that window stops it.
+Bug 3 remained for a learner that is down, until the planner could restore the outgoing voter
+([placement](placement.md)).
 
 ## Wrong guesses
 

@@ -3,13 +3,14 @@ package io.tierflow.control;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -153,10 +154,15 @@ final class CallClient {
     }
   }
 
+  /** Ignores a partition that has no slot or move: no move starts before it has caught up. */
   private List<Integer> findPartitionsBehind(ControlResponse response) {
-    return copy.getPublished().getGroupsList().stream()
+    Metadata metadata = copy.getPublished();
+    BitSet servingIds = new BitSet();
+    metadata.getSlotMapList().forEach(owner -> servingIds.set(owner.getPartitionId()));
+    metadata.getMovesList().forEach(move -> servingIds.set(move.getTargetPartitionId()));
+    return metadata.getGroupsList().stream()
         .filter(group ->
-            Groups.isLivePartition(group)
+            servingIds.get(group.getGroupId())
                 && group.getDeploymentSequence() < response.getDeployment().getSequence())
         .map(Group::getGroupId)
         .limit(20)

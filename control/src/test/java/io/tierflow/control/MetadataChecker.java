@@ -47,8 +47,9 @@ final class MetadataChecker {
     for (ReplicaId replica : after.getTarget().getReplicasList()) {
       assertThat(
               before.getTarget().getReplicasList().contains(replica)
-                  || replica.getEpoch() > before.getTarget().getEpoch())
-          .as("an added replica has a new identity")
+                  || replica.getEpoch() > before.getTarget().getEpoch()
+                  || before.getCommitted().getReplicasList().contains(replica))
+          .as("an added replica has a new identity, or is still a committed voter")
           .isTrue();
     }
   }

@@ -115,6 +115,42 @@ class ResizeTest {
   }
 
   @Test
+  void newPartitionThatLosesANodeBeforeItsAdmissionIsReplaced() {
+    TestCluster cluster = startResizeWithDeadReplica(5);
+    cluster.waitUntilSettled();
+
+    assertBalanced(cluster, 2);
+    assertThat(cluster.getPartitions()).extracting(Group::getGroupId).containsExactly(1, 3);
+  }
+
+  @Test
+  void deploymentDoesNotWaitForAPartitionWithoutSlots() {
+    TestCluster cluster = startResizeWithDeadReplica(3);
+    cluster.expectOk(TestCluster.createDeploy("a", ByteString.copyFromUtf8("a")));
+    assertThat(cluster.getPartitions().getLast().getLeaderTerm()).isZero();
+
+    cluster.nodes.stream().filter(node -> !node.isAlive()).forEach(TestNode::start);
+    cluster.waitUntilSettled();
+    assertBalanced(cluster, 2);
+  }
+
+  /** Kills a node of partition 2 just before the request that creates that partition. */
+  private static TestCluster startResizeWithDeadReplica(int nodeCount) {
+    TestCluster cluster = TestCluster.startCluster(7, nodeCount, 1);
+    ControlRequest.Builder dryRun = TestCluster.createResize(2).toBuilder();
+    dryRun.getResizeBuilder().setDryRun(true);
+    ResizePlan plan = cluster.expectOk(dryRun.build()).getResizePlan();
+    plan.getPartitions(1).getReplicaNodeIdsList().stream()
+        .map(cluster.nodes::get)
+        .filter(node -> !node.equals(cluster.getLeader(0)))
+        .findFirst()
+        .orElseThrow()
+        .kill();
+    cluster.expectOk(TestCluster.createResize(2));
+    return cluster;
+  }
+
+  @Test
   void refusesImpossibleRequests() {
     TestCluster cluster = TestCluster.startCluster(5, 3, 1);
     cluster.expectRefusal(TestCluster.createResize(0), "must be from 1 to 2048");

@@ -29,7 +29,7 @@ final class MembershipChange {
   /** Returns the replicas of a target that is not reached yet and that are not voters. */
   List<ReplicaId> getLearners() {
     Configuration current = replica.getConfiguration();
-    if (replica.getTarget().getEpoch() <= current.getEpoch()) {
+    if (!isTargetPending(current)) {
       return List.of();
     }
     return replica.getTarget().getReplicasList().stream()
@@ -49,9 +49,21 @@ final class MembershipChange {
       if (current.getVotersList().contains(replica.id)) {
         appendConfiguration(current.toBuilder().clearOutgoingVoters().clearOutgoingEpoch());
       }
-    } else if (target.getEpoch() > current.getEpoch()) {
+    } else if (isTargetPending(current)) {
       approachTarget(current, target);
     }
+  }
+
+  /**
+   * A target may restore an outgoing voter, but is void if {@code current} has already removed it.
+   * Promotion admits a learner, which is safe only for an identity that has never voted.
+   */
+  private boolean isTargetPending(Configuration current) {
+    Assignment target = replica.getTarget();
+    return target.getEpoch() > current.getEpoch()
+        && target.getReplicasList().stream()
+            .allMatch(member ->
+                member.getEpoch() > current.getEpoch() || Configurations.isVoter(current, member));
   }
 
   private void approachTarget(Configuration current, Assignment target) {

@@ -81,6 +81,30 @@ class MembershipTest {
   }
 
   @Test
+  void restoresAnOutgoingVoterThatStillVotes() {
+    cluster.getNode(3).kill();
+    cluster.setTarget(0, 1, 3);
+    cluster.runForMillis(1_000);
+    cluster.getGroup().restoreInitialTarget();
+    cluster.waitUntil(
+        "epoch 3 commits", () -> cluster.getGroup().getMetadata().getCommitted().getEpoch() == 3);
+    assertThat(cluster.getNode(0).getStatus().voters())
+        .isEqualTo(cluster.getGroup().getMetadata().getInitial().getReplicasList());
+  }
+
+  @Test
+  void ignoresATargetThatRestoresARemovedVoter() {
+    cluster.getNode(2).setReceivingMetadata(false);
+    cluster.setTarget(0, 1, 3);
+    cluster.waitUntil(
+        "epoch 2 commits", () -> cluster.getGroup().getMetadata().getCommitted().getEpoch() == 2);
+    cluster.getGroup().restoreInitialTarget();
+    cluster.runForMillis(3_000);
+    assertThat(Configurations.getNodeIds(cluster.getNode(0).getStatus().voters()))
+        .containsExactly(0, 1, 3);
+  }
+
+  @Test
   void addsTwoVotersAgainOfWhichOneLostItsOldReplica() {
     TestCluster young = new TestCluster(1, TestCluster.SETTINGS, 5, 5, 1);
     TestNode node = young.getNode(4);

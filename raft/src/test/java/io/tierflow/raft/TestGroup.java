@@ -56,6 +56,13 @@ final class TestGroup {
     versions.add(getMetadata().toBuilder().setTarget(target).build());
   }
 
+  /** Makes the initial voters, with their identities, the target of the next epoch. */
+  void restoreInitialTarget() {
+    long epoch = getMetadata().getTarget().getEpoch() + 1;
+    Assignment.Builder target = getMetadata().getInitial().toBuilder().setEpoch(epoch);
+    versions.add(getMetadata().toBuilder().setTarget(target).build());
+  }
+
   void recordCommitted(Assignment committed) {
     if (committed.getEpoch() > getMetadata().getCommitted().getEpoch()) {
       versions.add(getMetadata().toBuilder().setCommitted(committed).build());

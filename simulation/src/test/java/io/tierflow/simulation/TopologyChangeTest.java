@@ -3,11 +3,14 @@ package io.tierflow.simulation;
 import static io.tierflow.simulation.Scenario.CONTROL_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlRequest.ResizeAction;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
@@ -28,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resizes and membership changes under load. */
 class TopologyChangeTest {
@@ -239,8 +243,10 @@ class TopologyChangeTest {
     assertThat(added.getNode().getReplicas()).hasSize(4);
   }
 
-  @Test
-  void reversedDrainNeverLeavesAGroupWithTwoVoters() {
+  /** In the second run the learner's node is killed and removed, instead of drained. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reversedDrainNeverLeavesAGroupWithTwoVoters(boolean isLearnerUp) {
     Scenario scenario = new Scenario(1, 4, 1).startLoad(10);
     Machine outgoing = scenario.getFollowers(1).getFirst();
     Machine incoming =
@@ -255,17 +261,33 @@ class TopologyChangeTest {
     scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(outgoing.getNodeId()));
     scenario.runForMillis(1_000);
     scenario.addNode(outgoing);
-    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(incoming.getNodeId()));
+    assertThat(Groups.isHostedBy(getGroup(scenario, 1), incoming.getNodeId())).isTrue();
+    if (isLearnerUp) {
+      scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(incoming.getNodeId()));
+    } else {
+      incoming.stop(Termination.KILL);
+      scenario.runForMillis(5_000);
+      scenario.submitOperation(ControlRequest.newBuilder().setRemoveNodeId(incoming.getNodeId()));
+    }
 
     for (int step = 0; step < 1_000; step++) {
       if (step == 100) {
         scenario.network.removeFilter(filter);
       }
       assertThat(scenario.getFollowers(1)).hasSizeGreaterThanOrEqualTo(2);
+      assertThat(scenario.getLeader(1).getNode().findReplica(1).voters())
+          .hasSizeGreaterThanOrEqualTo(3);
       scenario.runForMillis(10);
     }
+    assertThat(Groups.isHostedBy(getGroup(scenario, 1), incoming.getNodeId())).isFalse();
     scenario.finishAndVerify();
-    assertThat(incoming.getNode().getReplicas()).isEmpty();
+    if (isLearnerUp) {
+      assertThat(incoming.getNode().getReplicas()).isEmpty();
+    }
+  }
+
+  private static Group getGroup(Scenario scenario, int groupId) {
+    return new ClusterState(scenario.cluster.getNewestMetadata()).getGroup(groupId);
   }
 
   @Test

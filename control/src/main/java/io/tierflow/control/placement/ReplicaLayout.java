@@ -176,15 +176,23 @@ final class ReplicaLayout {
     return groupId;
   }
 
-  /** Returns a new identity for the group's next epoch. One that left the target never returns. */
+  /** Returns a new identity for the group's next epoch. */
   static ReplicaId createNextReplica(Group group, Node node) {
     return createReplica(node.member, group.getTarget().getEpoch() + 1);
   }
 
   /** The new replica gets the last rank, because it has no state yet. */
   void replaceReplica(Group group, ReplicaId removed, Node destination) {
+    replaceReplica(group, removed, createNextReplica(group, destination));
+  }
+
+  /**
+   * {@code added} may be an outgoing voter. If the group has removed that voter by now, its leader
+   * ignores the target, and the planner replaces the voter when the report arrives.
+   */
+  void replaceReplica(Group group, ReplicaId removed, ReplicaId added) {
     List<ReplicaId> replicas = getPeers(group, removed);
-    replicas.add(createNextReplica(group, destination));
+    replicas.add(added);
     setReplicas(group, replicas);
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the next few steps from the current targets toward the right ones. It keeps no state, so a
@@ -51,14 +52,17 @@ public final class ReplicaPlanner {
     return nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
   }
 
-  /** Replaces the replicas of lost disks. */
+  /** Replaces the replicas of lost disks, and restored voters that their group had removed. */
   private void renewIdentities(Group group) {
     List<ReplicaId> kept = new ArrayList<>();
     List<ReplicaId> renewed = new ArrayList<>();
 
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
       Node node = layout.getNode(replica);
-      if (replica.getDiskId() != node.member.getDiskId()) {
+      boolean isRemoved =
+          replica.getEpoch() <= group.getCommitted().getEpoch()
+              && !group.getCommitted().getReplicasList().contains(replica);
+      if (isRemoved || replica.getDiskId() != node.member.getDiskId()) {
         renewed.add(ReplicaLayout.createNextReplica(group, node));
       } else {
         kept.add(replica);
@@ -125,18 +129,27 @@ public final class ReplicaPlanner {
       if (destination == null || destination.incomingGroupIds.size() >= MAX_REPAIRS_PER_NODE) {
         continue;
       }
+      ReplicaId outgoingVoter = findCommittedReplica(group, destination);
+      // After two unfinished changes, the group may have dropped that voter without a new epoch.
+      if (outgoingVoter != null
+          && group.getTarget().getEpoch() == group.getCommitted().getEpoch() + 1) {
+        layout.replaceReplica(group, replica, outgoingVoter);
+        return;
+      }
       // A disk that still holds an outgoing voter takes a new replica only after the group has run
       // with one voter less. While the learner is up, its change can finish first instead.
-      if (!hasCommittedReplica(group, destination) || !state.isReplicaUp(replica)) {
+      if (outgoingVoter == null || !state.isReplicaUp(replica)) {
         layout.replaceReplica(group, replica, destination);
         return;
       }
     }
   }
 
-  private static boolean hasCommittedReplica(Group group, Node node) {
+  private static @Nullable ReplicaId findCommittedReplica(Group group, Node node) {
     return group.getCommitted().getReplicasList().stream()
-        .anyMatch(replica -> replica.getDiskId() == node.member.getDiskId());
+        .filter(replica -> replica.getDiskId() == node.member.getDiskId())
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean mustLeave(ReplicaId replica) {

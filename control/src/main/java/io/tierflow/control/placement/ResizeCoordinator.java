@@ -17,10 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Changes the partition count. Every decision follows from the metadata alone. */
 public final class ResizeCoordinator {
   public static final int MAX_PARTITION_COUNT = 2_048;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ResizeCoordinator.class);
 
   /** Bounds the released copies that a source has yet to delete. */
   private static final int MAX_UNCLEARED_MOVES_PER_SOURCE = 8;
@@ -68,10 +72,7 @@ public final class ResizeCoordinator {
     }
     state.editHeader().setResize(resize.toBuilder().setPhase(phase));
     if (phase == ResizeState.Phase.CANCELLING) {
-      state
-          .getActiveMoves()
-          .forEach(
-              move -> state.putMove(move.toBuilder().setPhase(SlotMove.Phase.CANCELLING).build()));
+      state.getActiveMoves().forEach(this::cancelMove);
     }
   }
 
@@ -90,6 +91,7 @@ public final class ResizeCoordinator {
                   .filter(id -> state.getSlotCount(id) == 0)
                   .toList());
     } else {
+      replaceStalledPartitions(resize);
       finished = retireEmptyPartitions(resize.getLeavingPartitionIdsList());
       SlotBalance balance = computeBalance();
       finished &= balance.getTotalExcess() == 0;
@@ -174,8 +176,7 @@ public final class ResizeCoordinator {
 
   private void beginResize(int partitionCount) {
     int countBefore = state.getLivePartitions().size();
-    // An empty partition needs no disk space; checkDiskSpace covers the slots that it will take.
-    ReplicaLayout layout = new ReplicaLayout(state, new ClusterStatistics());
+    ReplicaLayout layout = createLayoutForEmptyPartitions();
     int firstNewId = state.getNextGroupId();
     for (int count = countBefore; count < partitionCount; count++) {
       layout.createGroup(state.getHeader().getReplicationFactor(), List.of());
@@ -211,6 +212,43 @@ public final class ResizeCoordinator {
           .addAllReplicaNodeIds(Groups.getNodeIds(group.getTarget()));
     }
     return plan.build();
+  }
+
+  /**
+   * A new partition that loses a node before its replicas are admitted never elects a leader. It
+   * owns no slot, so another partition can replace it once the source has aborted any move to it.
+   */
+  private void replaceStalledPartitions(ResizeState resize) {
+    int replicationFactor = state.getHeader().getReplicationFactor();
+    for (Group group : state.getLivePartitions()) {
+      int partitionId = group.getGroupId();
+      if (state.hasLeader(group)
+          || state.getSlotCount(partitionId) > 0
+          || resize.getLeavingPartitionIdsList().contains(partitionId)
+          || group.getCommitted().getReplicasList().stream().allMatch(state::isReplicaUp)) {
+        continue;
+      }
+      if (createLayoutForEmptyPartitions().getAvailableNodes().size() < replicationFactor) {
+        return;
+      }
+      state.getActiveMoves().stream()
+          .filter(move -> move.getTargetPartitionId() == partitionId)
+          .forEach(this::cancelMove);
+      if (retireEmptyPartitions(List.of(partitionId))) {
+        int newId = createLayoutForEmptyPartitions().createGroup(replicationFactor, List.of());
+        LOG.info(
+            "Partition {} has no leader and no slot; partition {} replaces it", partitionId, newId);
+      }
+    }
+  }
+
+  /** An empty partition needs no disk space; checkDiskSpace covers the slots that it will take. */
+  private ReplicaLayout createLayoutForEmptyPartitions() {
+    return new ReplicaLayout(state, new ClusterStatistics());
+  }
+
+  private void cancelMove(SlotMove move) {
+    state.putMove(move.toBuilder().setPhase(SlotMove.Phase.CANCELLING).build());
   }
 
   /** A partition takes part in one active move at a time. */
