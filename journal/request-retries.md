@@ -88,3 +88,10 @@ Now silence only suspends the link and starts the probes. A call is repeated aft
 sent after it has been answered, and otherwise after 4 s; a new leader or a reset connection still repeats
 it at once. An overload answer pauses the channel for 100 ms, and the limit goes down to 32.
 `slot-handoff.md` has the resize before and after.
+
+## A result that expired
+
+Seed 200027 (with `RESIZE,ROLLBACK,CONFIRM_DISK,REMOVE_NODE,ADD_NODE`) showed a creation with result that
+ended in `NOT_FOUND`, which means "not applied", although its instance had completed. The response was
+lost, and the stored result expired before the gateway asked again. Cutting a gateway off for two
+minutes has the same effect. It now reports a result timeout, which names the instance.

@@ -7,6 +7,7 @@ import io.tierflow.gateway.core.JobReceiver;
 import io.tierflow.gateway.core.JobSelection;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
@@ -194,6 +195,53 @@ class RecoveryTest {
 
     assertThat(Commands.getVariable(scenario.waitForResult(read), "value")).isEqualTo(2);
     scenario.finishAndVerify();
+  }
+
+  @Test
+  void creationWhoseResultExpiredIsNotReportedAsUnapplied() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    List<CallResult> results = startCreationWithResult(gateway);
+    scenario.runForMillis(500);
+
+    scenario.isolateMachine(gateway);
+    scenario.callGateway(
+        leader, Commands.publishMessage("unused", "key", 0, Commands.createVariables("key")));
+    scenario.runForMillis(Limits.REQUEST_RETENTION_MILLIS + 10_000);
+    scenario.network.healLinks();
+
+    CallResult result = scenario.waitForResult(results);
+    assertThat(result.outcome()).isEqualTo(Outcome.RESULT_TIMEOUT);
+    assertThat(result.response().getErrorMessage()).contains("its result expired");
+  }
+
+  @Test
+  void creationWhoseInstanceIsCancelledReportsTheCancellation() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    List<Long> instanceKeys = new ArrayList<>();
+    scenario.network.addFilter((_, _, envelope) -> {
+      envelope.getRequests().getRequestsList().stream()
+          .filter(Request::hasAwaitResult)
+          .forEach(request -> instanceKeys.add(request.getAwaitResult().getInstanceKey()));
+      return SimulatedNetwork.Filter.PASS;
+    });
+    List<CallResult> results = startCreationWithResult(gateway);
+
+    scenario.callGateway(gateway, Commands.cancelInstance(scenario.waitForResult(instanceKeys)));
+
+    assertThat(scenario.waitForResult(results).response().getErrorMessage())
+        .contains("was cancelled");
+  }
+
+  private static List<CallResult> startCreationWithResult(Machine gateway) {
+    RunningNode node = gateway.getNode();
+    Request creation = Commands.createRegister("key").build();
+    List<CallResult> results = new ArrayList<>();
+    node.loop()
+        .execute(() -> node.core().getGateway().createWithResult(creation, 600_000, results::add));
+    return results;
   }
 
   private static long createRegister(Scenario scenario, boolean isInFirstPartition) {

@@ -104,6 +104,7 @@ public final class Lifecycle {
   private static Response createCancellation(long instanceKey) {
     return Response.newBuilder()
         .setStatus(Response.Status.NOT_FOUND)
+        .setKey(instanceKey)
         .setErrorMessage("Process instance " + instanceKey + " was cancelled before it completed")
         .build();
   }

@@ -99,17 +99,26 @@ public final class GatewayCore {
     router.startCall(
         Requests.addressToSlot(Request.newBuilder().setAwaitResult(wait)),
         deadlineMillis - getMonotonicMillis(),
-        result -> {
-          // The instance exists, so the call must not look safe to retry.
-          boolean isUnanswered =
-              result.outcome() == Outcome.UNAVAILABLE || result.outcome() == Outcome.OVERLOADED;
-          callback.accept(
-              isUnanswered
-                  ? CallResult.createFailure(
-                      Outcome.RESULT_TIMEOUT,
-                      "Process instance " + instanceKey + " was created, but has not ended in time")
-                  : result);
-        });
+        result -> callback.accept(translateAwaitFailure(instanceKey, result)));
+  }
+
+  /** The instance was created, so the call must not look unapplied or safe to retry. */
+  private static CallResult translateAwaitFailure(long instanceKey, CallResult result) {
+    String cause =
+        switch (result.outcome()) {
+          case UNAVAILABLE, OVERLOADED -> "has not ended in time";
+          // Only the stored outcome of a cancelled instance has a key.
+          case NOT_FOUND ->
+              result.response().getKey() == 0
+                  ? "its result expired before this node could read it"
+                  : null;
+          default -> null;
+        };
+    return cause == null
+        ? result
+        : CallResult.createFailure(
+            Outcome.RESULT_TIMEOUT,
+            "Process instance " + instanceKey + " was created, but " + cause);
   }
 
   /**
