@@ -74,6 +74,14 @@ final class ActivePartition {
     }
   }
 
+  boolean hasOutgoingMove() {
+    return !outgoingMoves.isEmpty();
+  }
+
+  int getQueuedCommandCount() {
+    return state.scheduler.getCommandCount();
+  }
+
   void onMetadataChanged() {
     List<SlotMove> moves = state.environment.metadata.getMovesList();
     int partitionId = state.getPartitionId();

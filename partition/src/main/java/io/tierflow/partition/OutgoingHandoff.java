@@ -162,8 +162,7 @@ final class OutgoingHandoff {
   private void sendAvailableChunks() {
     while (stage != Stage.LAST_CHUNK_SENT
         && unacknowledgedChunks.size() < MAX_UNACKNOWLEDGED_CHUNKS) {
-      // Clients wait for released slots, so the rate limit applies only before the release.
-      if (stage == Stage.COPYING
+      if (isRateLimited()
           && state.environment.context.loop().getMonotonicNanos() < earliestSendNanos) {
         return;
       }
@@ -181,15 +180,24 @@ final class OutgoingHandoff {
     }
   }
 
+  /**
+   * Not after the release, when clients wait, nor if the slots' writes would overflow the attempt.
+   */
+  private boolean isRateLimited() {
+    return stage == Stage.COPYING
+        && move.getMaxBytesPerSecond() > 0
+        && stream.getBacklogBytes() < MAX_BACKLOG_BYTES / 4;
+  }
+
   private void chargeRateLimit(int sizeBytes) {
     copiedBytes += sizeBytes;
-    if (move.getMaxBytesPerSecond() > 0) {
+    if (isRateLimited()) {
       // Allowance accumulates for one tick, since a tick is what resumes a throttled copy.
       long oldestNanos =
           state.environment.context.loop().getMonotonicNanos() - PartitionHost.TICK_NANOS;
       earliestSendNanos =
           Math.max(earliestSendNanos, oldestNanos)
-              + sizeBytes * 1_000_000_000L / move.getMaxBytesPerSecond();
+              + state.environment.copyThrottle.getCopyNanos(sizeBytes, move.getMaxBytesPerSecond());
     }
   }
 

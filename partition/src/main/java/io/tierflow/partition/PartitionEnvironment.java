@@ -21,6 +21,7 @@ final class PartitionEnvironment {
   final Function<EngineHost, Engine> engineFactory;
   final RoutingTable routingTable = new RoutingTable();
   final RecordLoader recordLoader;
+  final CopyThrottle copyThrottle = new CopyThrottle();
   final ScanQueue scanQueue = new ScanQueue();
 
   /** One trigger for all partitions, so that they share each fsync and each write to a peer. */

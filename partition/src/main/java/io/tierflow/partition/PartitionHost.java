@@ -48,7 +48,7 @@ public final class PartitionHost {
   }
 
   public void start() {
-    environment.context.loop().schedule(TICK_NANOS, this::onTick);
+    scheduleTick();
   }
 
   /** The only way in which an engine starts. */
@@ -160,8 +160,20 @@ public final class PartitionHost {
     activePartitions.values().forEach(ActivePartition::proposeBatch);
   }
 
-  private void onTick() {
-    environment.context.loop().schedule(TICK_NANOS, this::onTick);
+  private void scheduleTick() {
+    long dueNanos = environment.context.loop().getMonotonicNanos() + TICK_NANOS;
+    environment.context.loop().schedule(TICK_NANOS, () -> onTick(dueNanos));
+  }
+
+  private void onTick(long dueNanos) {
+    if (activePartitions.values().stream().anyMatch(ActivePartition::hasOutgoingMove)) {
+      environment.copyThrottle.recordTick(
+          environment.context.loop().getMonotonicNanos() - dueNanos,
+          activePartitions.values().stream()
+              .mapToInt(ActivePartition::getQueuedCommandCount)
+              .sum());
+    }
+    scheduleTick();
     List.copyOf(startingLeaders.values()).forEach(PartitionLeader::tryStartEngine);
     dispatchHeldMessages();
     long cacheBytes = environment.settings.cacheBytes() / Math.max(1, activePartitions.size());
