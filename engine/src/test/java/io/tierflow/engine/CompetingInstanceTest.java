@@ -120,6 +120,8 @@ class CompetingInstanceTest extends EngineFixture {
     requests.forEach(request -> client.submit(request, 0));
     cluster.runPending();
     cluster.moveSlots(0);
+    cluster.moveSlots(1);
+    assertThat(cluster.responses).as("refusals of executed requests").isEmpty();
     cluster.restartPartition(1);
     List<Long> callIds =
         requests.stream().map(request -> client.submit(request.setIsRetry(true), 0)).toList();

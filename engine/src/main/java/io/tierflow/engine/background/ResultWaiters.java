@@ -9,6 +9,8 @@ import io.tierflow.protocol.schema.SlotRange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * The calls that wait for an instance to end or to apply a message. A gateway repeats a call whose
@@ -26,7 +28,8 @@ public final class ResultWaiters {
   private int waiterCount;
   private long nextExpiryMillis;
 
-  private record Call(GatewayId gateway, long callId) {}
+  /** {@code hasEffect} is set if the waiting request has already changed state. */
+  public record Call(GatewayId gateway, long callId, boolean hasEffect) {}
 
   public ResultWaiters(EngineHost host) {
     this.host = host;
@@ -36,23 +39,17 @@ public final class ResultWaiters {
     return waiterCount >= MAX_WAITER_COUNT;
   }
 
-  public void addWaiter(GatewayId gateway, long callId, long key, long timeoutMillis) {
+  public void addWaiter(Call call, long key, long timeoutMillis) {
     long nowMillis = host.getMonotonicMillis();
     long deadlineMillis = nowMillis + Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE);
     Map<Call, Long> calls = deadlines.computeIfAbsent(key, _ -> new LinkedHashMap<>());
-    if (calls.put(new Call(gateway, callId), deadlineMillis) == null) {
+    if (calls.put(call, deadlineMillis) == null) {
       waiterCount++;
     }
   }
 
   public void answerWaiters(long key, Response response) {
-    Map<Call, Long> calls = deadlines.remove(key);
-    if (calls != null) {
-      waiterCount -= calls.size();
-      for (Call call : calls.keySet()) {
-        host.sendResponse(call.gateway(), response.toBuilder().setCallId(call.callId()).build());
-      }
-    }
+    removeWaiters(key).forEach(call -> sendResponse(call, response));
   }
 
   public void onTick() {
@@ -66,13 +63,28 @@ public final class ResultWaiters {
     waiterCount = deadlines.values().stream().mapToInt(Map::size).sum();
   }
 
-  /** Refuses the calls for released slots, so that their gateways repeat them at the new owner. */
+  /**
+   * Refuses the calls for released slots, so that their gateways repeat them at the new owner. A
+   * refusal means "not executed", so a call with an effect gets no answer instead.
+   */
   public void releaseSlots(SlotRange slots) {
     Response refusal = Response.newBuilder().setStatus(Response.Status.SLOT_NOT_OWNED).build();
     for (long key : List.copyOf(deadlines.keySet())) {
       if (Slots.contains(slots, Keys.getSlot(key))) {
-        answerWaiters(key, refusal);
+        removeWaiters(key).stream()
+            .filter(call -> !call.hasEffect())
+            .forEach(call -> sendResponse(call, refusal));
       }
     }
+  }
+
+  private Set<Call> removeWaiters(long key) {
+    Map<Call, Long> calls = Objects.requireNonNullElse(deadlines.remove(key), Map.of());
+    waiterCount -= calls.size();
+    return calls.keySet();
+  }
+
+  private void sendResponse(Call call, Response response) {
+    host.sendResponse(call.gateway(), response.toBuilder().setCallId(call.callId()).build());
   }
 }

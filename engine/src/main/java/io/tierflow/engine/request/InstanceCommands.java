@@ -85,9 +85,10 @@ final class InstanceCommands {
     if (waiters.isFull()) {
       throw new Rejection(Response.Status.OVERLOADED, "Too many calls wait for a result");
     }
+    ResultWaiters.Call call = new ResultWaiters.Call(gateway, callId, false);
     execution
         .getTransaction()
-        .afterSuccess(() -> waiters.addWaiter(gateway, callId, key, command.getTimeoutMillis()));
+        .afterSuccess(() -> waiters.addWaiter(call, key, command.getTimeoutMillis()));
     return null;
   }
 

@@ -97,10 +97,10 @@ final class MessageCommands {
     long pendingKey = PendingCorrelations.findMessageKey(channel, request);
     long messageKey = pendingKey == 0 ? startCorrelation(channel) : pendingKey;
     ResultWaiters waiters = execution.getServices().resultWaiters();
+    ResultWaiters.Call call = new ResultWaiters.Call(gateway, request.getCallId(), true);
     execution
         .getTransaction()
-        .afterSuccess(() ->
-            waiters.addWaiter(gateway, request.getCallId(), messageKey, Limits.MAX_RETRY_MILLIS));
+        .afterSuccess(() -> waiters.addWaiter(call, messageKey, Limits.MAX_RETRY_MILLIS));
   }
 
   /** Publishes the message and returns its key. */
