@@ -1,0 +1,159 @@
+# The failover stall on real processes
+
+## Problem
+
+In virtual time Raft elects a leader in 6 ms. On real processes clients waited for seconds, and longest
+when the failed node came back. All figures here are measured, on 4-vCPU VMs (AMD EPYC, 2 ms round trip,
+steal time up to 33%), with three nodes, 16 partitions and a separate client machine, unless stated otherwise.
+
+The first run, at scale 0.3 with 50,000 instances and faults in rotation:
+
+| Fault | Count | Stall in ms | After the node's return | Jobs that waited for their timeout |
+| --- | --- | --- | --- | --- |
+| SIGKILL | 3 | 834, 982, 4,110 | 4,220 to 5,672 | 466 to 979 |
+| SIGSTOP | 2 | 2,266, 5,020 | 1,686, 6,549 | 0, 129 |
+| SIGTERM | 1 | 1,075 | 11,195 | 246 |
+
+The cluster had not recovered from one fault when the next came, so the later ones overlap.
+
+## Causes and changes
+
+The CPU cost of a message fell during this work, and most comparisons are single runs. Each section
+therefore gives the quantity that only its own change affects.
+
+### The kernel closes a killed process's sockets last
+
+The followers saw the reset 192 to 297 ms after SIGKILL, and needed only 80 to 150 ms more to serve. The
+last thread of a process frees the memory first and closes the shared descriptors afterwards.
+
+| Variant | SIGKILL to the end of the connection |
+| --- | --- |
+| Test program, 1.6 GiB resident | 288 ms |
+| Its heap (half of that) in huge pages | 172 ms |
+| Also `glibc.malloc.hugetlb=1`, which gave no further huge pages | 184 ms |
+| Node | 192 to 297 ms |
+| Node with its heap in huge pages | 100 to 143 ms |
+| **Node with a sentinel** | Not distinguishable from the offset of the machines' clocks: -13 ms on one peer and 30 ms on the other |
+
+Huge pages do not cover the state's cache, so the delay would grow with `state-memory`. A shorter election
+timeout cannot tell a death from a collection. A helper process that shares the address space would let all
+sockets close at once, but the OOM killer and a container's stop kill it too.
+
+`Sentinel` moves one idle connection per peer into a thread that has its own descriptor table
+(`close_range` with `CLOSE_RANGE_UNSHARE`). That table closes when the thread exits, unless this thread happens
+to be the one that frees the memory; the ordinary reset then remains. Clients of the dead node's own gateway
+gain nothing. The data directory's POSIX lock belongs to the shared table, and `/proc/locks` still shows it.
+
+### A fresh JVM received everything at once
+
+Its clients came back 2.5 s after the start, and waited up to 2.4 s. Its leaderships came within one second,
+and requests then waited 4 to 11 s. C2 used 1.3 to 2 of the 4 cores for more than a minute.
+
+- `WarmUp` runs two throwaway nodes and a gRPC load inside the process. The node is not ready until it ends.
+- `LeadershipReturn` lets the receiver invite one group at a time. The leaders cannot pace this, since they
+  do not know of each other's transfers.
+
+| Variant | Worst wait after the return, in ms |
+| --- | --- |
+| Neither, scale 0.3 | 4,220 to 11,195 |
+| One at a time and a warm-up of 5 s, scale 0.3 | 1,142, 2,105, 3,556 |
+| A warm-up of 40,000 calls or 12 s, scale 0.2 | 177, 372 |
+
+The warm-up alone, with `chaos --scenario kill-leader` on one 8-core machine at scale 0.1 and a kill about every 21 s:
+
+| `warm-up` | Wait after the return, median / worst | Stall at the kill |
+| --- | --- | --- |
+| 0s, 5 kills of one node | 1,197 / 1,892 | 104 / 438 |
+| 12s, 8 kills of changing nodes | 130 / 270 | 206 / 347 |
+
+The last column does not compare: in the second run a survivor had itself restarted 21 s earlier.
+
+A wrong guess was that a few seconds suffice. In 5 s a fresh JVM that also replays its log made only 750 to
+7,100 calls. Skipping the validation of the warm-up's model and raising its concurrency gave 40,000 calls in
+10 to 12 s. The price is readiness about 15 s after the start instead of 3 s. The node votes after about 3 s, so
+redundancy does not wait. It cancels the warm-up when it has to lead, as after the loss of all nodes.
+
+### A backlog on one key cost one read round trip per message
+
+In one run (scale 0.3, 30,000 instances) some requests waited 109 s, while the rest were served. The cause
+below was found by reading and reproduced in virtual time; that run was not repeated. A command behind a parked
+one was prefetched once, so only its first miss loaded early. On a new leader the first miss is the mailbox.
+After a rejected retry it is the request record. The deduplication record then loaded only at the head of the
+queue, and the resends of the waiting calls kept the queue growing. The prefetch now repeats.
+500 messages on one cold key take 3.3 ms instead of 276 ms in virtual time
+(`EngineFencingTest.backlogOfOneKeyLoadsItsRecordsInParallel`).
+
+### Smaller changes
+
+| Change | Gain |
+| --- | --- |
+| A reset suspends that gateway's job demand. Leaders had leased to a dead gateway for 3 s. | Jobs that waited for their timeout: 466 to 979 per kill before, 13 and 33 after, both at scale 0.3 |
+| A stopping leader chooses its successors by rank, not by the newest acknowledgement. | Its groups split 3 and 3 instead of 6 and 2 |
+| At most two index scans run at once. They were 9% of a new leader's CPU in its first second. | Not measured alone |
+| gRPC's "Stream Error" traces are off. | 250 stack traces less on the I/O thread in one run with a pause |
+
+### Tried and not adopted
+
+On one 8-core machine with three nodes and the generator, scale 0.1, four kills each:
+
+| JVM options | Stall, median / worst | After the return |
+| --- | --- | --- |
+| Less inlining and compiler threads at nice 15, with the 5 s warm-up | 335 / 499 | 209 / 727 |
+| `-XX:TieredStopAtLevel=1` | 283 / 286 | 251 / 261 |
+| Defaults (eight kills, a later commit) | 206 / 347 | 130 / 270 |
+
+An AOT cache and `-XX:PerMethodTrapLimit=0` were not tried. Admission's second round, which discards the
+answers of the first, is required for safety and stays.
+
+## Results
+
+Times are in ms, as median / worst. The build is that of "Test the return of leaderships" (6869054) before a
+rebase, so it lacks the repeated prefetch. Every run had 0 violations.
+
+### Separate machines
+
+Scale 0.2 (6,000 messages/s), 100,000 live instances, 400 workers, one run of 1,030 s in which all 6.5 million
+messages were verified. Kills and restarts hit one node every 22 s, which was down for 1 s and led 3 to 5
+partitions, so the survivors' JVMs were warm. Pauses of 2 s rotated every 6 s. The stall is the longest wait in
+the seconds of `bench --timeline` around the fault.
+
+| 20 faults each | SIGKILL | SIGSTOP | SIGTERM |
+| --- | --- | --- | --- |
+| **Stall** | **433 / 744** | **615 / 769** | **314 / 456** |
+| Limit for the worst | 500, missed in 3 | 1,500, met | 200, missed in all |
+| Last new engine started, by the logs (clocks differ by up to 45 ms) | 77 / 184 | | 92 / 143 |
+| Wait of the failed gateway's own clients | 538 / 923 | 1,409 / 1,928 | 68 / 424 |
+| Worst wait from 1 s after the fault until the next | 338 / 637 | 286 / 1,406 | 335 / 522 |
+| First second with p99 under 50 ms | 1 to 15 s in 10 faults, none in the others | 3 to 4 s in 11, none in the others | 2 s / 13 s |
+| Jobs that waited for their timeout | 7 / 19 | 50 / 296 | 1 / 4 |
+| Start of the process to all replicas admitted | 3,150 / 3,794 | | 3,226 / 5,563 |
+| Start of the process to the end of the warm-up | 15,272 / 15,989 | | 15,422 / 17,749 |
+
+No election started except after a fault or a transfer. The load was not sustained: the median latency was
+27 ms, the longest wait per second before the first fault was 50 to 97 ms, and the survivors' event loops were
+59 to 69% busy.
+
+**The election is no longer the stall.** Engines run after 77 ms, and clients wait 433 ms. A handover has no
+election and little less. The rest is not attributed yet. The candidates all fall on the survivors in the same
+moment: the backlog on cold records, the index scans, 133 reconnecting workers on the one gRPC thread, and the
+event loop's small reserve. Measure it next by stopping a node whose gateway has no clients.
+
+### One machine
+
+`chaos` with three nodes and the generator on 8 cores, which compilation saturates. Scale 0.1, 5,000 instances,
+200 workers, 12 partitions, jobs with a timeout of 5 s.
+
+| Scenario | Faults | Stall | Record and engines match | p99 back | Timeouts |
+| --- | --- | --- | --- | --- | --- |
+| `kill-leader` | 8 | 206 / 347 | 156 / 221 | 1,150 / 15,800 | 2 / 3 |
+| `pause-leader` | 10 | 541 / 664 | 556 / 752 | 2,150 / 2,450 | 1 / 127 |
+| `rolling-restart` | 6 | 387 / 632 | 2,052 / 2,552, after the exit | 19,800 / 20,800 | 1 / 2 |
+| `reconnect-workers`, 2,000 workers | 3 | 5,545 / 5,872 | 417 / 801 | Once in 19,550 | 25 / 42 |
+| `kill-all` | 3 | 46,453 / 54,598 | 13,966 / 14,469 | Never | 1,406 / 2,340 |
+| `wipe-disk` | 2 | 371, 694 | 303, 438 | 3,750, 22,200 | 4, 3 |
+| `old-disk` | 2 | 200, 156 | 114, 109 | 350, 300 | 4, 3 |
+| `soak` for 70 s, a later build | 0 | 151 | No election | | 0 |
+
+All 2,000 workers were served again after 5,830 / 6,448 ms, which misses the limit of 3 s; the generator itself
+lagged by up to 1.4 s. The three `kill-all` faults came 3 s after each recovery, so their stalls overlap and the
+cold cluster never worked off its backlog between them.
