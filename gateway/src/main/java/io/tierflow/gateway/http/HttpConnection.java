@@ -42,13 +42,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     HttpCall call = parseCall(request);
     if (call == null) {
-      if (calls.isEmpty()) {
-        channel.writeAndFlush(
-            createResponse(
-                HttpReply.createProblem(
-                    400, "INVALID_ARGUMENT", "The HTTP request is malformed", "/")));
-      }
-      channel.close();
+      refuseAndClose(400, "INVALID_ARGUMENT", "The HTTP request is malformed");
       return;
     }
     calls.add(call);
@@ -59,6 +53,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       // Reading goes on during a lone call, so that a poll learns of its client's disconnection.
       channel.config().setAutoRead(false);
     }
+  }
+
+  /** Sends no answer behind a pipelined call, whose client would take it for that call's. */
+  void refuseAndClose(int status, String title, String detail) {
+    if (calls.isEmpty()) {
+      channel.writeAndFlush(createResponse(HttpReply.createProblem(status, title, detail, "/")));
+    }
+    channel.close();
   }
 
   private @Nullable HttpCall parseCall(FullHttpRequest request) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ public final class HttpServer {
   private final List<CompiledRoute> routes;
   private final HttpFilter filter;
   private final AtomicInteger openCallCount = new AtomicInteger();
+  private final AtomicLong partialBodyBytes = new AtomicLong();
   private volatile boolean isLoopback;
   private volatile boolean isAccepting = true;
   private @Nullable Channel listener;
@@ -96,13 +98,15 @@ public final class HttpServer {
     if (sslContext != null) {
       channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
     }
+    HttpConnection connection = new HttpConnection(this, channel);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
             new HttpServerCodec(),
+            new BodyLimiter(partialBodyBytes, connection),
             new HttpObjectAggregator(MAX_BODY_BYTES),
-            new HttpConnection(this, channel));
+            connection);
   }
 
   public int getPort() {

@@ -1,0 +1,46 @@
+package io.tierflow.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BodyLimiterTest {
+  private static final byte[] LARGE_PART = new byte[8 << 20];
+
+  private final AtomicLong totalBytes = new AtomicLong();
+
+  @Test
+  void refusesLargeBodiesBeyondTheTotalUntilOthersHaveEnded() {
+    List<EmbeddedChannel> channels =
+        IntStream.range(0, 8).mapToObj(_ -> receivePart(LARGE_PART)).toList();
+    EmbeddedChannel refused = receivePart(LARGE_PART);
+    EmbeddedChannel small = receivePart(new byte[1_000]);
+
+    assertThat(channels).allMatch(EmbeddedChannel::isOpen);
+    assertThat(refused.isOpen()).isFalse();
+    assertThat(refused.inboundMessages()).isEmpty();
+    assertThat(refused.<FullHttpResponse>readOutbound().status().code()).isEqualTo(503);
+    assertThat(small.inboundMessages()).hasSize(1);
+
+    small.finishAndReleaseAll();
+    channels.forEach(channel -> channel.writeInbound(LastHttpContent.EMPTY_LAST_CONTENT));
+    assertThat(totalBytes).hasValue(0);
+    assertThat(receivePart(LARGE_PART).isOpen()).isTrue();
+  }
+
+  private EmbeddedChannel receivePart(byte[] part) {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    HttpServer server = new HttpServer(channel.eventLoop(), null, List.of(), _ -> null);
+    channel.pipeline().addLast(new BodyLimiter(totalBytes, new HttpConnection(server, channel)));
+    channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(part)));
+    return channel;
+  }
+}
