@@ -251,8 +251,11 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     private BufferedStore createStore() {
       StoreName name = new StoreName(groupId, ++lastGeneration);
       try {
-        return openColumnFamily(
-            database.db().createColumnFamily(name.createDescriptor(database.options())));
+        // The Java binding adds each handle to a list that is not thread-safe.
+        synchronized (database.db()) {
+          return openColumnFamily(
+              database.db().createColumnFamily(name.createDescriptor(database.options())));
+        }
       } catch (RocksDBException e) {
         throw database.translateFailure(e);
       }
