@@ -75,7 +75,11 @@ be ahead of an earlier one, which misses its expired messages until that second 
 The response named the first subscriber, which in another slot may have stopped waiting: of three quick calls to
 two instances with one catch event each, all succeeded. The channel now stores the request until an instance has
 applied its message, and the response waits for that. If the channel has nothing left to deliver, the message is
-removed, since a late open could still match it, and the response is `NOT_FOUND`. An ordinary publish is unchanged.
+removed, since a late open could still match it, and the response is `NOT_FOUND`. An ordinary publish is unchanged:
+`ShipmentBenchmark 800` still shows 1.83 reads, 2.38 mutations and 1,182 bytes per message, and allocates 27,400.
+
+The first version refused a waiting call when its slot moved, as for a result wait. A gateway takes a refusal for
+"not executed", so such a call now gets no answer, and is repeated as one with an unknown outcome.
 
 ## Signals
 

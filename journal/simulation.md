@@ -59,6 +59,21 @@ Bug 3 remained for a learner that is down, until the planner could restore the o
   delay, so the check steps them repeatedly. It must also correct the wrong clock first: with one voter
   broken no two clocks agree, and partition time rightly ignores the step.
 
+## Review of the corrected checks
+
+A separate review judged whether each corrected check is as strict as the one that it replaced.
+
+| Check | Verdict | Action |
+| --- | --- | --- |
+| Metadata at index 1 | Weaker. It ignored index 1 altogether, so two clusters that both had members, or two versions of one cluster's first metadata, passed. | Index 1 is checked again. The history restarts only for a new cluster id, while one node alone has held the old one and only at index 1. `InvariantTest` shows both cases. |
+| Cleanup: corrected clocks | Weaker. Every run corrected the wrong clock, although only runs with a broken node need it. Cleanup under one wrong clock went untested. | The clock is corrected only if a node is broken. |
+| Cleanup: repeated steps | The same assertion and timeout, and the doubling delay is intended. The horizon is 40 hours, so it shows that records go, not when. | None. |
+| More workers after the faults | As strict for the system. Workers have no state and reconnect every 2 to 10 s, so new ones can do nothing that the old ones could not. Lease and completion checks cover all of them. | None. |
+| A tenth of the share for a broken gateway | As strict per call, with a tenth of the samples on that gateway. It applies only after the faults, and to nodes that are not members. | None. |
+
+The first versions of the step and worker checks were never committed, so those verdicts rest on the
+description above.
+
 ## Can it fail?
 
 Each rule was removed in turn by a small patch. Seeds ran from 1 upward, several at once; the table

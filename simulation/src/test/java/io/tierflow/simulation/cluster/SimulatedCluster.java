@@ -120,6 +120,10 @@ public final class SimulatedCluster {
     brokenNodeId = nodeId;
   }
 
+  public boolean hasBrokenNode() {
+    return brokenNodeId >= 0;
+  }
+
   private boolean isMember(RunningNode node) {
     return newestMetadata.getMembersList().stream()
         .anyMatch(member -> member.getNodeId() == node.getNodeId());

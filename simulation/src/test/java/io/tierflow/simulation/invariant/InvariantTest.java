@@ -78,6 +78,20 @@ class InvariantTest {
   }
 
   @Test
+  void acceptsASecondClusterOnlyBeforeAnotherNodeHasJoined() {
+    List<RunningNode> nodes = startCluster().getRunningNodes();
+    Metadata first = createMetadata(1, 1);
+    Metadata second = first.toBuilder().setClusterId(2).build();
+    LeaderRecordInvariant invariant = new LeaderRecordInvariant();
+    invariant.onMetadataChanged(nodes.getFirst(), first);
+    invariant.onMetadataChanged(nodes.getFirst(), second);
+    invariant.onMetadataChanged(nodes.getLast(), second);
+
+    assertViolates(
+        "one metadata per index", () -> invariant.onMetadataChanged(nodes.getFirst(), first));
+  }
+
+  @Test
   void rejectsDivergentReplicasAndTwoSlotOwners() {
     ReplicaAgreementInvariant agreement = new ReplicaAgreementInvariant();
     agreement.onStoreWritten(0, 1, 7, createStoreOfOwner(1));

@@ -5,14 +5,17 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.RunningNode;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** All copies of the metadata form one history, in which no group's recorded term decreases. */
 public final class LeaderRecordInvariant implements ClusterObserver {
   private final TreeMap<Long, Metadata> metadataByIndex = new TreeMap<>();
   private final Map<RunningNode, Long> indexByNode = new IdentityHashMap<>();
+  private final Set<Integer> holderNodeIds = new HashSet<>();
 
   @Override
   public void onMetadataChanged(RunningNode node, Metadata copy) {
@@ -22,10 +25,11 @@ public final class LeaderRecordInvariant implements ClusterObserver {
         previousIndex == null || previousIndex <= index,
         "a node's metadata never goes back",
         () -> "node %d went from index %d to %d".formatted(node.getNodeId(), previousIndex, index));
-    if (index == 1) {
-      // If the creator loses its disk before any other node has joined, it creates a new cluster.
-      return;
+    if (isCreatedAgain(copy)) {
+      metadataByIndex.clear();
+      holderNodeIds.clear();
     }
+    holderNodeIds.add(node.getNodeId());
     Metadata metadata = copy.toBuilder().clearDeployments().build();
     Metadata sameIndex = metadataByIndex.putIfAbsent(index, metadata);
     if (sameIndex != null) {
@@ -41,6 +45,13 @@ public final class LeaderRecordInvariant implements ClusterObserver {
     if (metadataByIndex.higherEntry(index) != null) {
       checkOrder(metadata, metadataByIndex.higherEntry(index).getValue());
     }
+  }
+
+  /** If the creator loses its disk before any other node has joined, it creates a new cluster. */
+  private boolean isCreatedAgain(Metadata copy) {
+    return holderNodeIds.size() == 1
+        && metadataByIndex.lastKey() == 1
+        && metadataByIndex.lastEntry().getValue().getClusterId() != copy.getClusterId();
   }
 
   private static void checkOrder(Metadata older, Metadata newer) {

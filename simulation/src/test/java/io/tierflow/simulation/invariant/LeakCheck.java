@@ -25,8 +25,11 @@ public final class LeakCheck {
 
   /** Steps all wall clocks forward, so it must be the last part of a run. */
   public static void verifyCleanup(SimulatedCluster cluster, Duration timeout) {
-    // Partition time follows the leap only where two clocks agree, so the wrong clock is corrected.
-    cluster.getMachines().forEach(machine -> machine.getClock().setSkewMillis(0));
+    // Partition time follows the leap only where two clocks agree. With a broken voter, that
+    // requires correcting the wrong clock.
+    if (cluster.hasBrokenNode()) {
+      cluster.getMachines().forEach(machine -> machine.getClock().setSkewMillis(0));
+    }
     Scheduler scheduler = cluster.getScheduler();
     // A purge that finds the watermark behind is repeated minutes later, so one step is not enough.
     for (int step = 0; step < STEP_COUNT; step++) {
