@@ -66,9 +66,9 @@ Marking consumed messages in the log was the alternative, but it rewrites pages 
 past consumed messages. The list is empty unless messages expire unconsumed. It holds at most 256 ranges, so the
 deviation remains for an open that is delayed past 256 such consumptions on one key.
 
-The queue is sorted by wait start, and an insertion looks at no more than 16 predecessors. A later open used to
-stay behind subscribers that matched nothing, and now goes to the head. A second open that is as late can then
-be ahead of an earlier one, which misses its expired messages until that second one has left.
+The queue is sorted by wait start, and an insertion looks at no more than 16 subscribers from its end. A later
+open used to stay behind subscribers that matched nothing. Putting it at the head overtook earlier subscribers, so
+the search now continues for 16 steps from the head. The order is inexact only with more than 16 on both sides.
 
 ## Correlation without buffering
 

@@ -70,6 +70,18 @@ class CompetingInstanceTest extends EngineFixture {
   }
 
   @Test
+  void delayedOpenStaysBehindAnEarlierSubscriber() {
+    long earlierKey = startCollector("k");
+    long delayedKey = startWithDelayedOpen();
+    IntStream.range(0, 40).forEach(_ -> startCollector("k"));
+    cluster.lossProbability = 0;
+    cluster.runFor(10_000);
+    IntStream.of(1, -1, 2, -1).forEach(value -> publishValue(TTL, value));
+    assertThat(awaitSeen(earlierKey)).isEqualTo("[1,-1]");
+    assertThat(awaitSeen(delayedKey)).isEqualTo("[2,-1]");
+  }
+
+  @Test
   void startEventDoesNotConsumeAnOlderMessage() {
     client.publish("stop", "k", TTL, "{'value':1}");
     client.deploy(

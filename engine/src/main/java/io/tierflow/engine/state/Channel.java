@@ -130,27 +130,14 @@ public final class Channel {
     }
   }
 
-  /**
-   * Inserts a new subscriber behind those of its group that began to wait no later, or at the head
-   * of the queue if more than {@link #MAX_INSERTION_STEPS} began to wait after it.
-   */
+  /** Inserts a new subscriber behind those of its group that began to wait no later. */
   public void addSubscriber(GroupRecord.Builder group, SubscriberRecord.Builder subscriber) {
-    long previousKey = group.getLastSubscriberKey();
-    long nextKey = 0;
-    for (int step = 0; previousKey != 0 && !isSignal(); step++) {
-      SubscriberRecord.Builder previous = getSubscriber(previousKey);
-      if (previous.getWaitStartMillis() <= subscriber.getWaitStartMillis()) {
-        break;
-      }
-      if (step == MAX_INSERTION_STEPS) {
-        // Behind a subscriber that matches nothing, it would miss the messages that expired since.
-        nextKey = group.getFirstSubscriberKey();
-        previousKey = 0;
-        break;
-      }
-      nextKey = previousKey;
-      previousKey = previous.getPreviousKey();
-    }
+    long previousKey =
+        isSignal()
+            ? group.getLastSubscriberKey()
+            : findPredecessor(group, subscriber.getWaitStartMillis());
+    long nextKey =
+        previousKey == 0 ? group.getFirstSubscriberKey() : getSubscriber(previousKey).getNextKey();
     subscribers.add(subscriber.getKey(), subscriber.setOpenPosition(log.getEndPosition()));
     linkSubscribers(group, previousKey, subscriber.getKey());
     linkSubscribers(group, subscriber.getKey(), nextKey);
@@ -189,6 +176,31 @@ public final class Channel {
 
   private static boolean isAtOrBefore(GroupRecord.Builder group, long position) {
     return group.getStartPosition() == 0 && group.getCursor().getPosition() <= position;
+  }
+
+  /**
+   * Searches from the end of the queue and then from its head. If both fail, the result is too
+   * early: behind a later subscriber that matches nothing, a subscriber would miss expired
+   * messages.
+   */
+  private long findPredecessor(GroupRecord.Builder group, long waitStartMillis) {
+    long key = group.getLastSubscriberKey();
+    for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
+      if (key == 0 || getSubscriber(key).getWaitStartMillis() <= waitStartMillis) {
+        return key;
+      }
+      key = getSubscriber(key).getPreviousKey();
+    }
+    long previousKey = 0;
+    key = group.getFirstSubscriberKey();
+    for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
+      if (getSubscriber(key).getWaitStartMillis() > waitStartMillis) {
+        break;
+      }
+      previousKey = key;
+      key = getSubscriber(key).getNextKey();
+    }
+    return previousKey;
   }
 
   private void linkSubscribers(GroupRecord.Builder group, long previousKey, long nextKey) {
