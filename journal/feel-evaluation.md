@@ -46,8 +46,11 @@ wrapper charges each built-in function before it runs. Counting nodes was not en
 - `for i in 1..60 return [partial, partial]` builds a value of exponential size in linear time, because lists
   share items. Sizes are measured with a memo by identity.
 - `decimal(1, 999999999)`, `duplicate values`, `string join` and `replace` do far more work than their arguments' size.
-- A regular expression is first run on an input that charges per character read. Backtracking that reads nothing
-  escapes this; a linear-time engine would close the gap but lacks lookarounds and backreferences.
+- A regular expression is first run on an input that charges per character read. Backtracking that reads nothing,
+  as in a chain of `(|)`, escaped this. RE2/J lacks lookarounds and backreferences, and a limit on the count of
+  alternatives and quantifiers would refuse ordinary patterns; neither was built. Instead that run inserts an empty
+  lookahead at every backtracking point, which calls the input's `length()` and is charged there. The insertion
+  needs a tokenizer, so constructs that change the tokenization are removed first (flag x) or refused.
 - The parser backtracks exponentially on unclosed brackets. Its parsing library can count rule calls, but only
   through a private method of feel-engine, which is called by a method handle.
 

@@ -73,8 +73,10 @@ final class FeelFunctions implements FunctionProvider {
     return new ValFunction(
         function.params(),
         arguments -> {
-          FunctionCosts.chargeCall(meter, name, CollectionConverters.asJava(arguments));
-          return function.invoke().apply(arguments);
+          List<Val> normalized =
+              FunctionCosts.normalizeArguments(name, CollectionConverters.asJava(arguments));
+          FunctionCosts.chargeCall(meter, name, normalized);
+          return function.invoke().apply(toScalaList(normalized));
         },
         function.hasVarArgs());
   }

@@ -1,6 +1,7 @@
 package io.tierflow.bpmn.expression;
 
 import io.tierflow.bpmn.json.JsonDocuments;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -64,16 +65,34 @@ final class FunctionCosts {
                   * getString(arguments, 1).length()
                   / COMPARISONS_PER_UNIT);
       case "matches", "split", "extract" ->
-          chargeRegex(meter, arguments, "", getString(arguments, 2));
+          chargeRegex(meter, arguments, "", getRegexFlags(name, arguments));
       case "replace" ->
-          chargeRegex(meter, arguments, getString(arguments, 2), getString(arguments, 3));
+          chargeRegex(meter, arguments, getString(arguments, 2), getRegexFlags(name, arguments));
       default -> {}
     }
   }
 
-  /**
-   * Runs the search once on an input that charges for each character read, to bound backtracking.
-   */
+  /** Returns the arguments to charge and to call the function with, so both see one pattern. */
+  static List<Val> normalizeArguments(String name, List<Val> arguments) {
+    if (!getRegexFlags(name, arguments).contains("x")
+        || !(arguments.get(1) instanceof ValString regex)
+        || regex.value().length() > MAX_PATTERN_LENGTH) {
+      return arguments;
+    }
+    List<Val> normalized = new ArrayList<>(arguments);
+    normalized.set(1, new ValString(MeteredRegex.removeComments(regex.value())));
+    return normalized;
+  }
+
+  private static String getRegexFlags(String name, List<Val> arguments) {
+    return switch (name) {
+      case "matches" -> getString(arguments, 2).replaceAll("[^smix]", "");
+      case "replace" -> getString(arguments, 3).replaceAll("[^smix]", "");
+      default -> "";
+    };
+  }
+
+  /** Runs the search once with a matcher that charges for its steps, to bound backtracking. */
   private static void chargeRegex(
       CostMeter meter, List<Val> arguments, String replacement, String flags) {
     String regex = getString(arguments, 1);
@@ -81,14 +100,12 @@ final class FunctionCosts {
         regex.length() <= MAX_PATTERN_LENGTH,
         "a regular expression exceeds " + MAX_PATTERN_LENGTH + " characters");
     meter.charge(regex.length());
-    Pattern pattern;
     try {
-      pattern = Pattern.compile("(?" + flags.replaceAll("[^smix]", "") + ")" + regex);
+      Pattern.compile("(?" + flags + ")" + regex);
     } catch (PatternSyntaxException e) {
       return; // The function reports the malformed pattern.
     }
-    String input = getString(arguments, 0);
-    Matcher matcher = pattern.matcher(new MeteredText(input, meter));
+    Matcher matcher = MeteredRegex.createMatcher(regex, flags, getString(arguments, 0), meter);
     long groupReferenceCount = replacement.chars().filter(character -> character == '$').count();
     while (matcher.find()) {
       int longestGroup = 0;
@@ -110,28 +127,5 @@ final class FunctionCosts {
 
   private static long countItems(List<Val> arguments) {
     return arguments.getFirst() instanceof ValList list ? list.itemsAsSeq().size() : 0;
-  }
-
-  private record MeteredText(String text, CostMeter meter) implements CharSequence {
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public char charAt(int index) {
-      meter.charge(1);
-      return text.charAt(index);
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.subSequence(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
   }
 }

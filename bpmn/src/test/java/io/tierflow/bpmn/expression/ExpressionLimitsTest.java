@@ -39,7 +39,16 @@ class ExpressionLimitsTest {
         Arguments.of("duplicate values(for i in 1..10000 return i)", "cost"),
         Arguments.of("string join(for i in 1..10000 return \"a\", " + LONG_TEXT + ")", "cost"),
         Arguments.of("replace(" + LONG_TEXT + ", \"a\", " + LONG_TEXT + ")", "cost"),
-        Arguments.of("matches(\"" + "a".repeat(60) + "\", \"(.*a){20}b\")", "cost"));
+        Arguments.of("matches(\"" + "a".repeat(60) + "\", \"(.*a){20}b\")", "cost"),
+        Arguments.of("matches(\"\", \"" + "(|)".repeat(60) + "(?!)\")", "cost"),
+        Arguments.of("split(\"\", \"" + "(a?|b?)".repeat(60) + "(?!)\")", "cost"),
+        Arguments.of("matches(" + LONG_TEXT + ", \"(?<=^ba{0,99999})\")", "cost"),
+        Arguments.of("extract(\"\", \"" + "^?".repeat(60) + "(?!)\")", "cost"),
+        Arguments.of(
+            "replace(\"\", \"# [\\n" + "( | )".repeat(60) + "(?!)\", \"\", \"x\")", "cost"),
+        Arguments.of("matches(\"\", \"(((){9999}){9999}){9999}\")", "cost"),
+        Arguments.of("matches(" + LONG_TEXT + ", \"(?:){2000000000}b\")", "cost"),
+        Arguments.of("matches(\"\", \"(?x)#[\\n" + "(|)".repeat(60) + "(?!)\")", "inline flag x"));
   }
 
   @ParameterizedTest(name = "{index}")

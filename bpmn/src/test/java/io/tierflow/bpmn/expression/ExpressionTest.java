@@ -45,6 +45,7 @@ class ExpressionTest {
           =now()                                       | "2030-01-31T23:30:00Z"
           =today() + duration("P1D")                   | "2030-02-01"
           =replace("A-b", "(a)-", "$1$1", "i")         | "AAb"
+          =replace("ab", "(?<=a) b # note", "c", "x")  | "ac"
           =sort([2, 1], function(a, b) a < b)          | [1,2]
           =count(for i in 1..30000 return i)           | 30000
           ={f: function(k) if k = 0 then 0 else k, r: f(3)}.r | 3
