@@ -65,3 +65,11 @@ doubles the wait before the next. A node that restarts every 3 s never gets the 
 
 On real processes this was not enough: a fresh JVM keeps up as a follower long before it can lead, and
 the kernel delays the reset of a killed process. [The failover stall](failover-stall.md) has both.
+
+## A stalled leader that cannot hand over
+
+A transfer waits until the successor has the whole log. In seed 332075 (with `RESIZE,HANDOFF_FAILURE`), a leader's disk
+stalled for good just after a restart, when its last entries were on that disk alone. Every transfer timed out, its
+heartbeats prevented an election, and the partition never served again. Such a leader now resigns when the transfer times
+out, provided that the other voters have a quorum with working disks. Without that condition, a merely slow leader
+whose vote is needed would lose its term again and again.

@@ -95,3 +95,9 @@ Seed 200027 (with `RESIZE,ROLLBACK,CONFIRM_DISK,REMOVE_NODE,ADD_NODE`) showed a 
 ended in `NOT_FOUND`, which means "not applied", although its instance had completed. The response was
 lost, and the stored result expired before the gateway asked again. Cutting a gateway off for two
 minutes has the same effect. It now reports a result timeout, which names the instance.
+
+## A node that never joins
+
+Seed 301607 (with `RESIZE,HANDOFF_FAILURE`) missed its progress timeout with every partition healthy. Three of five nodes
+had no metadata, and held each call that reached them until its deadline, so a client with about 180 sequential messages
+needed 0.7 s for each. Five seconds after its start, a gateway without a slot map now answers `UNAVAILABLE` at once.

@@ -152,6 +152,14 @@ final class Leader {
       resign("no quorum of admitted voters responded within the election timeout");
       return;
     }
+    // The successor may lack entries that only the stalled disk holds. Others can elect without
+    // them.
+    if (transfer.isOverdue()
+        && replica.host.isStorageStalled()
+        && getQuorumValue(0, peer -> peer.health.acceptsLeadership() ? 1 : 0) == 1) {
+      resign("the local storage has stalled, and the transfer of the leadership timed out");
+      return;
+    }
     peers.forEach(PeerReplicator::onTick);
     membershipChange.advance();
     transfer.onTick();

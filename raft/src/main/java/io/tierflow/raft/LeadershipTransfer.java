@@ -35,9 +35,12 @@ final class LeadershipTransfer {
     return successor != null;
   }
 
+  boolean isOverdue() {
+    return successor != null && ticker.getTickCount() >= deadlineTick;
+  }
+
   void onTick() {
-    if (successor != null
-        && (ticker.getTickCount() >= deadlineTick || !successor.health.acceptsLeadership())) {
+    if (successor != null && (isOverdue() || !successor.health.acceptsLeadership())) {
       LOG.info(
           "{} cancels the transfer to node {}, which did not take over",
           replica,

@@ -66,6 +66,30 @@ class FailoverTest {
     scenario.finishAndVerify();
   }
 
+  /** A connection reset starts the election at once, long before the old leader's own timeout. */
+  @Test
+  void leaderThatHasNotNoticedItsSuccessorAnswersNoRead() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long registerKey = scenario.createRegister();
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine other = scenario.getFollowers(PARTITION_ID).getFirst();
+    scenario.writeRegister(leader, registerKey, 1);
+    // An uncommitted entry would hold the read back by itself.
+    scenario.runForMillis(520);
+    for (Machine follower : scenario.getFollowers(PARTITION_ID)) {
+      scenario.network.resetConnection(leader.getNodeId(), follower.getNodeId());
+    }
+    scenario.isolateMachine(leader);
+    scenario.writeRegister(other, registerKey, 2);
+
+    List<CallResult> read = scenario.startCall(leader, Commands.getInstance(registerKey));
+    assertThat(leader.getNode().core().getEngineStatuses()).isNotEmpty();
+    scenario.runForMillis(1_000);
+    scenario.network.healLinks();
+
+    assertThat(Commands.getVariable(scenario.waitForResult(read), "value")).isEqualTo(2);
+  }
+
   private static void setAbsent(
       Scenario scenario, Machine machine, Absence absence, boolean absent) {
     switch (absence) {

@@ -95,6 +95,27 @@ class RecoveryTest {
     assertThat(jobs).hasSizeGreaterThan(1);
   }
 
+  @Test
+  void leaderThatCannotReadItsLogForASuccessorResigns() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long registerKey = scenario.createRegister();
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    Machine gateway = scenario.getFollowers(PARTITION_ID).getFirst();
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope -> envelope.getRaft().hasAppend());
+    scenario.startCall(leader, Commands.setVariable(registerKey, "value", 1));
+    scenario.runForMillis(20);
+    // After the restart, the only copy of the last entry is on the leader's disk.
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.cluster.getMachines().forEach(Machine::start);
+    assertThat(scenario.getLeader(PARTITION_ID)).isSameAs(leader);
+    leader.getNode().process().setDiskStalled(true);
+    scenario.getFollowers(PARTITION_ID).forEach(follower -> follower.getNode().confirmDisk());
+    scenario.network.removeFilter(filter);
+
+    scenario.writeRegister(gateway, registerKey, 2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void jobStreamRegistersAgainAfterAOneWayCutAndAFastRestart(boolean leaderHearsNothing) {

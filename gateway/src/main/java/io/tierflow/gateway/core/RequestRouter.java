@@ -42,7 +42,14 @@ final class RequestRouter {
           "The outcome is unknown: the partition did not confirm the request in time, and may have"
               + " applied it. A retry is safe only if both calls have the same idempotency-key");
 
+  /** Until then a gateway without a slot map holds calls. Later, other nodes serve them sooner. */
+  private static final long JOIN_TIMEOUT_NANOS = 5_000_000_000L;
+
+  private static final CallResult NOT_JOINED =
+      CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
+
   private final CoreContext context;
+  private final long startNanos;
   private final Consumer<PartitionChannel> linkListener;
   private final RoutingTable routingTable = new RoutingTable();
   private final Map<Integer, PartitionChannel> channels = new TreeMap<>();
@@ -62,6 +69,7 @@ final class RequestRouter {
   RequestRouter(CoreContext context, Consumer<PartitionChannel> linkListener) {
     this.context = context;
     this.linkListener = linkListener;
+    startNanos = context.getNanos();
     tickAlarm = new Alarm(context, this::checkTimeouts);
   }
 
@@ -76,6 +84,11 @@ final class RequestRouter {
   /** Starts a client's call, or refuses it for overload. */
   void submitCall(Request request, long timeoutMillis, Consumer<CallResult> callback) {
     context.submittedCallCount++;
+    if (routingTable.getPartitionId(request.getSlot()) == RoutingTable.UNKNOWN_PARTITION
+        && context.getNanos() - startNanos > JOIN_TIMEOUT_NANOS) {
+      context.deferCallback(() -> callback.accept(NOT_JOINED));
+      return;
+    }
     PartitionChannel channel = getChannelOfSlot(request.getSlot());
     Priority priority = Priority.getPriority(request);
     boolean addsResultWait = request.getCreateInstance().getStoreResult();

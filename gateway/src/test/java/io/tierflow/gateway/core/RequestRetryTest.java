@@ -52,6 +52,15 @@ class RequestRetryTest {
   }
 
   @Test
+  void refusesAtOnceIfMetadataIsLongOverdue() {
+    GatewayCore newCore = fixture.addGatewayWithoutMetadata(GatewaySettings.createDefault());
+    fixture.runMillis(6_000);
+    newCore.submit(CoreFixture.createPublication(0, "a"), TIMEOUT_MILLIS, null, results::add);
+    fixture.runMillis(2);
+    assertThat(getOutcomes()).containsExactly(Outcome.UNAVAILABLE);
+  }
+
+  @Test
   void resendsInSubmissionOrderAsSoonAsANewLeaderAnnouncesItself() {
     fixture.setResponsesCut(0, true);
     publishMessages("applied");
