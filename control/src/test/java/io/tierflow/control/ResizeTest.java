@@ -29,12 +29,12 @@ class ResizeTest {
     for (int round = 0; round < 6 && cluster.getMetadata().hasResize(); round++) {
       List<SlotMove> moves = cluster.getMetadata().getMovesList();
       SlotMove move = moves.isEmpty() ? SlotMove.getDefaultInstance() : moves.getLast();
-      TestNode victim =
+      TestNode killedNode =
           cluster.getLeader(
               List.of(0, move.getSourcePartitionId(), move.getTargetPartitionId()).get(round % 3));
-      victim.kill();
+      killedNode.kill();
       cluster.runSeconds(1);
-      victim.start();
+      killedNode.start();
       cluster.runSeconds(1);
     }
     cluster.waitUntil("the resize has ended", cluster::isSettled, Duration.ofMinutes(5));

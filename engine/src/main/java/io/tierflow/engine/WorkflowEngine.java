@@ -83,7 +83,7 @@ public final class WorkflowEngine implements Engine {
   @Override
   public void installDeployment(Deployment deployment, Transaction transaction) {
     List<String> timerProcessIds =
-        new DeploymentInstaller(transaction, services.definitions()).install(deployment);
+        new DeploymentInstaller(transaction, services.definitions()).installDeployment(deployment);
     transaction.afterSuccess(() -> timerProcessIds.forEach(this::reconcileStartTimers));
   }
 
@@ -173,7 +173,9 @@ public final class WorkflowEngine implements Engine {
       host.submitTask(
           slot,
           transaction ->
-              execute(transaction, execution -> new StartTimers(execution, processId).reconcile()));
+              execute(
+                  transaction,
+                  execution -> new StartTimers(execution, processId).reconcileTimers()));
     }
   }
 }

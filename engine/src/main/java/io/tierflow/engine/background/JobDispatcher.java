@@ -148,7 +148,7 @@ public final class JobDispatcher {
     registration.isSyncRequested |= demand.getRequestSync();
     replaceConsumers(registration, demand.getSubscriptionsList());
     for (JobConsumer consumer : registration.consumers.values()) {
-      getQueue(consumer.subscription.getJobType()).dispatch();
+      getQueue(consumer.subscription.getJobType()).dispatchJobs();
     }
     answerSyncRequest(registration);
   }
@@ -274,7 +274,7 @@ public final class JobDispatcher {
             }
           }
           probeSlots();
-          queues.values().forEach(JobQueue::dispatch);
+          queues.values().forEach(JobQueue::dispatchJobs);
           answerSyncRequests();
         });
   }

@@ -109,7 +109,7 @@ final class JobQueue {
     } else {
       cursors.put(slot, new SlotCursor(slot, new KeyRange(entry.key(), getRange(slot).end())));
     }
-    dispatch();
+    dispatchJobs();
   }
 
   /** Schedules a scan of the slot's whole backlog of this type. */
@@ -121,7 +121,7 @@ final class JobQueue {
     window.removeIf(entry -> Slots.contains(slots, StorageKeys.getSlotOrNamespace(entry.key())));
     leasingKeys.removeIf(key -> Slots.contains(slots, StorageKeys.getSlotOrNamespace(key)));
     cursors.keySet().removeIf(slot -> Slots.contains(slots, slot));
-    dispatch();
+    dispatchJobs();
   }
 
   /** Counts one job for each slot with entries beyond the window. */
@@ -135,7 +135,7 @@ final class JobQueue {
   }
 
   /** Spends credit on the window, refills the window, and reports changes of the backlog. */
-  void dispatch() {
+  void dispatchJobs() {
     long taskLimit = Math.min(getCredit(), MAX_OUTSTANDING_TASKS);
     while (!window.isEmpty() && leasingKeys.size() < taskLimit) {
       submitLeaseTask(window.removeFirst());
@@ -174,7 +174,7 @@ final class JobQueue {
               if (leasingKeys.remove(entry.key()) && consumer == null) {
                 window.addFirst(entry);
               }
-              dispatch();
+              dispatchJobs();
             });
           }
 
@@ -182,7 +182,7 @@ final class JobQueue {
           public void onFailure(RuntimeException failure) {
             LOG.error("Leasing a job failed; it stays in the backlog until the next term", failure);
             leasingKeys.remove(entry.key());
-            dispatch();
+            dispatchJobs();
           }
         });
   }
@@ -200,7 +200,7 @@ final class JobQueue {
           for (int index = 0; index < batch.size(); index++) {
             addPage(batch.get(index), pages.get(index), pageSize);
           }
-          dispatch();
+          dispatchJobs();
           onScanFinished.run();
         });
   }

@@ -87,7 +87,7 @@ public final class Outbox {
     ByteString key = createKey(transaction, id);
     transaction.put(key, record.toByteString());
     transaction.afterSuccess(() -> {
-      track(key, record);
+      trackEntry(key, record);
       send(record);
     });
   }
@@ -95,7 +95,7 @@ public final class Outbox {
   public void remove(Transaction transaction, long id) {
     ByteString key = createKey(transaction, id);
     transaction.delete(key);
-    transaction.afterSuccess(() -> untrack(key));
+    transaction.afterSuccess(() -> untrackEntry(key));
   }
 
   /** Returns the least purge bound of all entries, or 0 while a slot's entries are unknown. */
@@ -131,8 +131,8 @@ public final class Outbox {
     }
   }
 
-  private void track(ByteString key, OutboxRecord record) {
-    untrack(key);
+  private void trackEntry(ByteString key, OutboxRecord record) {
+    untrackEntry(key);
     if (trackedEntries.size() < MAX_TRACKED_COUNT) {
       long resendAtMillis = host.getMonotonicMillis() + RESEND_INTERVAL_MILLIS;
       trackedEntries.put(key, new TrackedEntry(record, resendAtMillis));
@@ -142,7 +142,7 @@ public final class Outbox {
     }
   }
 
-  private void untrack(ByteString key) {
+  private void untrackEntry(ByteString key) {
     isBoundStale |= trackedEntries.remove(key) != null;
   }
 
@@ -166,17 +166,17 @@ public final class Outbox {
       trackedEntries.putLast(key, entry);
       if (!entry.isResending) {
         entry.isResending = true;
-        host.submitTask(getSlot(key), transaction -> resend(transaction, key, entry));
+        host.submitTask(getSlot(key), transaction -> resendEntry(transaction, key, entry));
       }
     }
   }
 
-  private void resend(Transaction transaction, ByteString key, TrackedEntry entry) {
+  private void resendEntry(Transaction transaction, ByteString key, TrackedEntry entry) {
     OutboxRecord record = Records.read(transaction, key, OutboxRecord.parser());
     transaction.afterSuccess(() -> {
       entry.isResending = false;
       if (record == null) {
-        untrack(key);
+        untrackEntry(key);
       } else {
         send(record);
       }

@@ -11,6 +11,6 @@ import io.tierflow.engine.state.Element;
 record CatchBehavior(FlowNode node, EventDefinition definition) implements Behavior {
   @Override
   public void start(Execution execution, Element element) throws StepFailure {
-    execution.getEvents().subscribe(element, node, definition);
+    execution.getEvents().subscribeEvent(element, node, definition);
   }
 }

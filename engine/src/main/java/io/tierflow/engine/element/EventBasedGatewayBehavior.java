@@ -10,6 +10,6 @@ import io.tierflow.engine.state.Element;
 record EventBasedGatewayBehavior(EventBasedGateway gateway) implements Behavior {
   @Override
   public void start(Execution execution, Element element) throws StepFailure {
-    execution.getEvents().subscribe(element, gateway.getEvents());
+    execution.getEvents().subscribeEvents(element, gateway.getEvents());
   }
 }

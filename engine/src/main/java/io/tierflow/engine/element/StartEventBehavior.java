@@ -20,7 +20,7 @@ record StartEventBehavior(StartEvent event) implements Behavior {
     FlowContainer container = (FlowContainer) requireNonNull(event.getFlowScope());
     execution
         .getEvents()
-        .subscribe(element.getParent(), Events.getEventSubProcessStarts(container));
+        .subscribeEvents(element.getParent(), Events.getEventSubProcessStarts(container));
     Behavior.super.leave(execution, element);
   }
 }

@@ -112,7 +112,7 @@ public final class Correlator {
     SubscriberRecord.Builder subscriber = channel.findSubscriber(address.getKey());
     if (subscriber != null) {
       GroupRecord.Builder group = channel.getGroup(address.getProcessId());
-      new Deliveries(execution, channel, group).settle(subscriber, lastAppliedKey, true);
+      new Deliveries(execution, channel, group).settleDelivery(subscriber, lastAppliedKey, true);
       channel.removeSubscriber(group, subscriber);
       requestMatch(channel, address);
     }
@@ -124,7 +124,7 @@ public final class Correlator {
     SubscriberRecord.Builder subscriber = channel.findSubscriber(address.getKey());
     if (subscriber != null) {
       GroupRecord.Builder group = channel.getGroup(address.getProcessId());
-      new Deliveries(execution, channel, group).settle(subscriber, lastAppliedKey, false);
+      new Deliveries(execution, channel, group).settleDelivery(subscriber, lastAppliedKey, false);
       requestMatch(channel, address);
     }
   }

@@ -92,7 +92,7 @@ final class Deliveries {
     Instance instance = requireNonNull(execution.getState().findInstance(subscriber.getInstance()));
     DeliveredMessage delivered = createDelivered(subscriber, message).build();
     if (execution.getSubscriptions().applyMessage(instance, subscriber.getKey(), delivered)) {
-      consume(cursor, subscriber, delivered);
+      consumeMessage(cursor, subscriber, delivered);
     }
     return Outcome.DELIVERED;
   }
@@ -102,7 +102,7 @@ final class Deliveries {
    * if it is closed. Otherwise they stay reserved, since a repeat of the batch may still apply
    * them.
    */
-  void settle(SubscriberRecord.Builder subscriber, long lastAppliedKey, boolean isClosed) {
+  void settleDelivery(SubscriberRecord.Builder subscriber, long lastAppliedKey, boolean isClosed) {
     MessageCursor cursor = channel.getCursor(group, subscriber);
     if (cursor.getPendingSubscriberKey() != subscriber.getKey()) {
       return;
@@ -113,7 +113,7 @@ final class Deliveries {
     Delivery.Builder remainder = Delivery.newBuilder();
     for (DeliveredMessage message : entry.getCommand().getDelivery().getMessagesList()) {
       if (message.getKey() <= lastAppliedKey) {
-        consume(cursor, subscriber, message);
+        consumeMessage(cursor, subscriber, message);
       } else {
         remainder.addMessages(message);
       }
@@ -163,7 +163,7 @@ final class Deliveries {
     execution.getServices().outbox().put(execution.getTransaction(), subscriber.getKey(), entry);
   }
 
-  private void consume(
+  private void consumeMessage(
       MessageCursor cursor, SubscriberRecord.Builder subscriber, DeliveredMessage message) {
     cursor.consumeMessage(message.getPosition(), message.getSkippedExpiryMillis());
     PendingCorrelations.onApplied(channel, message.getKey(), Channel.getInstanceKey(subscriber));

@@ -33,19 +33,19 @@ public final class Events {
   }
 
   /** Makes {@code owner} wait for each of {@code events}. On failure it waits for none of them. */
-  public void subscribe(Element owner, List<? extends CatchEvent> events) throws StepFailure {
+  public void subscribeEvents(Element owner, List<? extends CatchEvent> events) throws StepFailure {
     try {
       for (CatchEvent event : events) {
-        subscribe(owner, event, event.getDefinition());
+        subscribeEvent(owner, event, event.getDefinition());
       }
     } catch (StepFailure failure) {
-      unsubscribe(owner, events::contains);
+      unsubscribeEvents(owner, events::contains);
       throw failure;
     }
   }
 
   /** Makes {@code owner} wait for {@code definition}, which belongs to {@code event}. */
-  public void subscribe(Element owner, FlowNode event, EventDefinition definition)
+  public void subscribeEvent(Element owner, FlowNode event, EventDefinition definition)
       throws StepFailure {
     long nowMillis = execution.getTimeMillis();
     VariableScope variables = owner.getVariables();
@@ -115,7 +115,7 @@ public final class Events {
   }
 
   /** Ends the waits of {@code owner} for the events that {@code filter} selects. */
-  void unsubscribe(Element owner, Predicate<FlowNode> filter) {
+  void unsubscribeEvents(Element owner, Predicate<FlowNode> filter) {
     if (owner.getDetails().getTimersCount() > 0) {
       ElementDetails.Builder record = owner.editDetails();
       List<TimerRecord> timers = List.copyOf(record.getTimersList());
@@ -128,11 +128,11 @@ public final class Events {
         }
       }
     }
-    execution.getSubscriptions().detach(owner, filter);
+    execution.getSubscriptions().detachSubscriptions(owner, filter);
   }
 
   /** Carries out {@code event}, which the live element {@code owner} was waiting for. */
-  void trigger(Element owner, FlowNode event, List<JsonVariable> variables) {
+  void triggerEvent(Element owner, FlowNode event, List<JsonVariable> variables) {
     Interpreter interpreter = execution.getInterpreter();
     if (event.equals(owner.getNode())) {
       interpreter.complete(owner, variables);
@@ -154,7 +154,7 @@ public final class Events {
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
         startTimer(owner, Timers.advanceTimer(timer, execution.getTimeMillis()));
-        trigger(owner, owner.getDefinition().getNode(eventIndex), List.of());
+        triggerEvent(owner, owner.getDefinition().getNode(eventIndex), List.of());
         return;
       }
     }
@@ -171,7 +171,7 @@ public final class Events {
   private void startEventSubProcess(Element scope, StartEvent start, List<JsonVariable> variables) {
     if (start.isInterrupting()) {
       scope.editDetails().setInterrupted(true);
-      unsubscribe(scope, StartEvent.class::isInstance);
+      unsubscribeEvents(scope, StartEvent.class::isInstance);
       execution.getInterpreter().terminateChildren(scope);
     }
     execution
@@ -197,7 +197,7 @@ public final class Events {
         catcher = selectCatcher(node.getBoundaryEvents(), ranking);
       }
       if (catcher != null) {
-        trigger(scope, catcher, variables);
+        triggerEvent(scope, catcher, variables);
         return true;
       }
       if (scope.isRoot()) {

@@ -34,7 +34,7 @@ public final class Incidents {
     }
   }
 
-  void raise(Element element, ErrorType type, @Nullable String message) {
+  void raiseIncident(Element element, ErrorType type, @Nullable String message) {
     long incidentKey = execution.getTransaction().generateKey();
     String text = String.valueOf(message);
     IncidentView.Builder view =

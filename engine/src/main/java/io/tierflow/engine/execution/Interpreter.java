@@ -119,7 +119,7 @@ public final class Interpreter {
         default -> behavior.resume(execution, element);
       }
     } catch (StepFailure failure) {
-      execution.getIncidents().raise(element, failure.getType(), failure.getMessage());
+      execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
     }
   }
 
@@ -151,7 +151,7 @@ public final class Interpreter {
     }
     try {
       element.setState(ElementState.ACTIVE);
-      execution.getEvents().subscribe(element, node.getBoundaryEvents());
+      execution.getEvents().subscribeEvents(element, node.getBoundaryEvents());
       behavior.start(execution, element);
     } catch (StepFailure failure) {
       // The retry must evaluate the input mappings against the variables that the user corrects.
@@ -202,7 +202,7 @@ public final class Interpreter {
   }
 
   private void releaseWaits(Element element) {
-    execution.getEvents().unsubscribe(element, _ -> true);
+    execution.getEvents().unsubscribeEvents(element, _ -> true);
     execution.getJobs().deleteJob(element);
     execution.getIncidents().delete(element);
   }

@@ -94,7 +94,7 @@ public final class Jobs {
 
   public void failJob(Element element, ErrorType type, String message) {
     changeState(element, JobRecord.State.FAILED);
-    execution.getIncidents().raise(element, type, message);
+    execution.getIncidents().raiseIncident(element, type, message);
   }
 
   /** Moves the deadline of the job's lease, which is then no longer offered to its gateway. */

@@ -36,7 +36,7 @@ public final class SlotCommands {
       case CLOSE_AFTER_MESSAGE_KEY -> {
         removeOpened(address, _ -> true);
         correlator.removeSubscriber(address, command.getCloseAfterMessageKey());
-        acknowledge(address.getKey());
+        acknowledgeEntry(address.getKey());
       }
       case UNKNOWN -> {
         removeOpened(address, _ -> true);
@@ -117,7 +117,7 @@ public final class SlotCommands {
         || execution.getState().getDefinitions().findByKey(signal.getStart().getDefinitionKey())
             != null) {
       publishOnce(signal);
-      acknowledge(signal.getOutboxId());
+      acknowledgeEntry(signal.getOutboxId());
     }
   }
 
@@ -150,7 +150,7 @@ public final class SlotCommands {
     }
   }
 
-  private void acknowledge(long outboxId) {
+  private void acknowledgeEntry(long outboxId) {
     execution.sendSlotCommand(
         Keys.getSlot(outboxId), SlotCommand.newBuilder().setSettledOutboxId(outboxId));
   }

@@ -39,7 +39,7 @@ public final class StartTimers {
   }
 
   /** Replaces the timers if they belong to an older version than the latest. */
-  public void reconcile() {
+  public void reconcileTimers() {
     Definition latest = execution.getState().getDefinitions().findLatest(processId);
     if (latest == null || latest.getKey() == record.getDefinitionKey()) {
       return;
@@ -65,7 +65,7 @@ public final class StartTimers {
 
   void fireTimer(int eventIndex) {
     long definitionKey = record.getDefinitionKey();
-    reconcile();
+    reconcileTimers();
     if (definitionKey != record.getDefinitionKey()) {
       return;
     }

@@ -106,7 +106,7 @@ public final class Subscriptions {
     owner.addSubscriptionKey(subscription.getKey());
   }
 
-  void detach(Element owner, Predicate<FlowNode> filter) {
+  void detachSubscriptions(Element owner, Predicate<FlowNode> filter) {
     for (long key : owner.takeSubscriptionKeys()) {
       SubscriptionRecord.Builder record = requireNonNull(owner.getInstance().findSubscription(key));
       if (filter.test(owner.getDefinition().getNode(record.getEventIndex()))) {
@@ -151,9 +151,11 @@ public final class Subscriptions {
       }
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
-      execution.getEvents().trigger(owner, event, Records.splitVariables(message.getVariables()));
+      execution
+          .getEvents()
+          .triggerEvent(owner, event, Records.splitVariables(message.getVariables()));
     } else {
-      detach(owner, _ -> true);
+      detachSubscriptions(owner, _ -> true);
     }
     matchTimeMillis = message.getMatchTimeMillis();
     execution.runSteps();

@@ -34,7 +34,7 @@ public final class DeploymentInstaller {
   }
 
   /** Returns the ids of the installed processes that have, or once had, a timer start event. */
-  public List<String> install(Deployment deployment) {
+  public List<String> installDeployment(Deployment deployment) {
     List<String> timerProcessIds = new ArrayList<>();
     for (Resource resource : deployment.getResourcesList()) {
       if (resource.getProcessesCount() == 0) {

@@ -16,7 +16,7 @@ final class PackedVariables {
 
   private PackedVariables() {}
 
-  static Map<String, byte[]> unpack(ByteString packed) {
+  static Map<String, byte[]> unpackVariables(ByteString packed) {
     Map<String, byte[]> variables = new LinkedHashMap<>();
     if (packed.isEmpty()) {
       return variables;
@@ -32,7 +32,7 @@ final class PackedVariables {
     return variables;
   }
 
-  static ByteString pack(Map<String, byte[]> variables) {
+  static ByteString packVariables(Map<String, byte[]> variables) {
     int size = 0;
     for (Map.Entry<String, byte[]> variable : variables.entrySet()) {
       size += CodedOutputStream.computeStringSizeNoTag(variable.getKey());

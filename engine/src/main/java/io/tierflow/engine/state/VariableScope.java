@@ -45,7 +45,7 @@ public final class VariableScope implements VariableLookup {
     this.stored = stored;
     this.element = element;
     this.state = element.getInstance().getState();
-    this.values = PackedVariables.unpack(stored.variables);
+    this.values = PackedVariables.unpackVariables(stored.variables);
   }
 
   @Override
@@ -101,7 +101,7 @@ public final class VariableScope implements VariableLookup {
   public void merge(Collection<JsonVariable> variables) {
     for (JsonVariable variable : variables) {
       VariableScope scope = this;
-      while (!scope.element.isProcess() && !scope.defines(variable.name())) {
+      while (!scope.element.isProcess() && !scope.definesVariable(variable.name())) {
         scope = scope.element.getParent().getVariables();
       }
       scope.setLocal(variable.name(), variable.value());
@@ -148,7 +148,7 @@ public final class VariableScope implements VariableLookup {
     if (bufferedBytes > MAX_BUFFERED_COLD_BYTES) {
       flushColdValues();
     }
-    stored.variables = PackedVariables.pack(values);
+    stored.variables = PackedVariables.packVariables(values);
   }
 
   void deleteRecords() {
@@ -171,7 +171,7 @@ public final class VariableScope implements VariableLookup {
       }
     }
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
-    state.getTransaction().put(key, PackedVariables.pack(cold));
+    state.getTransaction().put(key, PackedVariables.packVariables(cold));
     stored.hasColdVariables = true;
   }
 
@@ -198,7 +198,7 @@ public final class VariableScope implements VariableLookup {
   private Map<String, byte[]> getColdValues() {
     if (coldValues == null) {
       coldValues =
-          PackedVariables.unpack(
+          PackedVariables.unpackVariables(
               stored.hasColdVariables
                   ? requireNonNull(
                       state
@@ -213,7 +213,7 @@ public final class VariableScope implements VariableLookup {
     return element.isProcess() ? null : element.getParent().getVariables();
   }
 
-  private boolean defines(String name) {
+  private boolean definesVariable(String name) {
     return values.containsKey(name) || (mayBeCold(name) && getColdValues().containsKey(name));
   }
 

@@ -79,15 +79,15 @@ final class LeaderLink {
 
   void setLeader(LeaderHint newLeader) {
     leader = newLeader;
-    resume();
+    resumeSending();
   }
 
-  void resume() {
+  void resumeSending() {
     isServing = true;
     waitingSinceNanos = NOT_WAITING;
   }
 
-  void suspend() {
+  void suspendSending() {
     if (isServing) {
       isServing = false;
       suspendedNanos = context.getNanos();
@@ -95,7 +95,7 @@ final class LeaderLink {
     }
   }
 
-  /** Starts the silence timeout unless it is running. {@link #resume} stops it. */
+  /** Starts the silence timeout unless it is running. {@link #resumeSending} stops it. */
   void expectAnswer() {
     if (waitingSinceNanos == NOT_WAITING) {
       waitingSinceNanos = context.getNanos();

@@ -326,7 +326,7 @@ final class RequestRouter {
 
   private void resumeLink(PartitionChannel channel) {
     boolean wasServing = channel.link.isServing();
-    channel.link.resume();
+    channel.link.resumeSending();
     if (!wasServing) {
       notifyLinkChange(channel);
     }
@@ -334,7 +334,7 @@ final class RequestRouter {
 
   private void suspendLink(PartitionChannel channel) {
     if (channel.link.isServing()) {
-      channel.link.suspend();
+      channel.link.suspendSending();
       notifyLinkChange(channel);
     }
   }
