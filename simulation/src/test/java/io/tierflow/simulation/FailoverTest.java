@@ -74,8 +74,8 @@ class FailoverTest {
     Machine leader = scenario.getLeader(PARTITION_ID);
     Machine other = scenario.getFollowers(PARTITION_ID).getFirst();
     scenario.writeRegister(leader, registerKey, 1);
-    // An uncommitted entry would hold the read back by itself.
-    scenario.runForMillis(520);
+    // An instance's first read indexes its elements, and waits for the commit of that entry.
+    scenario.readRegister(leader, registerKey);
     for (Machine follower : scenario.getFollowers(PARTITION_ID)) {
       scenario.network.resetConnection(leader.getNodeId(), follower.getNodeId());
     }

@@ -25,6 +25,9 @@ final class DamageTracker {
   private @Nullable Machine damagedMachine;
   private @Nullable RunningNode observedNode;
 
+  /** The process that may create the cluster with the damaged machine's former disk id. */
+  private @Nullable RunningNode creatorAtDamage;
+
   DamageTracker(SimulatedCluster cluster) {
     this.cluster = cluster;
     pollRepair();
@@ -38,6 +41,9 @@ final class DamageTracker {
     if (damagedMachine == null) {
       damagedMachine = machine;
     }
+    if (damagedMachine == machine) {
+      creatorAtDamage = cluster.getMachine(0).findNode();
+    }
     return damagedMachine == machine;
   }
 
@@ -48,7 +54,12 @@ final class DamageTracker {
       observedNode = node;
       requiredIndexByGroup.clear();
     }
+    boolean mayJoinWithFormerDisk =
+        cluster.getActiveGroups().isEmpty()
+            && creatorAtDamage != null
+            && creatorAtDamage == cluster.getMachine(0).findNode();
     if (node != null
+        && !mayJoinWithFormerDisk
         && cluster.getActiveGroups().stream().filter(group -> !isRepaired(node, group)).count()
             == 0) {
       LOG.info("Node {} is repaired", node.getNodeId());
