@@ -42,3 +42,9 @@ Planted histories test the checker, but not the recorder. So a real 3-node clust
 under load, which is outside the fault model. The audit reported violations of 16 promises, among them 919 lost messages, 92
 jobs completed twice and 57 instances that never ended. It reported no lost creation, because it only requires that an acknowledged
 instance creates its first job; an instance that is lost later appears as one that never ends.
+
+## Review of the replaced lease check
+
+The replacement was read by someone who had not written it. The comparison of deadlines in partition time is
+unchanged and exact. Only the second comparison, in the recorder's time, lost an assumption that the product
+never promised: that a lease begins after the poll which receives it. The check is as strict as the promise.

@@ -21,6 +21,7 @@ final class Election {
   private static final long RANK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long FAST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long SLOW_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long COLD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
   /** The ticks of two nodes are not aligned, so the other follower may time out this much later. */
@@ -114,13 +115,14 @@ final class Election {
     return Configurations.getAllVoters(replica.getConfiguration()).indexOf(voter);
   }
 
-  /** The suspected leader does not count as a voter of better rank. */
+  /** The suspected leader does not count as a voter of better rank. A cold node ranks last. */
   private long getRankDelayNanos() {
-    return RANK_DELAY_NANOS
-        * Configurations.getAllVoters(replica.getConfiguration()).stream()
-            .takeWhile(voter -> !voter.equals(replica.id))
-            .filter(voter -> !voter.equals(replica.getLeaderId()))
-            .count();
+    return (replica.host.leadershipReturn.isCold() ? COLD_DELAY_NANOS : 0)
+        + RANK_DELAY_NANOS
+            * Configurations.getAllVoters(replica.getConfiguration()).stream()
+                .takeWhile(voter -> !voter.equals(replica.id))
+                .filter(voter -> !voter.equals(replica.getLeaderId()))
+                .count();
   }
 
   private void scheduleCampaign(long delayNanos) {

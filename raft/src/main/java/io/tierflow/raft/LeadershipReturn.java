@@ -22,6 +22,10 @@ final class LeadershipReturn {
   private long invitationTicks;
   private long ticksSinceTransfer = SPARE_INTERVAL_TICKS;
 
+  boolean isCold() {
+    return capacity == Capacity.COLD;
+  }
+
   void setCapacity(Capacity newCapacity) {
     if (capacity == Capacity.COLD && newCapacity != Capacity.COLD) {
       // Clients return to the gateway first.

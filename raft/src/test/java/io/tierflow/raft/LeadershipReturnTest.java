@@ -40,6 +40,15 @@ class LeadershipReturnTest {
   }
 
   @Test
+  void coldNodeLeavesAnElectionToAWarmFollowerWithTheSameLog() {
+    cluster.getNode(1).kill();
+    cluster.runForMillis(2_000);
+
+    assertThat(cluster.findLeader()).isNotNull();
+    assertThat(countLeaderships()).isZero();
+  }
+
+  @Test
   void coldNodeStillKeepsTheQuorum() {
     cluster.getNode(1).kill();
     cluster.waitForWrites();
