@@ -10,6 +10,7 @@ import io.tierflow.simulation.fault.FaultInjector;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.invariant.ConvergenceCheck;
 import io.tierflow.simulation.invariant.LeakCheck;
+import io.tierflow.simulation.workload.CaseFactory;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload;
 import io.tierflow.simulation.workload.Workload.CaseType;
@@ -38,13 +39,14 @@ final class RandomSimulation {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final List<FaultType> faultTypes;
-  private final List<CaseType> caseTypes;
+  private final List<CaseFactory> caseTypes;
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final FaultInjector faults;
   private boolean resized;
 
-  private RandomSimulation(long seed, List<FaultType> requiredFaultTypes) {
+  private RandomSimulation(
+      long seed, List<FaultType> requiredFaultTypes, CaseFactory[] candidateCaseTypes) {
     scheduler = new Scheduler(seed);
     random = scheduler.getRandom().split();
     faultTypes =
@@ -54,7 +56,7 @@ final class RandomSimulation {
       // A duplicate that arrives after the request retention is beyond every guarantee.
       faultTypes.removeIf(FaultType.DUPLICATION::equals);
     }
-    caseTypes = selectSubset(CaseType.values(), 0.5);
+    caseTypes = selectSubset(candidateCaseTypes, 0.5);
     cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(random));
     workload =
         new Workload(
@@ -73,15 +75,24 @@ final class RandomSimulation {
 
   /** Throws if the run violates a property. {@code requiredFaultTypes} add to the seed's own. */
   static Summary runSeed(long seed, List<FaultType> requiredFaultTypes) {
-    return new RandomSimulation(seed, requiredFaultTypes).run();
+    return runSeed(seed, requiredFaultTypes, CaseType.values(), Workload.PROCESS_IDS);
   }
 
-  private Summary run() {
+  /** {@code processIds} names the models that {@code caseTypes} use. */
+  static Summary runSeed(
+      long seed,
+      List<FaultType> requiredFaultTypes,
+      CaseFactory[] caseTypes,
+      List<String> processIds) {
+    return new RandomSimulation(seed, requiredFaultTypes, caseTypes).run(processIds);
+  }
+
+  private Summary run(List<String> processIds) {
     cluster
         .getMachines()
         .forEach(machine -> scheduler.schedule(random.nextLong(300_000_000), machine::start));
     workload.startWorkers(random.nextInt(1, 5), WorkerProfile.createUnreliable());
-    workload.deployModels();
+    workload.deployModels(processIds);
     // In the other runs the faults also hit the creation of the cluster.
     if (random.nextInt(5) > 0) {
       workload.waitForDeployment();

@@ -19,7 +19,7 @@ class RandomSimulationTest {
             .filter(name -> !name.isEmpty())
             .map(FaultType::valueOf)
             .toList();
-    new SeedRunner(requiredFaultTypes)
+    new SeedRunner(seed -> RandomSimulation.runSeed(seed, requiredFaultTypes))
         .runSeeds(
             SeedRunner.parseSeeds(seeds), Integer.getInteger("simulation.threads", CORE_COUNT));
   }

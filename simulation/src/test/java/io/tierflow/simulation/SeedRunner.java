@@ -1,8 +1,6 @@
 package io.tierflow.simulation;
 
 import io.tierflow.simulation.RandomSimulation.Summary;
-import io.tierflow.simulation.fault.FaultType;
-import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -10,6 +8,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -17,12 +16,12 @@ import java.util.stream.Stream;
 final class SeedRunner {
   private static final int MAX_MESSAGE_LENGTH = 400;
 
-  private final List<FaultType> requiredFaultTypes;
+  private final LongFunction<Summary> simulation;
   private final SortedMap<Long, Throwable> failuresBySeed = new ConcurrentSkipListMap<>();
   private final Queue<Summary> summaries = new ConcurrentLinkedQueue<>();
 
-  SeedRunner(List<FaultType> requiredFaultTypes) {
-    this.requiredFaultTypes = requiredFaultTypes;
+  SeedRunner(LongFunction<Summary> simulation) {
+    this.simulation = simulation;
   }
 
   /** Parses a list such as "7,100-199", whose ranges include both ends. */
@@ -57,7 +56,7 @@ final class SeedRunner {
 
   private void runSeed(long seed) {
     try {
-      summaries.add(RandomSimulation.runSeed(seed, requiredFaultTypes));
+      summaries.add(simulation.apply(seed));
     } catch (RuntimeException | Error failure) {
       failuresBySeed.put(seed, failure);
       String message = failure.toString().replaceAll("\\s+", " ");

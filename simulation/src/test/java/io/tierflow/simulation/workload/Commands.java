@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SetVariables;
+import io.tierflow.protocol.schema.ThrowError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -116,6 +117,11 @@ public final class Commands {
                 .setJobKey(jobKey)
                 .setRetries(1)
                 .setRetryBackoffMillis(backoffMillis));
+  }
+
+  static Request.Builder throwError(long jobKey, String errorCode) {
+    return Request.newBuilder()
+        .setThrowError(ThrowError.newBuilder().setJobKey(jobKey).setErrorCode(errorCode));
   }
 
   /** Each {@code revision} of a model that contains the word REVISION is a new version. */

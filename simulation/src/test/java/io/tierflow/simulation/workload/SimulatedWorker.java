@@ -78,7 +78,7 @@ final class SimulatedWorker {
     if (sampleError()) {
       return;
     }
-    Runnable finish = sampleError() ? () -> failJob(jobKey) : () -> completeJob(jobKey);
+    Runnable finish = sampleError() ? () -> failJob(jobKey) : () -> finishJob(job);
     workload.getScheduler().schedule(profile.serviceTime().sampleNanos(random), finish);
   }
 
@@ -86,6 +86,17 @@ final class SimulatedWorker {
     workload.getJobHistory().recordFailure(jobKey);
     long backoffMillis = random.nextBoolean() ? 0 : random.nextLong(1_000);
     workload.getClient().sendOnce(Commands.failJob(jobKey, backoffMillis), null, _ -> {});
+  }
+
+  /** Throws the BPMN error that the task header errorCode names, or else completes the job. */
+  private void finishJob(LeasedJob job) {
+    long jobKey = job.getLease().getJobKey();
+    String errorCode = Commands.parseVariables(job.getCustomHeaders()).path("errorCode").asText();
+    if (errorCode.isEmpty()) {
+      completeJob(jobKey);
+    } else {
+      workload.getClient().sendOnce(Commands.throwError(jobKey, errorCode), null, _ -> {});
+    }
   }
 
   private void completeJob(long jobKey) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Starts cases and workers, and verifies the results when all cases have finished. */
 public final class Workload {
   /** The kinds of client behaviour. */
-  public enum CaseType {
+  public enum CaseType implements CaseFactory {
     MESSAGE_STREAM(MessageStreamCase::new),
     MESSAGE_START(MessageStartCase::new),
     COMPETING_SUBSCRIBERS(CompetingSubscribersCase::new),
@@ -39,9 +39,15 @@ public final class Workload {
     CaseType(BiFunction<Workload, String, WorkloadCase> factory) {
       this.factory = factory;
     }
+
+    @Override
+    public WorkloadCase createCase(Workload workload, String id) {
+      return factory.apply(workload, id);
+    }
   }
 
-  private static final List<String> PROCESS_IDS =
+  /** The models that {@link CaseType} uses. */
+  public static final List<String> PROCESS_IDS =
       List.of(
           "message-loop",
           "message-boundary",
@@ -75,8 +81,12 @@ public final class Workload {
 
   /** Starts the deployment of the models. Arrivals are skipped until it is acknowledged. */
   public void deployModels() {
+    deployModels(PROCESS_IDS);
+  }
+
+  public void deployModels(List<String> processIds) {
     client.sendControlUntilAnswered(
-        Commands.deployModels(PROCESS_IDS, ""),
+        Commands.deployModels(processIds, ""),
         response -> {
           Violation.require(
               response.getStatus() == ControlResponse.Status.OK,
@@ -108,17 +118,17 @@ public final class Workload {
     workers.forEach(SimulatedWorker::reconnect);
   }
 
-  public void startCase(CaseType type) {
+  public void startCase(CaseFactory type) {
     String id =
         type.name().toLowerCase(Locale.ROOT) + "-" + cases.size() + "-" + random.nextInt(1 << 16);
-    WorkloadCase started = type.factory.apply(this, id);
+    WorkloadCase started = type.createCase(this, id);
     if (cases.putIfAbsent(started.id, started) == null) {
       started.start();
     }
   }
 
   /** Starts cases of random {@code types} as a Poisson process, until {@link #stopArrivals}. */
-  public void startArrivals(List<CaseType> types, double casesPerSecond) {
+  public void startArrivals(List<? extends CaseFactory> types, double casesPerSecond) {
     nextArrival =
         getScheduler()
             .schedule(

@@ -1,0 +1,20 @@
+package io.tierflow.simulation;
+
+import io.tierflow.simulation.fault.FaultType;
+import io.tierflow.simulation.workload.ElementCaseType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Random runs of {@link ElementCaseType}, in which a resize is always one of the fault types. */
+class ElementSimulationTest {
+  /** Reads the system properties simulation.seeds and simulation.threads. */
+  @Test
+  void passesSeeds() {
+    new SeedRunner(seed ->
+        RandomSimulation.runSeed(
+            seed, List.of(FaultType.RESIZE), ElementCaseType.values(), ElementCaseType.PROCESS_IDS))
+        .runSeeds(
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-8")),
+            Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+  }
+}
