@@ -91,3 +91,9 @@ Deployments no longer wait for a partition without slots or moves, since no move
   1.4 s of real time on the control leader's thread, above the election timeout; a plain loop takes
   0.3 s (single runs on a busy machine). At that size an idle planning pass took 14 to 42 ms, and one
   with a tenth of the nodes dead 90 ms. The planner's CPU time, not traffic, is the first limit there.
+
+## Review of the relaxed metadata check
+
+`MetadataChecker` now lets a target name a replica that is still a committed voter. Someone who had not written the change read
+it. The rule existed so that an identity which has voted is never promoted as a fresh learner. `MembershipChange` now enforces
+that itself, by treating such a target as void once the voter has been removed, so the relaxation loses nothing.

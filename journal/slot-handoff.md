@@ -1,0 +1,53 @@
+# Slot handoff
+
+## Freezing a slot for its whole copy, or copying it live
+
+Freezing is simpler: release first, then copy a snapshot that cannot change. A live copy also streams the mutations that
+commit meanwhile, and freezes only for the last few. Both were built. Commit `339ec9c` freezes, and the next one reverts it.
+
+Three nodes on one 8-vCPU VM, 2 to 4 partitions, 150,000 instances, 1,500 messages/s, alternating runs:
+
+```sh
+tierflow chaos --dir D --scenario resize --faults 1 --partitions 4 --scale 0.05 --population 150000
+```
+
+| | Publish p99, ms | p99.9, ms | Longest wait, ms | Duration, s |
+| --- | --- | --- | --- | --- |
+| Live | 194, 95, 108 | 252, 127, 151 | 337, 139, 190 | 9.4, 5.2, 5.4 |
+| Frozen | 175, 157, 118 | 246, 230, 179 | 324, 268, 248 | 6.6, 5.1, 4.7 |
+
+The first live run was the first on a fresh VM. The gap is smaller than expected, and the ranges overlap, because a move here
+is only 128 slots of about 10 KB. A freeze lasts as long as the copy, and cannot be rate-limited without lengthening it. Moves
+of large state are 16 MB, which at the default rate per move would be 1.3 s for every request to those slots. That figure is
+calculated, not measured. The live copy stays, since its freeze does not depend on the size and its rate can yield to clients.
+
+## 16 to 64 partitions on 48 machines
+
+48 VMs of 4 vCPUs (2 ms round trip; up to one vCPU each lost to steal time, and part of another to the network tunnel), 5.1
+million instances, 30,000 messages/s, 2,000 workers. Each row is one run on a fresh cluster, so the code that a resize needs
+was not compiled yet. The percentiles are those of the worst window of 30 to 60 s; the first row's window was 300 s. No run had a violation.
+
+| Change | Duration, s | Moved, GB | Publish p99.9, ms | Longest wait, ms | Clients saw |
+| --- | --- | --- | --- | --- | --- |
+| First version | 50 | 5.7 | 10,300 | 34,800 | refusals and timeouts |
+| Warm-up for nodes that lead nothing; receive window | 44 | 5.3 | 15,100 | 23,200 | refusals and timeouts |
+| No resends to a slow leader (`request-retries.md`); repeated prefetch on busy keys | 38 | 5.0 | 830 | 1,240 | 1,700 refusals |
+| Copy throttle | 63 | 5.1 | 590 | 890 | no error |
+
+Without a resize, p99.9 in the same runs was 80 to 210 ms. The target of 250 ms is missed. In the last run the longest wait
+falls in the first two seconds, when 144 replicas are created and the JIT meets new code; afterwards it is at most 550 ms.
+
+**Wrong guess 1: cold targets.** 32 of the 48 nodes had never run an engine, and the same resize on warm JVMs was harmless. But
+a warm-up on those nodes changed nothing. The node that fell behind in the second run was a source, whose event loop was already
+running or waiting for a CPU 90% of the time. The gateways' resends did the rest.
+
+**Wrong guess 2: a resend loop in the handoff.** While shrinking back, one move stood still for 12.7 s and filled a 48 MiB send
+queue. The socket's statistics showed 12,684 ms limited by the receive window, which is the sum of the kernel's probe backoffs.
+With a 60 KB MTU, a connection that had carried only small messages offered less than one segment. The transport now grows the
+receive buffer at connection time, and chunk resends back off. No such stall recurred in the later runs; it was not reproduced on purpose.
+
+**The throttle** starts at 1/16 of the rate limit, reaches it in 10 s, and halves while the loop's ticks are late or commands
+queue. It costs 25 s of duration.
+
+Afterwards, each of the 64 partitions had exactly 256 slots. Messages per partition were not counted on the cluster;
+`SlotsTest` shows that sequential keys spread over such ranges within 5%.
