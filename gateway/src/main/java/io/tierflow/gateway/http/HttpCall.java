@@ -6,7 +6,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,6 @@ public final class HttpCall {
   private final HttpConnection connection;
   private final String method;
   private final String path;
-  private final Map<String, List<String>> queryParameters;
   private final HttpHeaders headers;
   private final byte[] body;
   private final AtomicBoolean isAnswered = new AtomicBoolean();
@@ -29,7 +27,6 @@ public final class HttpCall {
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
     method = request.method().name();
     path = uri.path();
-    queryParameters = uri.parameters();
     headers = request.headers();
     body = ByteBufUtil.getBytes(request.content());
     isKeepAlive = HttpUtil.isKeepAlive(request);
@@ -47,11 +44,6 @@ public final class HttpCall {
   /** Returns what the route's wildcard number {@code index}, from 0, matched. */
   public String getPathParameter(int index) {
     return pathParameters.get(index);
-  }
-
-  public @Nullable String getQueryParameter(String name) {
-    List<String> values = queryParameters.get(name);
-    return values == null ? null : values.getFirst();
   }
 
   public @Nullable String getHeader(String name) {

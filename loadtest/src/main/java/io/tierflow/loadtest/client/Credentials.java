@@ -13,18 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** How a client verifies the nodes and identifies itself. A token is never sent without TLS. */
 public final class Credentials {
-  public static final Credentials PLAINTEXT = new Credentials(null, null, null);
+  public static final Credentials PLAINTEXT = new Credentials(null, null);
 
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
-  private final @Nullable Path caFile;
   private final @Nullable SslContext sslContext;
   private final @Nullable String authorization;
 
-  private Credentials(
-      @Nullable Path caFile, @Nullable SslContext sslContext, @Nullable String authorization) {
-    this.caFile = caFile;
+  private Credentials(@Nullable SslContext sslContext, @Nullable String authorization) {
     this.sslContext = sslContext;
     this.authorization = authorization;
   }
@@ -42,25 +39,11 @@ public final class Credentials {
     }
     try {
       return new Credentials(
-          caFile,
           GrpcSslContexts.forClient().trustManager(caFile == null ? null : caFile.toFile()).build(),
           tokenFile == null ? null : "Bearer " + readToken(tokenFile));
     } catch (IllegalArgumentException failure) {
       throw new IOException("--ca-file " + caFile + " must be a readable PEM certificate", failure);
     }
-  }
-
-  public boolean usesTls() {
-    return sslContext != null;
-  }
-
-  public @Nullable Path getCaFile() {
-    return caFile;
-  }
-
-  /** Returns the value of the Authorization header. */
-  public @Nullable String getAuthorization() {
-    return authorization;
   }
 
   public NettyChannelBuilder configureChannel(NettyChannelBuilder builder) {
