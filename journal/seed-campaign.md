@@ -1,0 +1,37 @@
+# Random seeds with resizes
+
+## Problem
+
+A seed with the fault type `RESIZE` need not resize: the request may be lost, refused or cancelled. The runner therefore
+counts a seed only if the metadata showed a resize with at least one completed move. With `RESIZE,HANDOFF_FAILURE` added,
+87% of the seeds count, and 25% without. A seed costs about one core-second.
+
+## Runs
+
+| Commit | Seeds | With a resize | Failures |
+| --- | --- | --- | --- |
+| cd7113c | 4,500 with `RESIZE` | Not counted yet | 1 |
+| 0ff7478 | 700 with `RESIZE,ROLLBACK,CONFIRM_DISK,REMOVE_NODE,ADD_NODE` | 560 | 1 |
+| 8c2b764 | 11,500 with `RESIZE,HANDOFF_FAILURE`, and 6,000 plain | 11,575 | 4 |
+| 3befdd8, with the damage tracker of eaff126 | 12,000 with `RESIZE,HANDOFF_FAILURE`, and 2,000 plain | **11,003** | **0** |
+
+The last run simulated 151 hours. For b in 300000, 310000 and 320000, it ran b+1 to b+2400 with the added faults and
+b+5001 to b+5400 plain; and likewise 330001 to 334800 and 335001 to 335800. These ranges include the four failing seeds of
+the run before, although every change of the code changes what a seed does.
+
+## Failures
+
+| Seed | Symptom | Cause | Test of the fix |
+| --- | --- | --- | --- |
+| 102442 | Replicas diverge | Two restored disks [revived a retired partition](admission.md#except-for-a-retired-group) | `RecoveryTest.restoredDisksDoNotReviveARetiredPartition` |
+| 200027 | A completed creation is reported as not applied | [Its result had expired](request-retries.md#a-result-that-expired) | `RecoveryTest.creationWhoseResultExpiredIsNotReportedAsUnapplied` |
+| 332075 | A partition never serves again | [A stalled leader could not hand over](failure-detection.md#a-stalled-leader-that-cannot-hand-over) | `RecoveryTest.leaderThatCannotReadItsLogForASuccessorResigns` |
+| 301607 | A client misses the progress timeout | [Nodes without metadata held its calls](request-retries.md#a-node-that-never-joins) | `RequestRetryTest.refusesAtOnceIfMetadataIsLongOverdue` |
+| 325341, 335491 | A group never elects its first leader | The simulator exceeded the fault model; see below | None |
+
+In the last two, a node answered the cluster's creator and then lost its disk, so the cluster was created with the lost
+disk's id. With no group yet, `DamageTracker` took the node for repaired and let a second voter lose its disk. No protocol
+can rule out a loss just after the answer, and a group cannot survive two of three. The tracker now waits while the same
+creator process may hold that answer. This is a change to the simulator, and has not had a separate review.
+
+Four product defects in 22,700 seeds, each seen once, suggest that more remain at that rate.
