@@ -35,3 +35,8 @@ can rule out a loss just after the answer, and a group cannot survive two of thr
 creator process may hold that answer. This is a change to the simulator, and has not had a separate review.
 
 Four product defects in 22,700 seeds, each seen once, suggest that more remain at that rate.
+
+## Review of the changed damage tracker
+
+Someone who had not written the change read it. It only keeps a second disk from being damaged while the cluster can still be
+created with the first one's former id. That combination is a majority of lost disks, which the guarantees exclude.
