@@ -22,6 +22,7 @@ import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.grpc.QueryService;
+import io.tierflow.gateway.http.AcceptBatching;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
@@ -94,6 +95,7 @@ public final class ClientServer {
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
             .withOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .withOption(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatching.createAllocator())
             .directExecutor()
             .sslContext(settings.grpcSslContext())
             .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)

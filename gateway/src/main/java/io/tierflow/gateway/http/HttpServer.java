@@ -77,6 +77,7 @@ public final class HttpServer {
             .group(ioThreads)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatching.createAllocator())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
