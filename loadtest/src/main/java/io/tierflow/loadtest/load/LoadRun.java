@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * One run of a workload against a cluster: {@link #prepareCluster()}, any sequence of {@link
@@ -53,7 +54,7 @@ public final class LoadRun implements AutoCloseable {
     this.progress = progress;
     loops =
         new MultiThreadIoEventLoopGroup(
-            settings.threadCount() + 1,
+            settings.threadCount() + settings.getWorkerThreadCount() + 1,
             new DefaultThreadFactory("bench", true),
             EpollIoHandler.newFactory());
     directory =
@@ -62,7 +63,9 @@ public final class LoadRun implements AutoCloseable {
     for (int index = 0; index < settings.threadCount(); index++) {
       lanes.add(new Lane(settings, runId, index, loops.next(), directory, originNanos));
     }
-    workers = new WorkerFleet(settings, runId, lanes, directory);
+    List<EventLoop> workerLoops =
+        Stream.generate(loops::next).limit(settings.getWorkerThreadCount()).toList();
+    workers = new WorkerFleet(settings, runId, lanes, directory, workerLoops);
   }
 
   public String getRunId() {

@@ -36,6 +36,9 @@ public record LoadSettings(
   /** One streaming and one polling worker for each job type. */
   private static final int MIN_WORKER_COUNT = 8;
 
+  /** A reconnect costs about 1 ms of CPU. */
+  private static final int WORKERS_PER_THREAD = 200;
+
   public LoadSettings {
     requireRange("scale", scale, 0.0001, 1_000);
     int processorCount = Runtime.getRuntime().availableProcessors();
@@ -72,6 +75,12 @@ public record LoadSettings(
         Duration.ofSeconds(30),
         Duration.ofSeconds(90),
         Credentials.PLAINTEXT);
+  }
+
+  /** Returns the number of threads for the workers' connections. */
+  int getWorkerThreadCount() {
+    int maxCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    return Math.min(Math.ceilDiv(workerCount, WORKERS_PER_THREAD), maxCount);
   }
 
   /** Returns the part of {@code total} that falls to {@code lane}. */

@@ -3,6 +3,7 @@ package io.tierflow.loadtest.load;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
 import io.grpc.Status;
+import io.netty.channel.EventLoop;
 import io.tierflow.loadtest.client.GatewayConnection;
 import io.tierflow.loadtest.client.GatewayDirectory;
 import io.tierflow.loadtest.client.Loops;
@@ -27,7 +28,16 @@ final class WorkerFleet {
   private final List<Lane> lanes;
   private final List<Worker> workers = new ArrayList<>();
 
-  WorkerFleet(LoadSettings settings, String runId, List<Lane> lanes, GatewayDirectory directory) {
+  /**
+   * {@code connectionLoops} must not run a lane. Workers stand for other processes, so the cost of
+   * their reconnects must not count as the latency of a lane's requests.
+   */
+  WorkerFleet(
+      LoadSettings settings,
+      String runId,
+      List<Lane> lanes,
+      GatewayDirectory directory,
+      List<EventLoop> connectionLoops) {
     this.runId = runId;
     this.lanes = lanes;
     ProcessModels models = new ProcessModels(settings.workload(), settings.shard());
@@ -45,7 +55,9 @@ final class WorkerFleet {
                   settings.jobTimeout().toMillis(),
                   index % 2 == 0),
               new GatewayConnection(
-                  directory, spreadIndex % directory.getGatewayCount(), lane.context.loop()),
+                  directory,
+                  spreadIndex % directory.getGatewayCount(),
+                  connectionLoops.get(index % connectionLoops.size())),
               new Dispatcher(type, lane)));
     }
   }
