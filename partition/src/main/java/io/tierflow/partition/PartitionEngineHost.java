@@ -1,5 +1,7 @@
 package io.tierflow.partition;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
@@ -15,10 +17,20 @@ import java.util.function.Consumer;
 
 /** Binds an engine to the state of one term. */
 final class PartitionEngineHost implements EngineHost {
+  /**
+   * A new engine scans several indexes of every slot. Those scans wait this long, so that the
+   * requests that waited for the engine get the CPU first. See journal/failover-stall.md.
+   */
+  private static final long WIDE_SCAN_DELAY_MILLIS = 300;
+
+  private static final int MIN_WIDE_SCAN_RANGES = 64;
+
   private final PartitionState state;
+  private final long wideScanStartMillis;
 
   PartitionEngineHost(PartitionState state) {
     this.state = state;
+    this.wideScanStartMillis = getMonotonicMillis() + WIDE_SCAN_DELAY_MILLIS;
   }
 
   @Override
@@ -66,9 +78,18 @@ final class PartitionEngineHost implements EngineHost {
   public void scan(List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
     KeyValueReader store = state.session.getStore();
     List<KeyRange> scannedRanges = List.copyOf(ranges);
-    state.pipeline.runAfterApply(() ->
-        state.environment.scanQueue.submitScan(
-            state, () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback));
+    Runnable submission =
+        () ->
+            state.environment.scanQueue.submitScan(
+                state, () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback);
+    state.pipeline.runAfterApply(() -> {
+      long delayMillis = wideScanStartMillis - getMonotonicMillis();
+      if (delayMillis > 0 && scannedRanges.size() >= MIN_WIDE_SCAN_RANGES) {
+        state.environment.context.loop().schedule(MILLISECONDS.toNanos(delayMillis), submission);
+      } else {
+        submission.run();
+      }
+    });
   }
 
   @Override
