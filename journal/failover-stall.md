@@ -157,3 +157,17 @@ event loop's small reserve. Measure it next by stopping a node whose gateway has
 All 2,000 workers were served again after 5,830 / 6,448 ms, which misses the limit of 3 s; the generator itself
 lagged by up to 1.4 s. The three `kill-all` faults came 3 s after each recovery, so their stalls overlap and the
 cold cluster never worked off its backlog between them.
+
+## A cold node that wins the election
+
+On 48 machines at 30,000 messages/s, the control leader and the busiest leader were killed together every 14 to 15 s, so the
+previous victims were still warming up. Elections took under 100 ms in the one fault whose logs were read, but a node that was
+warming up won two partitions there, and requests waited 6.4 s. A node now campaigns 100 ms later while it warms up.
+
+| | Faults | Stall median, ms | Worst, ms | Stalls above 1 s |
+| --- | --- | --- | --- | --- |
+| Before, 5.1 million instances | 20 | about 420 | 6,356 | 7 |
+| After, 600,000 instances | 20 | 366 | 544 | 0 |
+
+The populations differ, and other changes landed between the two runs, so this is not the gain of that change alone. One wait
+of 5.2 s remained in the second run, after the victims had returned.
