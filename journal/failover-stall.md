@@ -166,8 +166,9 @@ warming up won two partitions there, and requests waited 6.4 s. A node now campa
 
 | | Faults | Stall median, ms | Worst, ms | Stalls above 1 s |
 | --- | --- | --- | --- | --- |
-| Before, 5.1 million instances | 20 | about 420 | 6,356 | 7 |
+| Before, 5.1 million instances | 20 | 347 | 6,356 | 7 |
 | After, 600,000 instances | 20 | 366 | 544 | 0 |
 
 The populations differ, and other changes landed between the two runs, so this is not the gain of that change alone. One wait
-of 5.2 s remained in the second run, after the victims had returned.
+of 5.2 s remained in the second run. It began when two leaderships returned to a node whose warm-up had managed only 5,400 calls,
+against 24,600 on another node: readiness is declared by time, however slow the machine is.
