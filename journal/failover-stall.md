@@ -134,9 +134,8 @@ No election started except after a fault or a transfer. The load was not sustain
 59 to 69% busy.
 
 **The election is no longer the stall.** Engines run after 77 ms, and clients wait 433 ms. A handover has no
-election and little less. The rest is not attributed yet. The candidates all fall on the survivors in the same
-moment: the backlog on cold records, the index scans, 133 reconnecting workers on the one gRPC thread, and the
-event loop's small reserve. Measure it next by stopping a node whose gateway has no clients.
+election and little less. [The time after the election](#the-time-after-the-election) attributes the rest, and has
+the later figures.
 
 ### One machine
 
@@ -172,3 +171,76 @@ warming up won two partitions there, and requests waited 6.4 s. A node now campa
 The populations differ, and other changes landed between the two runs, so this is not the gain of that change alone. One wait
 of 5.2 s remained in the second run. It began when two leaderships returned to a node whose warm-up had managed only 5,400 calls,
 against 24,600 on another node: readiness is declared by time, however slow the machine is.
+
+## The time after the election
+
+The setup is that of "Separate machines". The evidence is a CPU profile with timestamps, and each thread's run time
+and run-queue wait from `schedstat` in intervals of 75 ms, on the survivors and the generator.
+
+| In the 500 ms after one kill | Measured |
+| --- | --- |
+| Index scans of the new engines | 36% of the survivors' CPU: about one core each, for 750 ms. They seek in several indexes of every slot, whatever the load. |
+| Event loop and gRPC thread | Each runs about half of the time and waits for a core for another 30%. |
+| Accepts of about 66 connections per survivor | About 90 ms of CPU, mostly interpreted, but spread evenly over 450 and 520 ms |
+| The generator's one thread | 85% busy for 150 ms with the workers' reconnects, against 35% before |
+| Deoptimizations, collections | 1 and 8 deoptimizations, and one pause of 12 ms: not the cause. An earlier kill, on younger JVMs, caused 4 and 25. |
+
+### Netty accepted one connection per loop iteration
+
+The first guess was the opposite: that bursts of 16 accepts held up established connections. A limit of 4 was built
+first, but two facts contradicted the guess. Completions, which use the workers' new connections, had a
+p99.9 of 374 ms and publications one of 159 ms. And the accepts came evenly, about 7 ms apart.
+
+Netty's epoll listener continues while `lastBytesRead == attemptedBytesRead`. For a listener that compares the accepted
+descriptor with 1, so it stops after each accept, whatever `maxMessagesPerRead` says. Each connection thus waited one
+iteration of a busy loop for each connection before it. `AcceptBatching` turns the test off and accepts up to 32.
+`AcceptBatchingTest` shows both behaviours.
+
+### The generator measured its own reconnects
+
+Workers shared the threads of the lanes, so a lane's requests waited for them. Their connections now have their own
+threads. The definition of the stall is unchanged, and a completion that waits for a new connection still counts.
+
+`chaos --scenario reconnect-workers --workers 2000` at scale 0.1, on one of two 8-core machines, one run per row. The first fault of
+each run, on the coldest JVMs, is the worst.
+
+| Variant | All workers served again, ms | Stall, ms | Worst generator lag, ms |
+| --- | --- | --- | --- |
+| Neither | 6,624, 4,377, 3,440 | 4,476, 3,347, 2,872 | 1,379 |
+| Generator threads alone | 9,447, 5,318, 4,088 | 8,148, 4,737, 3,348 | 297 |
+| Batched accepts alone | 2,193, 1,466, 1,146 | 2,026, 1,255, 896 | 1,381 |
+| **Both, and the scan delay below** | **2,053, 976, 1,245, 1,120** | 1,997, 741, 1,010, 907 | 118 |
+
+The generator's threads alone removed most of its lag and made the result worse. A faster generator probably only
+lengthened the accept queue. The last run ended after its fourth fault, and an earlier one was lost after its second:
+the node could not bind 26500 again. That machine's ephemeral port range includes it, and in the earlier run a client's connection held it.
+
+### The scans of a new engine
+
+| Variant, on separate machines | Kills | Stall, median / worst | Failed gateway's clients |
+| --- | --- | --- | --- |
+| Before | 20 | 433 / 744 | 538 / 923 |
+| Generator threads | 5 | 355 / 541 | 446 / 698 |
+| Generator threads, background pool at nice 15 | 5 | 329 / 416 | 438 / 544 |
+| Generator threads, batched accepts | 9 | 174 / 277 | 288 / 360 |
+| **The same, and wide scans delayed by 300 ms** | 9 | **111 / 430** | 220 / 479 |
+
+Rows 2 and 3 alternated within one run, as did rows 4 and 5. Rows 2 and 3 ran on older JVMs with 150,000 instances. The
+430 ms is the first kill of its run; the next worst is 197 ms.
+
+A lower priority gained nothing beyond the noise. A scan also holds its store's lock while it copies from the write
+buffers, so a preempted scan blocks reads. The delay applies to scans of at least 64 ranges in an engine's first 300 ms.
+Its cost is that overdue timers, the existing job backlog, unacknowledged commands between slots and listing queries start up
+to 300 ms later on a new leader. That was not measured separately. More gRPC threads and a separate acceptor were not tried.
+
+### Handovers did not improve on one machine
+
+`rolling-restart` at scale 0.1 on 8 cores, which the restarted nodes' compilers saturate. The median latency differed between the
+runs (27, 30 and 40 ms), so they show neither a gain nor a loss. SIGTERM was not repeated on separate machines.
+
+| Variant | Faults | Stall, median / worst |
+| --- | --- | --- |
+| Generator threads and scan delay | 9 | 352 / 601 |
+| Batched accepts alone | 15 | 430 / 1,073 |
+| All three | 6 | 559 / 736 |
+
