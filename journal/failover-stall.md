@@ -224,9 +224,11 @@ the node could not bind 26500 again. That machine's ephemeral port range include
 | Generator threads, background pool at nice 15 | 5 | 329 / 416 | 438 / 544 |
 | Generator threads, batched accepts | 9 | 174 / 277 | 288 / 360 |
 | **The same, and wide scans delayed by 300 ms** | 9 | **111 / 430** | 220 / 479 |
+| **The same in a second run, on the committed code** | 11 | **139 / 312** | 283 / 489 |
 
 Rows 2 and 3 alternated within one run, as did rows 4 and 5. Rows 2 and 3 ran on older JVMs with 150,000 instances. The
-430 ms is the first kill of its run; the next worst is 197 ms.
+430 ms is the first kill of its run; the next worst is 197 ms. The last two rows together give 20 kills with a median of
+136 ms and a worst of 430 ms, without a violation among the sampled instances. The worst wait after a return in them was 603 ms.
 
 A lower priority gained nothing beyond the noise. A scan also holds its store's lock while it copies from the write
 buffers, so a preempted scan blocks reads. The delay applies to scans of at least 64 ranges in an engine's first 300 ms.
