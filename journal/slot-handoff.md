@@ -25,7 +25,7 @@ calculated, not measured. The live copy stays, since its freeze does not depend 
 
 48 VMs of 4 vCPUs (2 ms round trip; up to one vCPU each lost to steal time, and part of another to the network tunnel), 5.1
 million instances, 30,000 messages/s, 2,000 workers. Each row is one run on a fresh cluster, so the code that a resize needs
-was not compiled yet. The percentiles are those of the worst window of 30 to 60 s; the first row's window was 300 s. No run had a violation.
+was not compiled yet. The percentiles are those of the worst window of 30 to 70 s; the first row's window was 300 s. No run had a violation.
 
 | Change | Duration, s | Moved, GB | Publish p99.9, ms | Longest wait, ms | Clients saw |
 | --- | --- | --- | --- | --- | --- |
@@ -33,9 +33,14 @@ was not compiled yet. The percentiles are those of the worst window of 30 to 60 
 | Warm-up for nodes that lead nothing; receive window | 44 | 5.3 | 15,100 | 23,200 | refusals and timeouts |
 | No resends to a slow leader (`request-retries.md`); repeated prefetch on busy keys | 38 | 5.0 | 830 | 1,240 | 1,700 refusals |
 | Copy throttle | 63 | 5.1 | 590 | 890 | no error |
+| The same with delayed index scans, `a2816ed` | 64 | 5.1 | 790 | 1,055 | at least 1,600 refusals |
 
-Without a resize, p99.9 in the same runs was 80 to 210 ms. The target of 250 ms is missed. In the last run the longest wait
+Without a resize, p99.9 in the same runs was 80 to 210 ms. The target of 250 ms is missed. In the fourth run the longest wait
 falls in the first two seconds, when 144 replicas are created and the JIT meets new code; afterwards it is at most 550 ms.
+
+The last run closed and verified all 5,168,129 instances and 14,361,203 messages; the others verified a sample. Its refusals show
+that the throttle is not enough: the longest wait stayed near 1 s for two stretches of about 5 s, which is when the gateways'
+adaptive limit begins to refuse. Which node was behind was not recorded. The throttle watches only the source.
 
 **Wrong guess 1: cold targets.** 32 of the 48 nodes had never run an engine, and the same resize on warm JVMs was harmless. But
 a warm-up on those nodes changed nothing. The node that fell behind in the second run was a source, whose event loop was already
