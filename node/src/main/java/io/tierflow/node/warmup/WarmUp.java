@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.sun.management.OperatingSystemMXBean;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.node.NodeCore;
@@ -26,13 +27,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sets the {@link Capacity} of a node: cold during the synthetic load, and afterwards by the
- * utilization of each event loop. The node replicates and votes from the start. The warm-up ends
- * when the node has to lead a partition. In a new cluster no node is cold, and one that leads
- * nothing runs the load in the background after the first deployment. See
+ * utilization of each event loop and of the whole process. The node replicates and votes from the
+ * start. The warm-up ends when the node has to lead a partition. In a new cluster no node is cold,
+ * and one that leads nothing runs the load in the background after the first deployment. See
  * journal/failover-stall.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final long COLD_POLL_NANOS = MILLISECONDS.toNanos(20);
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final double BUSY_UTILIZATION = 0.5;
@@ -97,11 +101,17 @@ public final class WarmUp {
     EventLoop loop = replicaLoop.getEventLoop();
     long startNanos = loop.getMonotonicNanos();
     long startCpuNanos = getThreadCpuNanos();
+    long startPerCoreNanos = getCpuNanosPerCore();
     loop.schedule(
         SAMPLE_INTERVAL_NANOS,
         () -> {
           long elapsedNanos = loop.getMonotonicNanos() - startNanos;
-          boolean isBusy = getThreadCpuNanos() - startCpuNanos > BUSY_UTILIZATION * elapsedNanos;
+          // The JIT compilers work for about 10 s after the warm-up. Until then, the loop runs
+          // slow code and competes with them for the cores.
+          long busyNanos =
+              Math.max(
+                  getThreadCpuNanos() - startCpuNanos, getCpuNanosPerCore() - startPerCoreNanos);
+          boolean isBusy = busyNanos > BUSY_UTILIZATION * elapsedNanos;
           replicaLoop.getReplicas().setCapacity(isBusy ? Capacity.BUSY : Capacity.SPARE);
           sampleUtilization(replicaLoop);
         });
@@ -109,6 +119,11 @@ public final class WarmUp {
 
   private static long getThreadCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  /** Returns the CPU time of the whole process, divided by the number of its cores. */
+  private static long getCpuNanosPerCore() {
+    return OPERATING_SYSTEM.getProcessCpuTime() / CORE_COUNT;
   }
 
   private void runWarmUp(Metadata metadata) {
