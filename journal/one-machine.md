@@ -1,0 +1,111 @@
+# Load and latency on one machine
+
+Measured on commit `b16ee32` with default settings: replication factor 3, fsync, 16 partitions, loopback without TLS. The machine is an
+AMD EPYC VM with 32 vCPUs, 125 GiB and one ext4 disk that ran nothing else. A synchronous 4 KiB write took 0.25 to 0.45 ms, and the page
+cache held all state. Each node has 4 cores unless stated, and the generator has the rest.
+
+Each command ran **once** unless stated, on a fresh cluster. No run had a violation or an election. Latencies are p50 / p99 / maximum
+in ms, CPU is per message over all nodes, and rows are in the order of their steps.
+
+```sh
+options="--population 1000000 --workers 2000 --threads 6 --verify-sample 5000"
+```
+
+## Latency against load
+
+```sh
+bin/measure bench $options --scale 1,1,0.1,0.25,0.5,1,1.25,1.5,1.75,2,2.5 --warm-up 5s --duration 20s
+```
+
+| Offered/s | Served | Publish | Message to job | CPU, us |
+| --- | --- | --- | --- | --- |
+| 30,000, cold JVMs | All | 13 / 65 / 158 | 14 / 71 / 182 | 235 |
+| 30,000 | All | 12 / 26 / 57 | 13 / 28 / 57 | 179 |
+| 3,000 | All | 7 / 10 / 21 | 7 / 14 / 24 | 676 |
+| 7,500 | All | 9 / 14 / 26 | 9 / 18 / 26 | 378 |
+| 15,000 | All | 10 / 18 / 33 | 11 / 21 / 32 | 255 |
+| 30,000 | All | 12 / 23 / 39 | 12 / 25 / 42 | 178 |
+| 37,500 | All | 13 / 28 / 55 | 14 / 31 / 60 | 170 |
+| 45,000 | All | 15 / 34 / 81 | 16 / 38 / 82 | 166 |
+| 52,500 | All | 19 / 48 / 105 | 20 / 54 / 127 | 160 |
+| 60,000 | All | 34 / 161 / 447 | 37 / 177 / 771 | 158 |
+| 75,000 | 49,400 | 166 / 4,940 / 8,897 | 182 / 5,030 / 8,897 | 214 |
+
+## Five-minute windows
+
+```sh
+bin/measure bench $options --scale 1.5 --warm-up 50s --duration 5m --timeline    # and --scale 1.75
+```
+
+| Messages/s | Sustained | Publish | Message to job | CPU, us | Resident MiB | Disk of a node, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 44,994 | Yes | 15 / 37 / 187 | 16 / 41 / 249 | 162 | 2,322 | 7,588 |
+| 52,489 | No | 18 / 51 / 135 | 20 / 58 / 171 | 156 | 2,334 | 8,057 |
+
+Neither had a refusal. Both include compaction, but end before the first message expires after 10 minutes.
+At 45,000/s the nodes use 7.3 of 12 cores. In percent of one core over all nodes: partition loops 186, `gateway-io` 163, `read` 118,
+main loops 81, `state-flush` 57, `log-writer` 40, compaction 39, `state-writer` 34, GC 12.
+
+## Overload
+
+```sh
+bin/measure bench $options --scale 1.5,1.5,3,3,3.5,1.5 --warm-up 5s --duration 20s
+```
+
+| Offered/s | Served | Publish | Refusals | Refusal latency | CPU, us |
+| --- | --- | --- | --- | --- | --- |
+| 45,000, cold JVMs | 43,400 | 18 / 2,355 / 3,162 | 35,505 | 14 / 167 / 293 | 199 |
+| 45,000 | All | 14 / 31 / 68 | 0 | | 146 |
+| 90,000 | 56,100 | 241 / 4,964 / 5,943 | 653,312 | 577 / 3,074 / 3,793 | 187 |
+| 90,000 | 74,200 | 231 / 1,447 / 2,324 | 324,235 | 15 / 137 / 228 | 136 |
+| 105,000 | 74,100 | 188 / 1,694 / 2,466 | 634,592 | 16 / 119 / 194 | 136 |
+| 45,000 | All | 16 / 47 / 102 | 0 | | 171 |
+
+Throughput stays above the sustained load. The onset is the problem: in the first window at 90,000/s, requests wait for up to 6 s,
+refusals take up to 3.8 s, and the generator skipped 39,031 arrivals. The step to 75,000/s above shows the same, with refusals after
+79 / 1,993 / 2,630 ms and 17,350 skipped arrivals. The generator's own lag was 45 ms at p99 in both.
+
+## Single paths
+
+```sh
+bin/measure bench --scale 0.01 --case paths --size 2000,2000
+```
+
+Cells are p50 / p99 with 8 calls in flight: the second pass, then the first in parentheses. A pass has 2,000 small calls and 200 large ones.
+
+| Path | 150 B | 250 KB |
+| --- | --- | --- |
+| `publish-grpc` | 5 / 8 (5 / 8) | 14 / 31 (15 / 29) |
+| `publish-rest` | 6 / 12 (7 / 17) | 15 / 29 (16 / 58) |
+| `creation` | 7 / 13 (7 / 14) | 16 / 42 (18 / 78) |
+| `with-result` | 6 / 12 (7 / 13) | 23 / 39 (24 / 44) |
+| `long-polling` | 7 / 13 (8 / 13) | 15 / 25 (17 / 34) |
+| `streaming` | 7 / 13 (7 / 13) | 16 / 33 (17 / 39) |
+| `same-slot` | 6 / 11 (7 / 13) | 21 / 70 (21 / 44) |
+| `cross-slot` | 10 / 15 (10 / 14) | 32 / 71 (29 / 62) |
+
+A deployment of 1 task takes 44 / 49 (44 / 55), and of 1,000 tasks 105 / 134 (112 / 228), over 20 calls each.
+`tierflow local start` of a fresh cluster on 12 cores returned after 4.24, 4.16 and 4.18 s, without an AOT cache.
+
+## Three nodes of 2 cores
+
+```sh
+NODE_CORES=2 bin/measure bench --workload simple --threads 4 --scale 0.5,0.75,0.5,0.75,1,1.25,1.5 --warm-up 5s --duration 18s
+NODE_CORES=2 bin/measure bench $options --scale 0.4,0.5,0.25,0.5,0.75,1 --warm-up 5s --duration 18s
+```
+
+| Workload | Messages/s, all served | Publish | Message to job | CPU, us |
+| --- | --- | --- | --- | --- |
+| `simple` | 15,000, cold JVMs | 16 / 191 / 389 | 17 / 187 / 368 | 358 |
+| | 22,500 | 10 / 28 / 64 | 10 / 29 / 62 | 139 |
+| | 15,000 | 8 / 17 / 35 | 8 / 17 / 32 | 149 |
+| | 22,500 | 9 / 25 / 91 | 9 / 25 / 64 | 124 |
+| | 30,000 | 11 / 35 / 85 | 11 / 35 / 79 | 112 |
+| | 37,500 | 14 / 66 / 126 | 15 / 66 / 128 | 109 |
+| | 45,000 | 21 / 132 / 230 | 21 / 134 / 231 | 100 |
+| `shipment` | 12,000, cold JVMs | 23 / 254 / 452 | 26 / 267 / 473 | 441 |
+| | 15,000 | 13 / 52 / 136 | 13 / 55 / 129 | 261 |
+| | 7,500 | 10 / 27 / 55 | 11 / 28 / 63 | 392 |
+| | 15,000 | 12 / 49 / 179 | 13 / 52 / 175 | 251 |
+| | 22,500 | 15 / 84 / 218 | 16 / 86 / 233 | 196 |
+| | 30,000 | 27 / 170 / 317 | 30 / 183 / 399 | 169 |
