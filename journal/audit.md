@@ -100,3 +100,45 @@ a profiler, in one run each on a shared machine, so the gain is approximate:
 The launcher uses 3 and 3, which leaves room on slower processors and took 2.1 cores with 200 workers and 3 connections. A
 history replicated to 15.2 million events and 10 million
 messages takes 318 MB, and its check 19 s on 6 cores with 1.6 GB resident. Recorders share no keys, so each checks its own history.
+
+## A rehearsal on three machines
+
+Three 4-vCPU VMs and one recorder, `b16ee32` with lower JIT trap limits, 5,000 messages/s and 200 workers for 10 minutes. The faults were kills,
+pauses, full and one-way cuts, 3% packet loss, a slow disk, clock jumps, erased and restored disks, and power losses of one and of all nodes, with
+resizes between 4, 6 and 16 partitions. No node exited or logged an error, and the cluster was healthy at the end. The data directories held
+1.3 GiB. **The run is not a pass.** It found two defects of the test, and the recorder was stopped during its drain, so the history lacks its
+last buffered events.
+
+### Two leaders took one fault
+
+Each control node asked its own `/status` whether it led, and if so set its clock an hour ahead. The leadership moved during those requests, so
+two of three nodes did. That is outside the fault model. I had seen this race while reading the script, and guessed that it was too rare to matter.
+But a leadership returns to its preferred node a few seconds after a fault ends, which is when the next fault starts.
+
+| Effect of two clocks that are an hour ahead for 15 s | Measured |
+| --- | --- |
+| Partition time followed the jump, and then stood still, so no timer fired and no TTL ended | Open instances rose from 2,100 to 11,600 in 160 s, and fell to 2,600 within 20 s after all clocks were set to partition time |
+| Buffered messages, message ids and idempotency keys expired at once | 1,043 messages reported lost and 610 applied twice, all in cases that were open at the jump |
+| Instances never ended | 66. The histories that I read stop at a job that was leased at the jump; the messages behind it had expired |
+
+With an erased disk instead of a clock, the same race destroys a majority. A node now takes a clock or disk fault only if, 3 s later, no control
+node shows a higher term than the one in which it led. Otherwise the fault is logged as skipped. Both nodes may still be killed or paused, which
+the fault model allows.
+
+Apart from the report below, no case that ended before the jump had a violation, and no status sample of the whole run had one.
+
+### A second wrong check
+
+One cancelled instance was reported as "seen later". Its deadline shows that the timer's job was leased at least 3 ms before the cancellation was
+acknowledged. The job's gateway was just recovering from a cut, and gave it to a poll that was sent 181 ms after the acknowledgement. The completion got
+`NOT_FOUND`. The check assumed, as the first lease check had, that a lease begins after its poll.
+
+| Option | Why not, or why |
+| --- | --- |
+| Lease only for polls that have arrived | No document promises it, and a worker cannot rely on it: the cancellation may as well follow the delivery. It would add a round trip to each poll |
+| Ignore deliveries | Misses an engine that keeps leasing the jobs of a cancelled instance, unless a completion succeeds |
+| Bound the lease's start by the attempts in its variables | That bound is a whole timer delay too early |
+| Also add the partition time since an earlier lease of the instance, from the two deadlines | Chosen. It is exact to a call's latency plus the clock tolerance, and it covers streams, which the old check judged by the time at which they opened |
+
+The replacement no longer reports a polled lease that begins within that margin after the acknowledgement. Planted histories cover a polled lease,
+a streamed lease and a read after the cancellation, and the recorded case.

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Checks jobs, their leases and timers.
+ * Checks jobs, their leases, timers and cancellations.
  *
  * @param clockToleranceMillis how far partition time may advance beyond the recorder's clock
  */
@@ -43,6 +43,9 @@ record JobChecks(
         });
     groupEvents(deliveries, Event::getKey).values().forEach(this::checkLeases);
     checkTimer();
+    filterEvents(history.getEvents(Kind.CANCEL), CaseHistory::isAcknowledged).stream()
+        .findFirst()
+        .ifPresent(this::checkCancellation);
   }
 
   /** Returns the step and, for a job in a loop, the token of the message that created it. */
@@ -121,6 +124,39 @@ record JobChecks(
             .max()
             .orElseThrow();
     return Math.max(latestAttemptMicros, lease.getStartMicros() - jobTimeoutMillis * 1000);
+  }
+
+  private void checkCancellation(Event cancellation) {
+    long acknowledgedMicros = cancellation.getEndMicros();
+    boolean hasContinued =
+        filterEvents(history.getEvents(), CaseHistory::isAcknowledged).stream()
+            .anyMatch(event ->
+                switch (event.getKind()) {
+                  case CANCEL, CREATE -> false;
+                  case COMPLETE -> event.getStep() == Step.CLOSE;
+                  case DELIVERY -> isLeasedAfter(event, acknowledgedMicros);
+                  default -> event.getStartMicros() > acknowledgedMicros;
+                });
+    report.addCheck(
+        Promise.CANCELLATION,
+        !hasContinued,
+        "the instance completed, or was seen or leased later",
+        cancellation);
+  }
+
+  /**
+   * Returns whether {@code lease} certainly began after {@code micros}. All leases have one
+   * timeout, so the difference of two deadlines is the partition time between their starts.
+   */
+  private boolean isLeasedAfter(Event lease, long micros) {
+    return getEarliestStartMicros(lease) > micros
+        || history.getEvents(Kind.DELIVERY).stream()
+            .anyMatch(earlier -> {
+              long elapsedMillis = lease.getDeadlineMillis() - earlier.getDeadlineMillis();
+              return elapsedMillis > 0
+                  && getEarliestStartMicros(earlier) + (elapsedMillis - clockToleranceMillis) * 1000
+                      > micros;
+            });
   }
 
   private void checkTimer() {

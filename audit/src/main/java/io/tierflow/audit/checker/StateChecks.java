@@ -47,9 +47,6 @@ record StateChecks(CaseHistory history, Report report) {
             read);
       }
     }
-    filterEvents(history.getEvents(Kind.CANCEL), CaseHistory::isAcknowledged).stream()
-        .findFirst()
-        .ifPresent(this::checkCancellation);
     filterEvents(history.getCreations(), CaseHistory::isConfirmation).stream()
         .findFirst()
         .ifPresent(this::checkEnd);
@@ -89,23 +86,6 @@ record StateChecks(CaseHistory history, Report report) {
                     completion -> completion.getToken() == state.getCompletionsList().getLast()),
                 result.getEndMicros());
     report.addCheck(Promise.RESULT, isFinal, "not the final variables", result);
-  }
-
-  private void checkCancellation(Event cancellation) {
-    boolean hasContinued =
-        history.getEvents().stream()
-            .anyMatch(event ->
-                event.getKind() != Kind.CANCEL
-                    && event.getKind() != Kind.CREATE
-                    && CaseHistory.isAcknowledged(event)
-                    && (event.getKind() == Kind.COMPLETE
-                        ? event.getStep() == Step.CLOSE
-                        : event.getStartMicros() > cancellation.getEndMicros()));
-    report.addCheck(
-        Promise.CANCELLATION,
-        !hasContinued,
-        "the instance completed, or was seen later",
-        cancellation);
   }
 
   private void checkEnd(Event creation) {

@@ -100,6 +100,13 @@ class CaseChecksTest {
     addEvent("last read", Kind.READ, 0, 9000).setOutcome(Outcome.NOT_FOUND);
   }
 
+  /** Replaces the completion of the timer case by a cancellation. */
+  private void cancelTimerCase(long startMillis) {
+    addEvent("create", Kind.CREATE, 1, 0);
+    addEvent("cancel", Kind.CANCEL, 9, startMillis);
+    getEvent("complete CLOSE").setOutcome(Outcome.NOT_FOUND);
+  }
+
   private State.Builder getFinalState() {
     return getEvent("deliver CLOSE").getStateBuilder();
   }
@@ -269,6 +276,25 @@ class CaseChecksTest {
             "completion after cancellation",
             Promise.CANCELLATION,
             test -> test.addEvent("cancel", Kind.CANCEL, 9, 2205)),
+        new Defect(
+            "polled lease after cancellation",
+            Promise.CANCELLATION,
+            test -> test.cancelTimerCase(2050)),
+        new Defect(
+            "streamed lease after cancellation",
+            Promise.CANCELLATION,
+            test -> {
+              test.cancelTimerCase(2050);
+              test.getEvent("deliver CLOSE").setStartMicros(0);
+            }),
+        new Defect(
+            "read after cancellation",
+            Promise.CANCELLATION,
+            test -> {
+              test.cancelTimerCase(2150);
+              test.addEvent("read", Kind.READ, 0, 2160)
+                  .setState(createState(List.of(), List.of(2), 0));
+            }),
         new Defect("lost timer", Promise.TIMER_ONCE, test -> test.events.remove("deliver CLOSE")),
         new Defect(
             "doubled timer",
@@ -330,6 +356,14 @@ class CaseChecksTest {
     getEvent("deliver OPEN").setDeadlineMillis(1010);
     getEvent("complete OPEN").setEndMicros(1_900_000);
     repeatEvent("deliver OPEN", 1010).setDeadlineMillis(2010);
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void acceptsLeaseBeforeCancellationThatReachesLaterPoll() {
+    addTimer();
+    cancelTimerCase(2150);
+    getEvent("deliver CLOSE").setDeadlineMillis(2140 + JOB_TIMEOUT_MILLIS);
     assertThat(findViolations()).isEmpty();
   }
 
