@@ -142,3 +142,10 @@ acknowledged. The job's gateway was just recovering from a cut, and gave it to a
 
 The replacement no longer reports a polled lease that begins within that margin after the acknowledgement. Planted histories cover a polled lease,
 a streamed lease and a read after the cancellation, and the recorded case.
+
+### A scale model of the large run
+
+Twelve nodes and two recorders on six cores of one machine, `fb73c74`, 500 messages/s for 10 minutes, with the same timetable but only its process and disk
+faults, and 41 resizes. Both histories pass, also with the new check and a tolerance of 10 ms. No disk fault was skipped for want of a clean status. The longest
+mismatch of record and engines was 3.4 s of the 5 s allowed, while all twelve JVMs were starting on those six cores. On the three machines, no mismatch
+lasted from one sample to the next.
