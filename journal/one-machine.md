@@ -1,8 +1,8 @@
 # Load and latency on one machine
 
 Measured on commit `b16ee32` with default settings: replication factor 3, fsync, 16 partitions, loopback without TLS. The machine is an
-AMD EPYC VM with 32 vCPUs, 125 GiB and one ext4 disk that ran nothing else. A synchronous 4 KiB write took 0.25 to 0.45 ms, and the page
-cache held all state. Each node has 4 cores unless stated, and the generator has the rest.
+AMD EPYC VM with 32 vCPUs, 125 GiB and one ext4 disk that ran nothing else. A synchronous 4 KiB write took 0.23 to 0.45 ms, and the page
+cache held all state. The runs were spread over two such VMs. Each node has 4 cores unless stated, and the generator has the rest.
 
 Each command ran **once** unless stated, on a fresh cluster. No run had a violation or an election. Latencies are p50 / p99 / maximum
 in ms, CPU is per message over all nodes, and rows are in the order of their steps.
@@ -34,22 +34,24 @@ bin/measure bench $options --scale 1,1,0.1,0.25,0.5,1,1.25,1.5,1.75,2,2.5 --warm
 ## Five-minute windows
 
 ```sh
-bin/measure bench $options --scale 1.5 --warm-up 50s --duration 5m --timeline    # and --scale 1.75
+bin/measure bench $options --scale 1.5 --warm-up 50s --duration 5m --timeline    # twice, and once with --scale 1.75
 ```
 
 | Messages/s | Sustained | Publish | Message to job | CPU, us | Resident MiB | Disk of a node, MiB |
 | --- | --- | --- | --- | --- | --- | --- |
 | 44,994 | Yes | 15 / 37 / 187 | 16 / 41 / 249 | 162 | 2,322 | 7,588 |
+| 45,023 | Yes | 14 / 32 / 80 | 15 / 35 / 96 | 155 | 2,324 | 7,513 |
 | 52,489 | No | 18 / 51 / 135 | 20 / 58 / 171 | 156 | 2,334 | 8,057 |
 
-Neither had a refusal. Both include compaction, but end before the first message expires after 10 minutes.
-At 45,000/s the nodes use 7.3 of 12 cores. In percent of one core over all nodes: partition loops 186, `gateway-io` 163, `read` 118,
+None had a refusal. All include compaction, but end before the first message expires after 10 minutes.
+In the first row, the nodes use 7.3 of 12 cores. In percent of one core over all nodes: partition loops 186, `gateway-io` 163, `read` 118,
 main loops 81, `state-flush` 57, `log-writer` 40, compaction 39, `state-writer` 34, GC 12.
 
 ## Overload
 
 ```sh
 bin/measure bench $options --scale 1.5,1.5,3,3,3.5,1.5 --warm-up 5s --duration 20s
+bin/measure bench $options --scale 1,1.5,3,3,3 --warm-up 5s --duration 20s
 ```
 
 | Offered/s | Served | Publish | Refusals | Refusal latency | CPU, us |
@@ -60,10 +62,17 @@ bin/measure bench $options --scale 1.5,1.5,3,3,3.5,1.5 --warm-up 5s --duration 2
 | 90,000 | 74,200 | 231 / 1,447 / 2,324 | 324,235 | 15 / 137 / 228 | 136 |
 | 105,000 | 74,100 | 188 / 1,694 / 2,466 | 634,592 | 16 / 119 / 194 | 136 |
 | 45,000 | All | 16 / 47 / 102 | 0 | | 171 |
+| Second run: 30,000, cold JVMs | All | 12 / 195 / 837 | 0 | | 215 |
+| 45,000 | All | 14 / 30 / 93 | 0 | | 142 |
+| 90,000 | 49,000 | 2,783 / 7,533 / 19,087 | 837,208 | 2,443 / 5,304 / 7,279 | 218 |
+| 90,000 | 69,500 | 230 / 2,263 / 3,285 | 419,151 | 13 / 1,103 / 2,016 | 143 |
+| 90,000 | 70,700 | 165 / 2,003 / 2,621 | 394,924 | 13 / 124 / 217 | 143 |
 
 Throughput stays above the sustained load. The onset is the problem: in the first window at 90,000/s, requests wait for up to 6 s,
 refusals take up to 3.8 s, and the generator skipped 39,031 arrivals. The step to 75,000/s above shows the same, with refusals after
 79 / 1,993 / 2,630 ms and 17,350 skipped arrivals. The generator's own lag was 45 ms at p99 in both.
+The second run's onset was worse: a publish waited for 19 s and a job for 41 s, with 63,983 skipped arrivals and a generator lag of 301 ms.
+The cause was not isolated. In the step to 75,000/s, GC took 57% of a core and C2 46%, against 21% and 12% in the step before.
 
 ## Single paths
 
@@ -109,3 +118,67 @@ NODE_CORES=2 bin/measure bench $options --scale 0.4,0.5,0.25,0.5,0.75,1 --warm-u
 | | 15,000 | 12 / 49 / 179 | 13 / 52 / 175 | 251 |
 | | 22,500 | 15 / 84 / 218 | 16 / 86 / 233 | 196 |
 | | 30,000 | 27 / 170 / 317 | 30 / 183 / 399 | 169 |
+
+`simple` sustains scale 1 on these 6 cores: 29,992 messages/s, publish 10 / 30 / 133, message to job 10 / 30 / 129, 106 us per
+message and 1,766 MiB resident. Loads between this and the failed step of 37,500/s were not tried.
+
+```sh
+NODE_CORES=2 bin/measure bench --workload simple --threads 4 --scale 1 --warm-up 70s --duration 5m --timeline
+```
+
+## Feed against unary calls
+
+```sh
+bin/measure bench $options --feed --scale 1,1,0.5,1,1.5,1.75,2,2.5 --warm-up 5s --duration 20s
+```
+
+The unary figures are those of [the first table](#latency-against-load), from the other VM.
+
+| Offered/s | Served | Publish | Job p99 | Skipped | CPU, us | Unary: publish p99 | Unary: CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30,000, cold JVMs | 29,900 | 14 / 3,383 / 4,448 | 805 | 1,693 | 230 | 65 | 235 |
+| 30,000 | All | 13 / 41 / 93 | 25 | 0 | 164 | 26 | 179 |
+| 15,000 | All | 11 / 20 / 39 | 20 | 0 | 230 | 18 | 255 |
+| 30,000 | All | 13 / 40 / 91 | 26 | 0 | 170 | 23 | 178 |
+| 45,000 | 44,800 | 17 / 3,424 / 4,350 | 1,339 | 2,543 | 154 | 34 | 166 |
+| 52,500 | 52,100 | 24 / 3,359 / 4,106 | 1,691 | 7,382 | 150 | 48 | 160 |
+| 60,000 | 59,400 | 89 / 3,615 / 4,547 | 2,423 | 11,655 | 144 | 161 | 158 |
+| 75,000 | 73,200 | 1,094 / 5,906 / 7,127 | 4,784 | 37,322 | 127 | 4,940 | 214 |
+
+The feed saves 4 to 10% of CPU up to 60,000/s, about as much as two unary runs differ. `gateway-io` falls from 161% of a core to 108% at
+45,000/s. But it holds 50 ms only up to 30,000/s, against 45,000/s for unary calls. At 45,000/s the median stays at 17 ms while some
+messages wait for 3 to 4 s, with 7 of 12 cores busy and no refusal. That suggests a limit per stream; the cause was not isolated, and
+may be in the generator.
+
+## Bursts
+
+```sh
+bin/measure bench --scale 0.8 --warm-up 40s --case hot-key --size 40000,400000
+bin/measure bench --scale 0.2 --warm-up 30s --case buffered --size 10000,100000
+bin/measure bench --scale 0.2 --warm-up 30s --case jobs,timers --size 100000,1000000
+```
+
+The last column is the ordinary load's p99 of publish and of message to job during the phase. Alone, these were 21 / 23 at scale 0.8, and
+14 / 17 and 13 / 17 at scale 0.2. The ordinary load had no refusal.
+
+| Phase | Size | Seconds | Rate/s | Ordinary load |
+| --- | --- | --- | --- | --- |
+| `hot-key`, publish, open-loop (own p99 29 and 24) | 40,000 | 6.7 | 5,989 | 23 / 26 |
+| | 400,000 | 66.7 | 5,998 | 23 / 26 |
+| `hot-key`, last message | 40,000 | 0.01 | | 24 / 27 |
+| | 400,000 | 0.03 | | 67 / 82 |
+| `buffered`, publish | 10,000 | 0.62 | 16,169 | 30 / 29 |
+| | 100,000 | 4.6 | 21,997 | 19 / 21 |
+| `buffered`, correlate | 10,000 | 0.34 | 29,068 | 25 / 25 |
+| | 100,000 | 2.5 | 40,425 | 19 / 23 |
+| `jobs`, create | 100,000 | 4.5 | 22,407 | 26 / 26 |
+| | 1,000,000 | 40.8 | 24,535 | 22 / 24 |
+| `jobs`, complete | 100,000 | 2.8 | 36,281 | 91 / 107 |
+| | 1,000,000 | 15.9 | 62,975 | 49 / 58 |
+| `timers`, create | 100,000 | 4.9 | 20,412 | 55 / 70 |
+| | 1,000,000 | 42.5 | 23,530 | 24 / 27 |
+| `timers`, fire | 100,000 | 2.2 | 46,246 | 57 / 69 |
+| | 1,000,000 | 19.0 | 52,629 | 45 / 53 |
+
+Ten times the size takes at most ten times as long in every phase. Other keys are not starved, but their p99 passes 50 ms
+while a backlog of jobs or timers drains.
