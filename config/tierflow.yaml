@@ -60,7 +60,7 @@
 #partition-loops:
 
 # The limit of the synthetic load that precedes a restarted node's readiness. (TIME)
-#warm-up: 12s
+#warm-up: 40s
 
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m

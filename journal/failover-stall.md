@@ -326,3 +326,5 @@ transfers and the closing of the clients' connections; these were not told apart
 lasts 4 to 10 s while the leaderships follow. The likely cause is that 40,000 synthetic calls leave too much uncompiled for a third
 of this load; it was not profiled. Not tried: a longer delay before the first leadership returns, pacing by the length of the
 compile queue, and admitting clients gradually.
+
+The [profile of this case](jit-and-failover.md) found two causes in the JIT compiler, and has the figures after their removal.

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +45,7 @@ public final class WarmUp {
   private static final long HANDOVER_CALL_COUNT = 12_000;
 
   /** Several times the 5,000 invocations at which the JVM selects a method for C2. */
-  private static final long FINAL_CALL_COUNT = 40_000;
+  private static final long MIN_CALL_COUNT = 40_000;
 
   private final EventLoop loop;
   private final NodeCore core;
@@ -106,8 +107,7 @@ public final class WarmUp {
         SAMPLE_INTERVAL_NANOS,
         () -> {
           long elapsedNanos = loop.getMonotonicNanos() - startNanos;
-          // The JIT compilers work for about 10 s after the warm-up. Until then, the loop runs
-          // slow code and competes with them for the cores.
+          // While the JIT compilers work, the loop runs slow code and competes for the cores.
           long busyNanos =
               Math.max(
                   getThreadCpuNanos() - startCpuNanos, getCpuNanosPerCore() - startPerCoreNanos);
@@ -144,26 +144,35 @@ public final class WarmUp {
     }
   }
 
-  /** Returns the number of successful calls. A handover in the middle exercises the failover. */
+  /**
+   * Runs until the code is compiled, and returns the number of successful calls. A handover in the
+   * middle exercises the failover.
+   */
   static long runSyntheticLoad(Path directory, Duration duration, CountDownLatch cancelled)
       throws IOException, InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     try (ScratchCluster cluster = new ScratchCluster()) {
       try (SyntheticLoad load = new SyntheticLoad(cluster.start(directory), cluster.getSecret())) {
         load.start();
-        waitUntilCallCount(load, HANDOVER_CALL_COUNT, endNanos, cancelled);
+        waitUntil(() -> load.getCallCount() >= HANDOVER_CALL_COUNT, endNanos, cancelled);
         cluster.transferLeaderships();
-        waitUntilCallCount(load, FINAL_CALL_COUNT, endNanos, cancelled);
+        CompilerActivity compilers =
+            new CompilerActivity(
+                ManagementFactory.getCompilationMXBean()::getTotalCompilationTime,
+                System.nanoTime());
+        waitUntil(
+            () -> compilers.isIdle(System.nanoTime()) && load.getCallCount() >= MIN_CALL_COUNT,
+            endNanos,
+            cancelled);
         return load.getCallCount();
       }
     }
   }
 
-  private static void waitUntilCallCount(
-      SyntheticLoad load, long callCount, long endNanos, CountDownLatch cancelled)
+  private static void waitUntil(BooleanSupplier condition, long endNanos, CountDownLatch cancelled)
       throws InterruptedException {
     boolean isCancelled = false;
-    while (!isCancelled && load.getCallCount() < callCount && System.nanoTime() - endNanos < 0) {
+    while (!isCancelled && !condition.getAsBoolean() && System.nanoTime() - endNanos < 0) {
       isCancelled = cancelled.await(COLD_POLL_NANOS, NANOSECONDS);
     }
   }

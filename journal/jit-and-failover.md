@@ -1,0 +1,58 @@
+# The JIT compiler and the failover
+
+## Problem
+
+On three nodes of 4 cores at scale 1, new engines ran 50 ms after a kill, but requests waited 1 to 5 s, and up to 25 s after the
+node's return. The standing guess was that two nodes cannot carry the load. It was wrong: they need 2.4 of their 4 cores.
+
+Sampling each thread's run time and run-queue wait every 250 ms showed the cause. **On both survivors, C2 used 1.45 cores for 14 s
+after the kill**, against 0.05 before it. C2 omits branches that have never run. A failover takes many of them, in the largest
+compiled methods, which then run in the interpreter and in profiled C1 code while they are compiled again. A node that has run for
+weeks without a fault is the worst case. [An earlier profile](failover-stall.md#the-time-after-the-election) counted 1 to 25
+deoptimizations per kill and dismissed them. The count was right, but each can discard seconds of compilation.
+
+All runs used one VM of 32 vCPUs, `bin/measure chaos --scenario kill-leader --scale 1 --workers 2000`, and 100,000 or 200,000 live
+instances. Each row is **one run**, and the machine's other load varied, so only large differences count.
+
+## Options
+
+| Variant, cumulative unless stated | Stall per kill, ms | Worst wait after each return, ms | Refusals |
+| --- | --- | --- | --- |
+| Before | 1,792, 5,246, 4,544, 1,093 | 17,431, 24,724, 7,416, 942 | 192,000 |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` | 474 | 416 | 0 |
+| No type speculation; compilers at nice 19 (not kept) | 462 | 455 | 0 |
+| The trap options in the generator too | 639 | 515 | 0 |
+| C2 threads in `SCHED_IDLE` (not kept) | 387, 1,016, 2,341, 1,723 | 648, 6,619, 6,898, 7,203 | 271,000 |
+| The same with much less inlining (third row below) | 407, 376, 1,073, 394 | 657, 1,177, 2,948, 560 | 15,000 |
+| **Normal scheduling, the adopted inlining limits, and a warm-up that ends when the compilers are idle** | **265, 271, 281, 354, 119** | **261, 257, 218, 245, 194** | **0** |
+
+The trap options fixed the first kill: C2's work fell from 20 to 2 CPU-seconds. What remains are traps for classes and lambdas that
+were never loaded, which no option removes. The later kills stayed slow for a second reason. A fresh JVM needs 54 CPU-seconds of C2,
+and the warm-up ended after 12 s whatever was left. The node then took clients and leaderships on slow code, and was a survivor of the next kill.
+[Three and twelve machines](small-clusters.md) and [48 machines](large-cluster.md) showed the same.
+
+Nice 19 changed nothing: the scheduler still regards those cores as busy, and stacks the event loops on the others. `SCHED_IDLE` cut the
+loops' run-queue wait from 30% to 10%, but starves the compiler on exactly the node that needs it.
+
+### Compilation time against steady cost
+
+`bench --scale 0.7` on a fresh cluster, two variants at a time on the two halves of the machine, one run each.
+
+| Options | C2 per node, CPU-seconds | CPU per message, µs |
+| --- | --- | --- |
+| JVM defaults | 54 | 224 |
+| The trap options | 54 | 242 |
+| With `FreqInlineSize=120 MaxInlineLevel=7 InlineSmallCode=1000` | 25 | 265 |
+| With `FreqInlineSize=50 MaxInlineLevel=5 InlineSmallCode=500 LoopOptsCount=5` | 16 | 273 |
+| With `InlineSmallCode=1000` | 37 | 233 |
+| With `FreqInlineSize=150 LoopOptsCount=5` | 38 | 237 |
+
+The last two rows cost nothing beyond the noise, and were adopted together; the combination was not timed in this table. The trap options cost 4 to 8% of
+CPU. The stall matters more, so they are the default.
+
+### The end of the warm-up
+
+It now ends after 40,000 calls **and** a second in which the compilers used less than half a thread, or after 40 s. That took 19 to 24 s and
+140,000 to 180,000 calls. The price is readiness after about 25 s instead of 15. The node votes and answers after 3 to 6 s, as before.
+
+The generator has the trap options too, because its own deoptimizations would count as the cluster's stall. One run each showed no gain from that alone.
