@@ -147,8 +147,9 @@ The unary figures are those of [the first table](#latency-against-load), from th
 
 The feed saves 4 to 10% of CPU up to 60,000/s, about as much as two unary runs differ. `gateway-io` falls from 161% of a core to 108% at
 45,000/s. But it holds 50 ms only up to 30,000/s, against 45,000/s for unary calls. At 45,000/s the median stays at 17 ms while some
-messages wait for 3 to 4 s, with 7 of 12 cores busy and no refusal. That suggests a limit per stream; the cause was not isolated, and
-may be in the generator.
+messages wait for 3 to 4 s, with 7 of 12 cores busy and no refusal. That suggests a limit per stream; the cause was not isolated by a run.
+The rule of one message in flight per key and stream predicts it: the busiest depot gets 270 messages/s at 30,000/s and 400 at 45,000/s,
+and six streams carry 6 / 13 ms = 460 and 6 / 17 ms = 350.
 
 ## Bursts
 

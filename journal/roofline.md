@@ -21,41 +21,41 @@ A `shipment` message is more than that. With its share of jobs, creations and cr
 
 ## Measured
 
-Microseconds per message over all three nodes, at scale 1 on 3 x 4 cores, from the threads' CPU times as `bin/measure` prints
+Microseconds per message over all three nodes, on 3 x 4 cores, from the threads' CPU times as `bin/measure` prints
 them. The baseline column is the median of three runs; the others are single runs. The baseline ran on another VM, whose CPU
 generation was not recorded, so `baseline.md` has the fair comparison. `docs/performance.md` has the commands.
 
-| Thread | Baseline, 300,000 live, 12 s | 1 million live, 13 s | **3 million live, 5 minutes** | From the unit costs |
+| Thread | Baseline, 30,000/s, 300,000 live, 12 s | One event loop, 30,000/s, 3 million live, 5 minutes | **`b16ee32`, 45,000/s, 1 million live, 5 minutes** | From the unit costs |
 | --- | --- | --- | --- | --- |
-| Event loop: routing, Raft, engine | 91 | 65 | **72** | 37 |
-| gRPC | 44 | 34 | **41** | 43 |
-| Reads | 34 | 23 | **33** | 29 |
-| Compaction | 0 | 0 | **20** | 65 with the next two rows |
-| Flush | 12 | 11 | **14** | |
+| Event loops: routing, Raft, engine | 91 | 72 | **59** | 37 |
+| gRPC | 44 | 41 | **36** | 43 |
+| Reads | 34 | 33 | **26** | 29 |
+| Compaction | 0 | 20 | **9** | 65 with the next two rows |
+| Flush | 12 | 14 | **13** | |
 | State writer | 46 | 8 | **8** | |
-| Log writer | 10 | 10 | **11** | 14 |
-| Collector, compiler, background | 9 | 8 | **7** | |
-| **Whole processes** | 243 | 158 | **208** | 188 |
+| Log writer | 10 | 11 | **9** | 14 |
+| Collector, compiler, background | 9 | 7 | **3** | |
+| **Whole processes** | 243 | 208 | **162** | 188 |
 
-Short windows flatter the result by a quarter: compaction has not started, and fewer reads miss the cache. From 7,500 to 37,500
-messages/s, the short windows fit 1.6 cores of fixed cost plus 113 us per message.
+The last two measured columns differ in load and population too, so they do not isolate the changes; `event-loops.md`, `engine-cost.md`,
+`gateway-wake-ups.md` and `rocksdb-layout.md` do. `shipment` is now below the estimate from its unit costs, and 60% above the ideal message.
+`simple`, which is close to the ideal message, takes 106 us. The [JIT options](jit-and-failover.md) that shorten a failover came later and add to both.
 
 ## What remains, largest first
 
-1. **The event loop, 72 us.** It is about twice its estimate, and it limits throughput: the three loops are 85% busy at 37,500
-   messages/s while half of the cores are idle. Spreading partitions over several loops would raise the limit without lowering
-   the cost. Less parsing and allocation in the engine would lower it. Neither was tried here.
-2. **State writes, 42 us.** Already below the unit cost of plain RocksDB puts. Compaction grows with the population and rewrites
-   records that never change (`rocksdb-layout.md`).
-3. **gRPC, 41 us.** At the library's unit cost. Only batched publishing avoids it.
-4. **Reads, 33 us.** At the cost of the page cache. A state larger than memory would pay about 80 us per read instead of 16.
-5. **The log, 11 us.** Fixed per batch: about a quarter of a core over all nodes, at any load.
+1. **The event loops, 59 us.** The engine takes about 15 us a message. The rest is routing, Raft, serialization and wake-ups.
+2. **gRPC, 36 us.** At the library's unit cost, and mostly for the jobs, which the batch call does not cover.
+3. **State writes, 30 us.** Half of the unit cost of plain RocksDB puts. Compaction grows with the population, to 33 us at
+   20 million instances, and rewrites records that never change (`rocksdb-layout.md`).
+4. **Reads, 26 us.** 41 us at 20 million instances, and 80 us with a state of three times the memory.
+5. **The log, 9 us.** Fixed per batch.
+
+On 48 nodes the marginal cost is the same 160 us, but each node adds 0.9 cores that do not depend on the load (`large-cluster.md`).
 
 ## The tail
 
-No 5-minute window met the p99 of 50 ms. At scale 1, 199 of 300 seconds did; the longest waits came in episodes of 20 to 30 s. Compaction
-is the suspect, but the episodes were not matched with its times.
+With one event loop, no 5-minute window met the p99 of 50 ms. The slow episodes were [compactions that coincided](rocksdb-layout.md#slow-episodes).
 
 A wrong guess was that two clusters on separate cores of one VM would not disturb each other. Scale 0.75 beside a second
 cluster had a p99 of 94 ms, against 63 ms for scale 1 alone, and that second cluster had 200 ms, against 35 ms in a short
-window. The runs also differ in commit and VM, so the shared disk is only the likely cause. Repeat scale 0.75 alone first.
+window. The runs also differ in commit and VM, so the shared disk is only the likely cause.
