@@ -12,8 +12,11 @@ public record ClusterStatus(
     List<JsonNode> operations,
     List<JsonNode> problems) {
 
-  /** The leader is absent or negative while none is known. */
-  public record Control(@Nullable Integer leader, long term, List<Integer> replicas) {}
+  /**
+   * The leader is absent or negative while none is known. The replicas are absent until the
+   * answering node has received the cluster's metadata.
+   */
+  public record Control(@Nullable Integer leader, long term, @Nullable List<Integer> replicas) {}
 
   public record Node(int id, String state) {}
 
@@ -43,7 +46,8 @@ public record ClusterStatus(
 
   /** Returns whether the control group answered, or a majority of its voters is up and admitted. */
   public boolean hasControlQuorum() {
-    List<Integer> replicas = control == null ? List.of() : control.replicas();
+    List<Integer> replicas =
+        control == null || control.replicas() == null ? List.of() : control.replicas();
     long voterCount = replicas.stream().filter(this::isAvailableControlVoter).count();
     return hasControlAnswered() || voterCount > replicas.size() / 2;
   }

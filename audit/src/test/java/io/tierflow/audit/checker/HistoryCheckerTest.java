@@ -128,6 +128,19 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void reportsLagAcrossSampleOfNodeWithoutMetadata() throws IOException {
+    addSamples(3, 0, new ClusterStatus.Engine(1, 2));
+    String json =
+        """
+        {"control": {}, "nodes": [], "partitions": [], "operations": [], "problems": ["not joined"]}
+        """;
+    ClusterStatus status = HistoryFiles.JSON.readValue(json, ClusterStatus.class);
+    samples.add(new StatusSample(3_000_000, 3_001_000, 0, status));
+    addSamples(3, 0, new ClusterStatus.Engine(1, 2));
+    assertThat(checkHistory().getTally(Promise.RECORD_CATCHES_UP).violationCount).isEqualTo(1);
+  }
+
+  @Test
   void reportsLagAcrossSampleWithoutControlAnswer() throws IOException {
     addSamples(3, 0, new ClusterStatus.Engine(1, 2));
     addSamples(1, -1, new ClusterStatus.Engine(1, 2));
