@@ -149,3 +149,42 @@ Twelve nodes and two recorders on six cores of one machine, `fb73c74`, 500 messa
 faults, and 41 resizes. Both histories pass, also with the new check and a tolerance of 10 ms. No disk fault was skipped for want of a clean status. The longest
 mismatch of record and engines was 3.4 s of the 5 s allowed, while all twelve JVMs were starting on those six cores. On the three machines, no mismatch
 lasted from one sample to the next.
+
+## Review of the rehearsal's two fixes
+
+Both were read by someone who had not written them, while the final run was recording. The rehearsal's history was no longer available, so the review
+of its report rests on the description above.
+
+**The cancellation check: accepted, with a second pass.** The old report broke no promise. The targets, the design and the documents promise that a lease is committed
+state and that one completion applies, but not that a cancellation withdraws a job on its way to a worker. That job's completion was rejected. The replacement is sound, and still reports, without any
+tolerance, an instance that is both cancelled and completed, and a later read that shows it. For streams it is stricter than the old check.
+
+For polls it is weaker by the clock tolerance, which is 1.1 s in a run with clock faults. The recorder cancels within about 150 ms of the timer, so that tolerance hides exactly
+the race that the case provokes. The final histories were therefore also checked with 10 ms, and each report was read.
+
+**One victim per clock or disk fault: accepted.** `/status` takes the control leader and its term from one record, so two nodes that each see themselves as the leader have different terms,
+and the older one yields. Both act only if none of the control nodes shows it the newer term 3 s later. That would cause false violations, never a false pass. No limit or load changed.
+The review missed the opposite race, in which no node sees itself as the leader. The fault is then omitted without a log line, and only the count of faults shows it.
+
+## The final run on 48 machines
+
+`64c0d02`, 48 nodes on 4-vCPU VMs and six recorders, 21 minutes, one run. [Guarantees](../docs/guarantees.md#independent-audit) has the faults and the counts. **No violation.**
+A resize was in progress in 64% of the status samples. The first power loss of all nodes preceded the last resize, and the second followed it. The data directories held at most 1.3 GiB.
+
+- A restarted node now warms up for up to 40 s. Before the run, a disk fault's wait for a healthy cluster was raised from 15 to 40 s. All six disk faults happened.
+- One of four clock faults did not happen. It was to set the control leader's clock back, and the nodes were asked in the instant of a leadership transfer.
+- **The checker crashed on two of the six histories.** Just after a power loss of all nodes, four samples came from nodes that had no metadata yet and listed no control replicas. With a null check,
+  the same six histories were checked again, and the other four results were identical. Such a node reports that it "has not joined a cluster", which misleads for the moment that it lasts.
+
+### The second pass, with a tolerance of 10 ms
+
+It gave five reports, none during a clock fault. In each case, two deadlines of the instance were further apart than the two deliveries.
+
+| Report | Partition time gained on the recorder's clock | Reading |
+| --- | --- | --- |
+| Leased after the cancellation, 3 of 50,008 | 31 to 40 ms in 11 to 15 s | False: the job reached its worker 1 to 4 ms *before* the acknowledgement |
+| The same, 1 | 46 ms in 9 s | The job arrived 0.8 ms after the acknowledgement, which is less than a commit takes |
+| Leased before the previous deadline, 1 of 5.2 million | 36 ms in 10 s | The second lease began 10 ms after the first one's deadline in partition time, which is the promise |
+
+All four completions after a cancellation got `NOT_FOUND`. The likely cause is that the VMs' clocks differ by tens of milliseconds, and a slot that moves or gets a new leader follows other clocks. That was not proven.
+The default of 10 ms suits only one machine.
