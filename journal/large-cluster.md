@@ -15,6 +15,8 @@ fixed memory, serves scale 5 without a refusal, and gave no wrong answer. It mis
 | Restart to serving: 10 s | Answers after 4.3 s, votes after 4.6 s, ready after 16.6 s (medians) | Missed for readiness |
 | Resize 16 to 64, 20 million live | 284 s, p99.9 at most 189 ms, worst request 413 ms | Reached |
 
+The stall rows are those of `b16ee32`. [A later build](#faults-after-the-longer-warm-up) has much shorter stalls.
+
 ## Setup
 
 48 nodes on 4-vCPU VMs (AMD EPYC, 16 GiB) on shared hosts, 64 partitions, default settings, no TLS and no AOT cache. The build is
@@ -135,6 +137,47 @@ these replicas awaited [admission](admission.md) by a voter that could not answe
 
 The lost node's replicas were replaced after 13 min 40 s, although `replace-after` is 5 minutes. `MemberMonitor` keeps a node's downtime in the control leader's memory, and the
 replacement began 5 minutes after the last change of that leader. Until then, four groups had two voters. Storing the time of the failure in the member's record would fix it.
+
+## Faults after the longer warm-up
+
+`64c0d02`, which [warms up until the compilers are idle](jit-and-failover.md): 48 nodes of the same kind, 64 partitions, **10 million** live instances, scale 1, 2,000 workers, six generators and a round trip of 2.5 ms
+(p99 15 ms). The fsync latency was not evaluated. This is one run. The population is smaller and the faults are further apart than above, so the difference is not the warm-up's alone.
+
+```sh
+bin/tierflow bench --address "$GATEWAYS" --state /dev/shm/state --shard "$GENERATOR" --timeline --json \
+  --population 1666667 --threads 4 --scale 0.16667 --workers 333 --warm-up 90s --duration 527s --verify-sample 5000
+```
+
+Each victim was selected from `/status` 1.3 s before its fault, among the nodes that were not warming up and shared no group with a node that was down or not admitted. A kill hit the one with the most
+leaderships, and the other signals one with at least two. A killed node was restarted after 3 s, a terminated one at once, and a pause lasted 3 s. The series were 20 s apart. Times are the median and the worst, in ms.
+
+| Fault | Count | Interval | Stall | Target for the worst | Longest wait until the next fault | Failed gateway's clients | Refusals, errors | Jobs that waited for their timeout |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| SIGKILL | 10 | 12 s | 170; 309 | 500, reached | 122; 272 | 156; 308 | 0 | 56 |
+| SIGKILL, control leader too | 10 | 12 s | 194; 595 | 500, missed once | 158; 488 | 185; 595 | 0 | 145 |
+| SIGTERM | 20 | 8 s | 175; 1,520 | 200, missed 8 times | 141; 842 | 39; 57 | 0 | 0 |
+| SIGSTOP | 10 | 6 s | 550; 581 | 1,500, reached | 113; 558 | 1,142; 1,159 | 0 | 785 |
+
+The 20 kills together have a median of 181 ms. Jobs are counted when they arrive, 30 s after their fault, so their split between the first two rows means nothing.
+
+| Measure | Result |
+| --- | --- |
+| Longest wait in the 2 s after a leadership's return, 34 returns away from any fault | 217 ms in the median, 488 ms at worst |
+| Longest wait in a second without a fault or a new engine | 62 ms in the median, 122 ms at worst |
+| From a node's start, 44 restarts: acknowledges a publish; votes; is ready | 4.1 s (worst 6.1 s); 4.6 s (6.7 s); 29 s (42 s) |
+| Whole window with all faults, worst generator | Publish p50 19 ms and p99 42 ms; message to job p99 51 ms |
+| Checker | **No violation** in 312,048 instances and 1.5 million messages, of 18.0 million acknowledged |
+
+Two VMs vanished in the same second, 4 s after the first pause began. That stall was 558 ms, and it is the worst "wait until the next fault" of the pauses. The other nine pauses ran on 46 nodes, and the timed-out jobs
+include those of the lost gateways. The two nodes' logs and records were lost, so four kills and one SIGTERM are known only from the schedule and the generators' logs, and have no restart times.
+
+### What remains: leaderships on a node that is still warming up
+
+- **A stopping node hands over to the preferred leader even while that node warms up.** Only a planned return waits for the warm-up. Five of the six SIGTERM stalls over 500 ms (681 to 1,520 ms) were such
+  handovers, to JVMs that were 6 to 30 s old and had under 0.5 vCPUs idle. The leadership also ends the warm-up, once after 962 calls. The target of the sixth was a lost node. The other 14 took 70 to 320 ms.
+- The one kill over 500 ms was an election won by a JVM of 21 s, at the end of its warm-up.
+
+The first needs a SIGTERM while a node of the same group is not ready, which the documented rolling restart avoids. Ranking a cold successor last should remove it, and was not built.
 
 ## Resize
 
