@@ -53,3 +53,9 @@ rolled-back disk, and the same disk ids give the same cluster id again.
 Creating partitions in steps removed a latency spike, and added a way to stall: on three nodes, the loss of one before the last step
 left too few nodes for the remaining partitions. Seeds 1058 and 3241 with `RESIZE` found it; the 800 seeds run with that change had not.
 A cluster without a spare node now creates them all at once.
+
+## The final campaign
+
+With `RESIZE`, seeds 1 to 10,000 passed at `b16ee32` (8,858 with a resize), and seeds 10,001 to 21,500 at `64c0d02` (10,229 with a resize).
+At `64c0d02`, 600 seeds each of `ElementSimulationTest` and `SignalSimulationTest` passed, and all 21 rule removals failed the simulator,
+4 of them only in scripted scenarios.
