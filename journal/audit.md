@@ -169,12 +169,13 @@ The review missed the opposite race, in which no node sees itself as the leader.
 ## The final run on 48 machines
 
 `64c0d02`, 48 nodes on 4-vCPU VMs and six recorders, 21 minutes, one run. [Guarantees](../docs/guarantees.md#independent-audit) has the faults and the counts. **No violation.**
-A resize was in progress in 64% of the status samples. The first power loss of all nodes preceded the last resize, and the second followed it. The data directories held at most 1.3 GiB.
+A resize was in progress in 64% of the status samples. The first power loss of all nodes interrupted one, and the second followed the last. The data directories held at most 1.3 GiB.
 
 - A restarted node now warms up for up to 40 s. Before the run, a disk fault's wait for a healthy cluster was raised from 15 to 40 s. All six disk faults happened.
 - One of four clock faults did not happen. It was to set the control leader's clock back, and the nodes were asked in the instant of a leadership transfer.
 - **The checker crashed on two of the six histories.** Just after a power loss of all nodes, four samples came from nodes that had no metadata yet and listed no control replicas. With a null check,
   the same six histories were checked again, and the other four results were identical. Such a node reports that it "has not joined a cluster", which misleads for the moment that it lasts.
+  Someone who had not written the null check (`3b54bd7`) reviewed it and found it as strict: its test shows that a lag across such a sample is still reported.
 
 ### The second pass, with a tolerance of 10 ms
 
@@ -188,3 +189,10 @@ It gave five reports, none during a clock fault. In each case, two deadlines of 
 
 All four completions after a cancellation got `NOT_FOUND`. The likely cause is that the VMs' clocks differ by tens of milliseconds, and a slot that moves or gets a new leader follows other clocks. That was not proven.
 The default of 10 ms suits only one machine.
+
+## The final run on three machines
+
+`64c0d02` with the checker of `3b54bd7`, three 4-vCPU VMs and one recorder, 10 minutes, one run. **No violation**, also with a tolerance of 10 ms. No node exited or logged an error.
+
+The forward clock jump was skipped: its victim led the control group in term 15, and 3 s later the term was 16. So this run had only a backward jump, and forward jumps of this commit were checked only on 48 machines.
+In both runs the omitted fault was the one 5 s after the end of the slow disk, when a leadership returns to its preferred node. A later timetable should leave more time there.
