@@ -2,6 +2,68 @@
 
 The tag `baseline`, commit `da2a28d`, is the first commit that does the main job. Later versions are measured against it.
 
+## Against `64c0d02`
+
+Three nodes of 4 cores and 300,000 live instances. Cells list the three runs in order. No run had a violation, and no load step an election.
+
+| | Baseline | `64c0d02` |
+| --- | --- | --- |
+| Highest scale that held in a 14 s window | 0.75, 0.5, 0.5 | 0.75, 1, 1 |
+| CPU per message at that scale, us | 314, 395, 388 | 253, 195, 188 |
+| CPU per message at scale 1, us | 251, 251, 251 | 214, 195, 188 |
+| Offered 90,000/s, first window: served | 38,905, 41,391, 40,143 | 40,383, 36,461, 50,334 |
+| Longest publish, s | 14.8, 14.2, 14.2 | 35.2, 7.1, 5.0 |
+| Refusal p99, ms | Not recorded | 2,000, 2,320, 1,374 |
+| Second window: served | 39,058, 36,210, 36,069 | 62,316, 56,824, 56,669 |
+| Longest publish, s | 13.4, 12.8, 12.8 | 10.4, 0.9, 2.2 |
+| Refusal p99, ms | Not recorded | 84, 93, 69 |
+| Stall after SIGKILL at scale 1, median (range) of 9, ms | 34,383 (9,002 to 63,000) | 459 (333 to 6,211) |
+| Longest wait after the node's return, ms | 40,306 (20,929 to 62,071) | 346 (291 to 29,844) |
+| Seconds that the vCPUs waited for the host | 19, 155, 30 | 391, 24, 3 |
+
+| Kills | Stalls, ms | After the return, ms | Timed-out jobs | Messages/s | Refusals | Errors |
+| --- | --- | --- | --- | --- | --- | --- |
+| Baseline 1 | 9,002, 44,014, 31,226 | 53,495, 40,306, 27,746 | 1,786, 3,353, 7,053 | 17,144 | 624,975 | 29,044 |
+| Baseline 2 | 63,000, 48,422, 34,383 | 62,071, 44,013, 31,811 | 3,390, 9,976, 8,046 | 12,825 | 418,068 | 46,802 |
+| Baseline 3 | 9,145, 41,648, 27,480 | 44,080, 36,967, 20,929 | 2,065, 4,310, 4,720 | 15,863 | 874,585 | 10,636 |
+| `64c0d02` 1 | 5,038, 6,211, 1,020 | 29,844, 11,854, 1,190 | 236, 501, 29 | 25,431 | 499,957 | 1,151 |
+| `64c0d02` 2 | 703, 459, 333 | 331, 346, 334 | 12, 47, 36 | 29,990 | 0 | 0 |
+| `64c0d02` 3 | 425, 393, 370 | 291, 435, 335 | 28, 20, 26 | 29,965 | 0 | 0 |
+
+The p99 of message to job in ms. An asterisk marks refusals.
+
+| Step | Baseline: scale | p99 | `64c0d02`: scale | p99 |
+| --- | --- | --- | --- | --- |
+| 1, cold JVMs | 0.5 | 423\*, 209\*, 686\* | 0.5 | 28, 23, 25 |
+| 2 | 0.75 | 46, 120, 83 | 0.75 | 64, 28, 26 |
+| 3 | 0.5 | 21, 28, 23 | 0.5 | 37, 23, 23 |
+| 4 | 0.75 | 33, 57, 141 | 0.75 | 46, 28, 26 |
+| 5 | 1 | 165, 269\*, 150 | 1 | 288, 38, 33 |
+| 6 | 1.25 | 1,307\*, 757\*, 1,184\* | 1.25 | 93, 87, 93 |
+| 7 | 1 | 121, 94, 152 | 1.5 | 2,593\*, 262, 66 |
+| 8 | 0.75 | 34, 52, 54 | 1.75 | 3,037\*, 1,047\*, 476 |
+
+- The baseline cannot sustain scale 1 even without faults, so its stalls measure an overload. Its faults also follow each other faster,
+  because it reports health after 7 to 11 s, against 20 to 30 s.
+- The first run of `64c0d02` is the worst by far, and had the most steal time. It shows how little CPU is spare during a failover. With
+  [20 million instances](one-machine.md#20-million-live-instances), every kill stalled for at least 5 s.
+- The onset of overload has not improved in throughput: the first window's ranges overlap. The generator skipped 20,000 to 25,000 arrivals in it.
+- `b16ee32` [sustained scale 1.5](one-machine.md#five-minute-windows) alone on the machine, with 178 us at scale 1. Here 1.25 failed in all runs.
+  The second cluster, the generator's 4 cores and the [new JIT options](jit-and-failover.md) all differ, and were not separated.
+
+The [method](#method) is that of the earlier comparison, with the commands below. A synchronous write took 0.31 to 0.43 ms. When the fault run
+had ended, in steps 6 to 8, the load run's generator received its vCPUs. Scale 3 is twice what `b16ee32` sustained.
+
+```sh
+options="--population 300000 --workers 2000 --verify-sample 5000"
+export TIERFLOW=CHECKOUT/bin/tierflow
+LAST_CORE=15 bin/measure bench $options --threads 6 --scale STEPS,3,3 --warm-up 5s --duration 14s &
+FIRST_CORE=16 BASE_PORT=27500 bin/measure chaos $options --threads 3 --scale 1 --scenario kill-leader --faults 3 \
+  --warm-up 40s --job-timeout 8s
+```
+
+## Against `9e0f2ab`
+
 | 3 nodes x 4 cores, median (range) | Baseline | `9e0f2ab` |
 | --- | --- | --- |
 | Highest scale that held in 12 s windows | 0.75 in 3 of 3 runs | 1 in 1 of 3 runs; 0.5 in 3 of 3; 0.75 was not run |
@@ -17,7 +79,7 @@ The tag `baseline`, commit `da2a28d`, is the first commit that does the main job
 The windows are far shorter than the 5 minutes that "sustained" requires, so the first row is an upper bound.
 No run had a violation, and no load step had an election.
 
-## Method
+### Method
 
 The two commits ran alternately, three times each, on an otherwise idle AMD EPYC VM with 32 vCPUs, over loopback. A
 synchronous 4 KiB write took 0.31 to 0.51 ms. Each run had two clusters at once, on separate vCPUs and one disk: one for the
@@ -35,7 +97,7 @@ FIRST_CORE=16 BASE_PORT=27500 bin/measure chaos $options --scale 0.25 --scenario
 
 The newer commit had the scales `0.5,0.25,0.5,1,1.25,1.5,2`. The first step only warms the JVMs and is left out below.
 
-## Latency by load
+### Latency by load
 
 Milliseconds, in the order of the three runs. An asterisk marks a window with refusals.
 

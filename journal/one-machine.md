@@ -1,6 +1,6 @@
 # Load and latency on one machine
 
-Measured on commit `b16ee32` with default settings: replication factor 3, fsync, 16 partitions, loopback without TLS. The machine is an
+Measured on commit `b16ee32`, except for the last section, with default settings: replication factor 3, fsync, 16 partitions, loopback without TLS. The machine is an
 AMD EPYC VM with 32 vCPUs, 125 GiB and one ext4 disk that ran nothing else. A synchronous 4 KiB write took 0.23 to 0.45 ms, and the page
 cache held all state. The runs were spread over two such VMs. Each node has 4 cores unless stated, and the generator has the rest.
 
@@ -183,3 +183,59 @@ The last column is the ordinary load's p99 of publish and of message to job duri
 
 Ten times the size takes at most ten times as long in every phase. Other keys are not starved, but their p99 passes 50 ms
 while a backlog of jobs or timers drains.
+
+## 20 million live instances
+
+Measured on commit `64c0d02`, on a third VM of the same kind. The commands ran once each, in this order, on one cluster whose nodes
+restarted between them. The page cache could hold all state. No run had a violation.
+
+```sh
+export KEEP_DATA=1 OUTPUT_DIRECTORY=/var/tmp/large STATE_DIRECTORY=/dev/shm/state
+options="--population 20000000 --workers 2000 --threads 8 --verify-sample 10000"
+bin/measure bench $options --scale 0.01 --warm-up 0 --duration 1s
+bin/measure bench $options --scale 1 --warm-up 70s --duration 5m --timeline
+bin/measure chaos $options --scale 1 --warm-up 40s --scenario kill-leader --faults 20    # then rolling-restart 8, pause-leader 20
+```
+
+The first command took 607 s, at about 36,000 creations/s near its end, and left 11,844 MiB per node.
+
+**Without faults, scale 1 is sustained:** 30,010 messages/s, publish 15 / 37 / 105, message to job 16 / 41 / 135, 244 us per message,
+2,379 MiB resident, 17,880 MiB of disk per node and no election. 281 of 300 seconds were within 50 ms. In percent of one core over all nodes:
+partition loops 163, `gateway-io` 153, `read` 125, compaction 101, main loops 76, `state-flush` 43, `log-writer` 34, `state-writer` 23, GC 8.
+
+**With faults, the cluster is overloaded, and every stall target is missed.** Cells are median / worst per fault.
+
+| | 20 x `kill-leader` | 8 x `rolling-restart` | 20 x `pause-leader` |
+| --- | --- | --- | --- |
+| Stall, ms | 9,481 / 108,434 | 63,172 / 100,226 | 7,728 / 42,954 |
+| Stall after the return, ms | 47,290 / 106,134 | 72,774 / 95,811 | 8,470 / 57,031 |
+| Wait of the failed gateway's clients, ms | 48,224 / 177,165 | 2,154 / 6,025 | 97,674 / 176,943 |
+| Leaders matched, ms | 125 / 295 | 6,166 / 7,088 | 631 / 1,252 |
+| Healthy, ms | 22,096 / 31,216 | 27,108 / 32,671 | 3,315 / 3,612 |
+| Jobs that waited for their timeout | 35 / 233 | 24 / 251 | 152 / 1,506 |
+| Faults after which p99 returned under 50 ms | 4, in 9.7 to 28 s | 1, in 25 s | 0 |
+| Whole run: messages/s | 27,940 | 26,318 | 28,032 |
+| Publish | 60 / 4,370 / 177,209 | 77 / 6,652 / 100,270 | 82 / 3,537 / 176,947 |
+| Refusals | 3,814,029 | 2,087,048 | 4,175,671 |
+| Errors | 93,243 | 93,403 | 24,545 |
+| Verified messages | 1,268,894 | 666,497 | 523,826 |
+| Disk of a node afterwards, MiB | 20,625 | 23,049 | 22,436 |
+
+Stalls in order, in seconds:
+
+- Kills: 6.1, 5.9, 59.6, 30.0, 5.4, 9.1, 8.5, 7.0, 5.7, 9.8, 35.9, 34.8, 6.4, 19.2, 53.3, 29.5, 108.4, 5.3, 6.7, 28.3.
+- Restarts: 1.6, 91.3, 61.8, 93.9, 100.2, 64.2, 62.1, 32.0.
+- Pauses: 9.9, 7.7, 8.4, 6.3, 8.2, 13.3, 2.4, 5.1, 8.5, 0.8, 7.2, 1.1, 7.8, 8.8, 2.1, 33.1, 43.0, 4.7, 3.4, 18.7.
+
+The faults came about every 29, 32 and 8 s. `chaos` waits for health, not for the backlog to drain, so most faults hit a cluster that was
+still overloaded, and one long wait can count for several faults. That does not explain the first of each run: 6.1, 1.6 and 9.9 s.
+In the pause run, the failed gateway's wait falls by one interval per fault, so some requests probably waited until the load ended.
+
+Elections are not the cause, since leaders matched within 0.3 s of each kill. With 300,000 instances, the same commit stalled for 0.3 to 0.7 s in two
+of [three runs](baseline.md), and for seconds in the third. The cause was not isolated. The candidates are:
+
+- CPU: the nodes use 7.3 of 12 cores before any fault, against 5.7 to 5.8 in those two runs.
+- Cold block caches after the restart, and on new leaders.
+- Message expiry, which starts during the kill run. No window without faults has included it.
+
+`reconnect-workers` was not run for lack of time, nor was a lower load or a longer interval between faults.
