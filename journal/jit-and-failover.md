@@ -56,3 +56,17 @@ It now ends after 40,000 calls **and** a second in which the compilers used less
 140,000 to 180,000 calls. The price is readiness after about 25 s instead of 15. The node votes and answers after 3 to 6 s, as before.
 
 The generator has the trap options too, because its own deoptimizations would count as the cluster's stall. One run each showed no gain from that alone.
+
+## Large populations
+
+The variants above had at most 200,000 instances, and the guess that their result carries over to 20 million was wrong. There, three nodes at scale 1
+[stall for 9.5 s in the median](one-machine.md). CPU alone does not explain it: at scale 0.5, with 2.4 of 4 cores busy, eight kills stalled for 311, 2,907, 1,059,
+2,269, 4,339, 1,720, 1,659 and 1,801 ms. In the slow ones C2 was nearly idle, the partition loop ran *less* than before, and the read threads were the busiest.
+
+In a CPU profile of both survivors of one further kill, 54% of the read threads' samples in the first 2 s loaded filter and index blocks, against 8% before. 35% were
+page faults. A follower reads nothing, so a new leader has none of these blocks cached. They are not partitioned, and each is large enough for malloc to map it
+afresh. That is one cause; the profile does not show that it is the only one. Not built: loading these blocks on followers when a table file is added, and
+partitioned filters. At scale 1 the survivors also lack the spare CPU to drain a backlog, which only a lower cost per message or more nodes can change.
+
+The adopted options cost more at high load than at scale 0.7. At 45,000 messages/s, one run took 190 us per message with a p99 of 73 ms, where `b16ee32`
+had taken 155 and 162 us with 35 and 41 ms on another VM.
