@@ -20,7 +20,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MetadataDelta;
 import io.tierflow.protocol.schema.MutationBatch;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.HashMap;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;

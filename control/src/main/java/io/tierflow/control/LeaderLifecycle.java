@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tierflow.control.placement.Genesis;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

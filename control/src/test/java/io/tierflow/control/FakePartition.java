@@ -3,7 +3,7 @@ package io.tierflow.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.schema.GroupReport;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 
 /** A partition leader that follows the orders in the metadata and reports like a real one. */
 final class FakePartition implements LeaderSession.Listener {

@@ -3,7 +3,7 @@ package io.tierflow.node;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.partition.PartitionSettings;
-import io.tierflow.raft.RaftSettings;
+import io.tierflow.raft.api.RaftSettings;
 
 /** The settings of a node's deterministic components. */
 public record CoreSettings(

@@ -15,8 +15,8 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.protocol.schema.Traffic;
-import io.tierflow.raft.Capacity;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.api.NodeLoadState;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import java.util.ArrayList;
@@ -113,10 +113,13 @@ public final class NodeCore implements Network.Listener {
     replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskNearlyFull(nearlyFull));
   }
 
-  /** While it is {@link Capacity#COLD}, the node serves calls but reports that it is not ready. */
-  public void setCapacity(Capacity capacity) {
-    warmingUp = capacity == Capacity.COLD;
-    replicaLoops.runOnAll(loop -> loop.getReplicas().setCapacity(capacity));
+  /**
+   * While it is {@link NodeLoadState#WARMING_UP}, the node serves calls but reports that it is not
+   * ready.
+   */
+  public void setLoadState(NodeLoadState loadState) {
+    warmingUp = loadState == NodeLoadState.WARMING_UP;
+    replicaLoops.runOnAll(loop -> loop.getReplicas().setLoadState(loadState));
     gateway.setWarmingUp(warmingUp);
   }
 

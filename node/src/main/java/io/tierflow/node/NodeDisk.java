@@ -1,6 +1,6 @@
 package io.tierflow.node;
 
-import io.tierflow.raft.LogStorage;
+import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.StateStorage;
 

@@ -6,7 +6,7 @@ import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.partition.PartitionSettings;
-import io.tierflow.raft.RaftSettings;
+import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.storage.StorageSettings;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;

@@ -11,7 +11,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
-import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.LoopContext;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -5,7 +5,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tierflow.partition;
 
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,7 +7,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotAssignment;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.HashMap;

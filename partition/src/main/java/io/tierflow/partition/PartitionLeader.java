@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
 import java.util.Objects;

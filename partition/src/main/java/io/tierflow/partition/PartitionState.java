@@ -3,7 +3,7 @@ package io.tierflow.partition;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.LoopContext;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

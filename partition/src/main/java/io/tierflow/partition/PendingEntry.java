@@ -2,7 +2,7 @@ package io.tierflow.partition;
 
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

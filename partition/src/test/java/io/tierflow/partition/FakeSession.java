@@ -2,7 +2,7 @@ package io.tierflow.partition;
 
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
-import io.tierflow.raft.LeaderSession;
+import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;

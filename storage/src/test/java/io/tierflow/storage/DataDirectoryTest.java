@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
-import io.tierflow.raft.LogStorage;
+import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.tierflow.node.monitoring;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
-import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.api.ReplicaStatus;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.tierflow.node.ReplicaLoops;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
-import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.api.ReplicaStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

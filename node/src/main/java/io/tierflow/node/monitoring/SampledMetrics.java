@@ -9,7 +9,7 @@ import io.micrometer.core.instrument.Tags;
 import io.tierflow.gateway.core.GatewayStats;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Member;
-import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.api.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

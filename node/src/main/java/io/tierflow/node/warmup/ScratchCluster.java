@@ -18,7 +18,7 @@ import io.tierflow.node.NodeDisk;
 import io.tierflow.node.monitoring.EventMetrics;
 import io.tierflow.partition.PartitionSettings;
 import io.tierflow.protocol.schema.Envelope;
-import io.tierflow.raft.RaftSettings;
+import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import io.tierflow.storage.DataDirectory;

@@ -13,7 +13,7 @@ import io.tierflow.node.ReplicaLoop;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
-import io.tierflow.raft.Capacity;
+import io.tierflow.raft.api.NodeLoadState;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets the {@link Capacity} of a node: cold during the synthetic load, and afterwards by the
+ * Sets the {@link NodeLoadState} of a node: cold during the synthetic load, and afterwards by the
  * utilization of each event loop and of the whole process. The node replicates and votes from the
  * start. The warm-up ends when the node has to lead a partition. In a new cluster no node is cold,
  * and one that leads nothing runs the load in the background after the first deployment. See
@@ -68,7 +68,7 @@ public final class WarmUp {
 
   /** Call on the core's loop, in the task that starts the core. */
   public void start() {
-    core.setCapacity(Capacity.COLD);
+    core.setLoadState(NodeLoadState.WARMING_UP);
     pollColdNode();
   }
 
@@ -82,7 +82,7 @@ public final class WarmUp {
     boolean isNewCluster = metadata.getSlotMapCount() > 0 && metadata.getDeploymentsCount() == 0;
     boolean isDone = isFinished || duration.isZero() || core.hasLedPartition();
     if (core.isWarmingUp() && (isDone || isNewCluster)) {
-      core.setCapacity(Capacity.SPARE);
+      core.setLoadState(NodeLoadState.LOW_LOAD);
       for (ReplicaLoop replicaLoop : core.getReplicaLoops().getLoops()) {
         replicaLoop.getEventLoop().execute(() -> sampleUtilization(replicaLoop));
       }
@@ -112,7 +112,9 @@ public final class WarmUp {
               Math.max(
                   getThreadCpuNanos() - startCpuNanos, getCpuNanosPerCore() - startPerCoreNanos);
           boolean isBusy = busyNanos > BUSY_UTILIZATION * elapsedNanos;
-          replicaLoop.getReplicas().setCapacity(isBusy ? Capacity.BUSY : Capacity.SPARE);
+          replicaLoop
+              .getReplicas()
+              .setLoadState(isBusy ? NodeLoadState.HIGH_LOAD : NodeLoadState.LOW_LOAD);
           sampleUtilization(replicaLoop);
         });
   }

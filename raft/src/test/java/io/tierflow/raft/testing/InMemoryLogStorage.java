@@ -2,8 +2,8 @@ package io.tierflow.raft.testing;
 
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.raft.GroupLog;
-import io.tierflow.raft.LogStorage;
+import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.testing.SimulatedProcess;

@@ -4,7 +4,7 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.node.CoreSettings;
 import io.tierflow.partition.PartitionSettings;
-import io.tierflow.raft.RaftSettings;
+import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.storage.log.LogSettings;

@@ -3,7 +3,7 @@ package io.tierflow.simulation.cluster;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.node.NodeCore;
 import io.tierflow.partition.EngineStatus;
-import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import java.util.Comparator;

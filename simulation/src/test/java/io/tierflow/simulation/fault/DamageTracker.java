@@ -2,7 +2,7 @@ package io.tierflow.simulation.fault;
 
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.ReplicaId;
-import io.tierflow.raft.ReplicaStatus;
+import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;

@@ -1,7 +1,7 @@
 package io.tierflow.simulation.invariant;
 
-import io.tierflow.raft.ReplicaStatus;
-import io.tierflow.raft.Role;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.Machine;

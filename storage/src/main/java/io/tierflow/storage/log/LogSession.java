@@ -1,7 +1,7 @@
 package io.tierflow.storage.log;
 
-import io.tierflow.raft.GroupLog;
-import io.tierflow.raft.LogStorage;
+import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.EventLoop;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.tierflow.storage.log;
 
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.raft.GroupLog;
+import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.runtime.BlockingExecutor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;

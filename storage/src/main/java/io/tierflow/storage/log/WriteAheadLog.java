@@ -1,6 +1,6 @@
 package io.tierflow.storage.log;
 
-import io.tierflow.raft.LogStorage;
+import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.DamagedDiskException;

@@ -2,7 +2,7 @@ package io.tierflow.storage.log;
 
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.raft.GroupLog;
+import io.tierflow.raft.spi.GroupLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

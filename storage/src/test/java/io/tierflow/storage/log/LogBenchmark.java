@@ -2,8 +2,8 @@ package io.tierflow.storage.log;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.raft.GroupLog;
-import io.tierflow.raft.LogStorage;
+import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.storage.DiskFileStore;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.raft.GroupLog;
+import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.storage.DamagedDiskException;

@@ -1,8 +1,0 @@
-package io.tierflow.raft;
-
-/** The end of a log. A greater position is a more up-to-date log. */
-record LogPosition(long term, long index) {
-  boolean isBehind(LogPosition other) {
-    return term != other.term ? term < other.term : index < other.index;
-  }
-}

@@ -1,0 +1,57 @@
+package io.tierflow.raft.api;
+
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyValueStore;
+import java.util.OptionalLong;
+
+/**
+ * The right to write to one group in one term, confined to the group's event loop. It begins when
+ * this replica leads and its store holds the first entry of the term. After it has ended, proposals
+ * are dropped and no callback runs. No method calls the listener before it returns.
+ */
+public interface LeaderSession {
+  int getGroupId();
+
+  long getTerm();
+
+  /** For reads only. It holds at least the entries up to {@link #getAppliedIndex}. */
+  KeyValueStore getStore();
+
+  /** False during a leadership transfer and while too many bytes are uncommitted or unapplied. */
+  boolean isAcceptingProposals();
+
+  /**
+   * Appends an entry and returns its index. The caller should check {@link #isAcceptingProposals}
+   * before it computes a batch; a batch that it has already computed is accepted regardless.
+   */
+  long proposeEntry(MutationBatch batch);
+
+  /**
+   * Runs {@code callback} once a quorum round that started after this call has confirmed the term,
+   * and all entries proposed before this call have committed. Callbacks run in call order.
+   */
+  void confirmLeadership(Runnable callback);
+
+  long getCommitIndex();
+
+  long getAppliedIndex();
+
+  /** The voters of the newest committed configuration that is not joint. */
+  Assignment getCommittedAssignment();
+
+  /**
+   * Returns the median of the voters' wall clocks as recently sampled by heartbeats, or nothing if
+   * no two voters' clocks agree within one second. A sole voter's clock agrees with itself.
+   */
+  OptionalLong getAgreedWallClockMillis();
+
+  /** Receives the events of one session. */
+  interface Listener {
+    /** The commit index, the applied index, the assignment or isAcceptingProposals changed. */
+    void onProgress();
+
+    /** Called in the task that changes the role or the term. The last call of the session. */
+    void onSessionEnded(String reason);
+  }
+}

@@ -1,0 +1,28 @@
+package io.tierflow.raft.api;
+
+import io.tierflow.protocol.schema.ReplicaId;
+import java.util.List;
+
+/**
+ * The state of one local replica, for operators and metrics.
+ *
+ * @param leaderNodeId {@link #NO_LEADER} if the leader of {@code term} is unknown or suspected
+ * @param voters the voters of the newest configuration in the log; of both sets if it is joint
+ * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
+ * @param electionCount the elections that this replica has started since it was opened, without
+ *     pre-votes
+ */
+public record ReplicaStatus(
+    int groupId,
+    Role role,
+    long term,
+    int leaderNodeId,
+    long commitIndex,
+    long appliedIndex,
+    long lastIndex,
+    List<ReplicaId> voters,
+    boolean admitted,
+    List<Integer> awaitedNodeIds,
+    long electionCount) {
+  public static final int NO_LEADER = -1;
+}

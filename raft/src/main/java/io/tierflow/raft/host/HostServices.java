@@ -1,0 +1,89 @@
+package io.tierflow.raft.host;
+
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.api.ReplicaObserver;
+import io.tierflow.raft.spi.LogStorage;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.StateStorage;
+import java.util.concurrent.TimeUnit;
+
+/** What the replicas of one event loop share. */
+final class HostServices {
+  /** A state writer may stall for this many times longer than the log, since commits continue. */
+  private static final int STATE_WRITER_STALL_FACTOR = 4;
+
+  final LoopContext context;
+  final RaftSettings settings;
+  final StateStorage stateStorage;
+  final ReplicaObserver observer;
+  final long diskId;
+  final LogStorage.Session logSession;
+  final Ticker ticker;
+  final SyncBatcher syncBatcher;
+  final ApplyBatcher applyBatcher;
+  final HeartbeatOutbox heartbeatOutbox;
+  final PeerClocks peerClocks;
+  final PreferredLeaderThrottle preferredLeaderThrottle = new PreferredLeaderThrottle();
+  private long nextSnapshotChunkNanos;
+  private boolean handingOver;
+
+  HostServices(
+      LoopContext context,
+      RaftSettings settings,
+      LogStorage logStorage,
+      StateStorage stateStorage,
+      ReplicaObserver observer) {
+    this.context = context;
+    this.settings = settings;
+    this.stateStorage = stateStorage;
+    this.observer = observer;
+    diskId = logStorage.getDiskId();
+    logSession = logStorage.openSession(context.loop());
+    ticker = new Ticker(context.loop(), settings);
+    syncBatcher = new SyncBatcher(context.loop(), logSession, ticker);
+    applyBatcher = new ApplyBatcher(context, settings, ticker);
+    heartbeatOutbox = new HeartbeatOutbox(context);
+    peerClocks = new PeerClocks(context);
+  }
+
+  void sendMessage(RaftMessage.Builder message) {
+    context
+        .network()
+        .send(message.getReceiver().getNodeId(), Envelope.newBuilder().setRaft(message).build());
+  }
+
+  /**
+   * Charges {@code byteCount} to the snapshot rate limit, and returns the delay of the next chunk.
+   */
+  long reserveSnapshotBytes(int byteCount) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    nextSnapshotChunkNanos =
+        Math.max(nextSnapshotChunkNanos, nowNanos)
+            + TimeUnit.SECONDS.toNanos(byteCount) / settings.snapshotBytesPerSecond();
+    return nextSnapshotChunkNanos - nowNanos;
+  }
+
+  /** Whether the leaders of this host should move. */
+  boolean isStorageStalled() {
+    return isStoragePendingFor(ticker.getElectionTicks());
+  }
+
+  /**
+   * Whether the replicas of this host may become leaders. The storage threshold is below that of
+   * {@link #isStorageStalled}, so leaders stay when a shared disk stalls all replicas at once.
+   */
+  boolean canLead() {
+    return !handingOver && !isStoragePendingFor(ticker.getElectionTicks() / 2 + 1);
+  }
+
+  private boolean isStoragePendingFor(long ticks) {
+    return syncBatcher.getPendingTicks() >= ticks
+        || applyBatcher.getPendingTicks() >= STATE_WRITER_STALL_FACTOR * ticks;
+  }
+
+  void beginHandover() {
+    handingOver = true;
+  }
+}

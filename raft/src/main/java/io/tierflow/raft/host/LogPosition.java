@@ -1,0 +1,8 @@
+package io.tierflow.raft.host;
+
+/** The end of a log. A greater position is a more up-to-date log. */
+record LogPosition(long term, long index) {
+  boolean isBehind(LogPosition other) {
+    return term != other.term ? term < other.term : index < other.index;
+  }
+}

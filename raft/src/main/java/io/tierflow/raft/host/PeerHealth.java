@@ -1,0 +1,94 @@
+package io.tierflow.raft.host;
+
+import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
+
+/** A leader's view of how responsive one peer is and how closely it follows the log, in ticks. */
+final class PeerHealth {
+  private static final int RESPONSIVE_TICKS = 3;
+  private static final int DEAD_ELECTION_TIMEOUTS = 20;
+
+  private final long electionTicks;
+  private long silentTicks;
+
+  /** Ticks since the last response as an admitted replica, or since the start of the term. */
+  private long uncountedTicks;
+
+  /** A catch-up round ends when the peer has applied the commit index of the round's start. */
+  private long roundEndIndex;
+
+  private long roundTicks;
+  private long lastRoundTicks = Long.MAX_VALUE;
+  private long healthyTicks;
+  private FollowerStatus status = FollowerStatus.getDefaultInstance();
+
+  PeerHealth(long electionTicks, long lastIndex) {
+    this.electionTicks = electionTicks;
+    roundEndIndex = lastIndex;
+  }
+
+  void onStatus(FollowerStatus newStatus) {
+    status = newStatus;
+    silentTicks = 0;
+    if (status.getAdmitted()) {
+      uncountedTicks = 0;
+    }
+  }
+
+  /** The peer has restarted or its connection was reset, so its last status no longer holds. */
+  void invalidateStatus() {
+    status = FollowerStatus.getDefaultInstance();
+    lastRoundTicks = Long.MAX_VALUE;
+    healthyTicks = 0;
+  }
+
+  /** A promoted learner has one election timeout to report its admission. */
+  void onPromoted() {
+    uncountedTicks = 0;
+  }
+
+  void onTick(long commitIndex) {
+    silentTicks++;
+    uncountedTicks++;
+    roundTicks++;
+    if (status.getAppliedIndex() >= Math.max(1, roundEndIndex)) {
+      lastRoundTicks = roundTicks;
+      roundTicks = 0;
+      roundEndIndex = commitIndex;
+    }
+    healthyTicks = isCaughtUp() && acceptsLeadership() ? healthyTicks + 1 : 0;
+  }
+
+  boolean isPresumedDead() {
+    return silentTicks > DEAD_ELECTION_TIMEOUTS * electionTicks;
+  }
+
+  boolean isResponsive() {
+    return silentTicks <= RESPONSIVE_TICKS;
+  }
+
+  /** Whether the peer counts toward the quorum that a leader needs to keep its role. */
+  boolean isInContact() {
+    return uncountedTicks < electionTicks;
+  }
+
+  boolean isCaughtUp() {
+    return isResponsive() && Math.max(lastRoundTicks, roundTicks) <= electionTicks;
+  }
+
+  boolean acceptsLeadership() {
+    return isResponsive() && status.getAcceptsLeadership();
+  }
+
+  boolean defersPreferredLeadership() {
+    return status.getDefersPreferredLeadership();
+  }
+
+  boolean isBacklogged() {
+    return status.getBacklogged();
+  }
+
+  /** Returns for how long the peer has continuously been caught up and willing to lead. */
+  long getHealthyTicks() {
+    return healthyTicks;
+  }
+}

@@ -1,0 +1,197 @@
+package io.tierflow.raft.host;
+
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.NodeHeartbeat;
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.raft.api.NodeLoadState;
+import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.api.ReplicaObserver;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
+import io.tierflow.raft.spi.LogStorage;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.StateStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+
+/**
+ * Runs the Raft replicas of one event loop, to which all methods are confined. A node may have
+ * several hosts with disjoint groups. No method calls the observer or a session's listener
+ * synchronously, except those that deliver network events.
+ */
+public final class ReplicaHost {
+  private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int HANDOVER_ELECTION_TIMEOUTS = 3;
+
+  /** A successor works off one group's backlog and index scans before it receives the next. */
+  private static final long HANDOVER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final long MAX_HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final HostServices host;
+  private final LogStorage logStorage;
+  private final Map<Integer, ReplicaLifecycle> lifecyclesByGroupId = new TreeMap<>();
+
+  /** Before the start no group is owned, so no recovered replica is reported as absent. */
+  private IntPredicate ownsGroup = _ -> false;
+
+  public ReplicaHost(
+      LoopContext context,
+      RaftSettings settings,
+      LogStorage logStorage,
+      StateStorage stateStorage,
+      ReplicaObserver observer) {
+    this.host = new HostServices(context, settings, logStorage, stateStorage, observer);
+    this.logStorage = logStorage;
+  }
+
+  /**
+   * Opens the recovered groups that satisfy {@code ownsGroup}, without any metadata. Call it once,
+   * before {@link #reconcileGroup}. Messages and metadata for other groups are ignored.
+   */
+  public void start(IntPredicate ownsGroup) {
+    this.ownsGroup = ownsGroup;
+    for (int groupId : logStorage.getRecoveredGroupIds()) {
+      if (ownsGroup.test(groupId)) {
+        getLifecycle(groupId).recoverReplica();
+      }
+    }
+    host.ticker.start(() -> {
+      List<Replica> replicas = getReplicas();
+      replicas.forEach(Replica::onTick);
+      host.preferredLeaderThrottle.onTick(replicas);
+      host.heartbeatOutbox.sendHeartbeats();
+    });
+  }
+
+  /**
+   * Creates or deletes the local replica as {@code group} requires. A local leader drives the
+   * configuration to the target, and transfers the leadership to the target's first replica.
+   * Idempotent.
+   */
+  public void reconcileGroup(Group group) {
+    boolean isRelevant =
+        lifecyclesByGroupId.containsKey(group.getGroupId())
+            || hasReplicaOn(group, host.context.nodeId());
+    if (isRelevant && ownsGroup.test(group.getGroupId())) {
+      getLifecycle(group.getGroupId()).setGroup(group);
+    }
+  }
+
+  public static boolean hasReplicaOn(Group group, int nodeId) {
+    return ReplicaLifecycle.streamReplicas(group).anyMatch(id -> id.getNodeId() == nodeId);
+  }
+
+  public void onRaftMessage(int fromNodeId, RaftMessage message) {
+    int groupId = message.getGroupId();
+    if (message.getSender().getNodeId() != fromNodeId
+        || message.getReceiver().getNodeId() != host.context.nodeId()
+        || !ownsGroup.test(groupId)) {
+      return;
+    }
+    ReplicaLifecycle lifecycle =
+        message.hasAdmissionQuery() ? getLifecycle(groupId) : lifecyclesByGroupId.get(groupId);
+    if (lifecycle != null) {
+      lifecycle.onMessage(message);
+    }
+  }
+
+  public void onHeartbeat(int fromNodeId, NodeHeartbeat heartbeat) {
+    host.peerClocks.recordSample(fromNodeId, heartbeat.getWallClockMillis());
+    for (RaftMessage message : heartbeat.getMessagesList()) {
+      onRaftMessage(fromNodeId, message);
+    }
+    host.heartbeatOutbox.sendHeartbeats();
+  }
+
+  /** Followers of a leader on {@code nodeId} start a pre-vote without waiting for their timeout. */
+  public void onConnectionReset(int nodeId) {
+    getReplicas().forEach(replica -> replica.onConnectionReset(nodeId));
+  }
+
+  /**
+   * Paces the return of preferred leaderships. The initial value is {@link NodeLoadState#LOW_LOAD}.
+   */
+  public void setLoadState(NodeLoadState loadState) {
+    host.preferredLeaderThrottle.setLoadState(loadState);
+  }
+
+  /** Returns the open replicas in the order of their group ids. */
+  public List<ReplicaStatus> getStatuses() {
+    return getReplicas().stream().map(Replica::getStatus).toList();
+  }
+
+  /**
+   * Admits the replicas that exist now without the answers of the other voters. The operator
+   * asserts that the disk is not an old copy; if it is, acknowledged entries can be lost.
+   */
+  public void confirmDisk() {
+    lifecyclesByGroupId.values().forEach(ReplicaLifecycle::confirmDisk);
+  }
+
+  /**
+   * Transfers each led group to another voter, one after the other. From now on the replicas still
+   * vote and replicate, but never campaign. {@code onDone} runs when all those groups have a new
+   * leader, or three election timeouts after the last transfer began.
+   */
+  public void handOverLeadership(Runnable onDone) {
+    host.beginHandover();
+    EventLoop loop = host.context.loop();
+
+    List<Replica> leaders =
+        getReplicas().stream()
+            .filter(
+                replica -> replica.getRole() == Role.LEADER || replica.getRole() == Role.CANDIDATE)
+            .filter(replica -> Configurations.getAllVoters(replica.getConfiguration()).size() > 1)
+            .toList();
+    long intervalNanos =
+        Math.min(HANDOVER_INTERVAL_NANOS, MAX_HANDOVER_NANOS / Math.max(1, leaders.size()));
+    long delayNanos = 0;
+    for (Replica leader : leaders) {
+      loop.schedule(delayNanos, leader::handOverLeadership);
+      delayNanos += intervalNanos;
+    }
+    long deadlineNanos =
+        loop.getMonotonicNanos()
+            + delayNanos
+            + TimeUnit.MILLISECONDS.toNanos(
+                HANDOVER_ELECTION_TIMEOUTS * host.settings.electionTimeoutMillis());
+    loop.execute(() -> waitForHandover(leaders, deadlineNanos, onDone));
+  }
+
+  private void waitForHandover(List<Replica> leaders, long deadlineNanos, Runnable onDone) {
+
+    EventLoop loop = host.context.loop();
+    if (loop.getMonotonicNanos() >= deadlineNanos
+        || leaders.stream().allMatch(ReplicaHost::hasHandedOver)) {
+      onDone.run();
+    } else {
+      loop.schedule(HANDOVER_POLL_NANOS, () -> waitForHandover(leaders, deadlineNanos, onDone));
+    }
+  }
+
+  private static boolean hasHandedOver(Replica replica) {
+    return replica.isClosed()
+        || (replica.getRole() == Role.FOLLOWER && replica.getLeaderId() != null);
+  }
+
+  private ReplicaLifecycle getLifecycle(int groupId) {
+    return lifecyclesByGroupId.computeIfAbsent(groupId, _ -> new ReplicaLifecycle(host, groupId));
+  }
+
+  private List<Replica> getReplicas() {
+    List<Replica> replicas = new ArrayList<>();
+    for (ReplicaLifecycle lifecycle : lifecyclesByGroupId.values()) {
+      Replica replica = lifecycle.getReplica();
+      if (replica != null) {
+        replicas.add(replica);
+      }
+    }
+    return replicas;
+  }
+}

@@ -1,0 +1,319 @@
+package io.tierflow.raft.host;
+
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.Configuration;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.HardState;
+import io.tierflow.protocol.schema.LogEntry;
+import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
+import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.runtime.KeyValueStore;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens, creates and deletes the local replica of one group, and answers for the replicas of that
+ * group that do not exist on this disk. A deleted replica leaves a tombstone in the hard state, so
+ * that outdated metadata cannot create it again.
+ */
+final class ReplicaLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLifecycle.class);
+
+  /** The removed epoch in the tombstone of a retired group. */
+  private static final long RETIRED_EPOCH = Long.MAX_VALUE;
+
+  private final HostServices host;
+  private final int groupId;
+  private final StoreQueue storeQueue;
+  private GroupLog log;
+  private @Nullable Replica replica;
+  private @Nullable Group group;
+
+  /** A replica is being opened, created or deleted. All messages are dropped meanwhile. */
+  private boolean busy;
+
+  private boolean flushRequested;
+  private boolean diskConfirmed;
+
+  private record OpenedStore(KeyValueStore store, RaftAppliedState applied) {}
+
+  ReplicaLifecycle(HostServices host, int groupId) {
+    this.host = host;
+    this.groupId = groupId;
+    storeQueue = new StoreQueue(host.context);
+    log = host.logSession.openLog(groupId, this::onFlushRequested);
+  }
+
+  @Nullable Replica getReplica() {
+    return replica;
+  }
+
+  /** Opens the recovered replica, or completes a deletion that a crash may have interrupted. */
+  void recoverReplica() {
+    if (getHardState().hasReplica()) {
+      openReplica(host.settings.plainRestarts());
+    } else {
+      resetStorage(getHardState(), null, this::finishTransition);
+    }
+  }
+
+  /** Defers the work, because a leader session's callback may be on the stack. */
+  void setGroup(Group newGroup) {
+    if (!newGroup.equals(group)) {
+      group = newGroup;
+      host.context.loop().execute(this::reconcileReplica);
+    }
+  }
+
+  void confirmDisk() {
+    if (replica != null) {
+      replica.admission.confirmDisk();
+    } else {
+      diskConfirmed = busy;
+    }
+  }
+
+  private HardState getHardState() {
+    return Objects.requireNonNullElse(log.getHardState(), HardState.getDefaultInstance());
+  }
+
+  private void onFlushRequested() {
+    flushRequested = replica == null;
+    if (replica != null) {
+      replica.applier.requestFlush();
+    }
+  }
+
+  private void finishTransition() {
+    busy = false;
+    diskConfirmed = false;
+    reconcileReplica();
+  }
+
+  private void reconcileReplica() {
+    Group current = group;
+    if (busy || current == null) {
+      return;
+    }
+    if (replica == null) {
+      streamReplicas(current)
+          .filter(id ->
+              isOnThisDisk(id)
+                  && id.getEpoch() > getHardState().getRemovedEpoch()
+                  && !current.getRetired())
+          .findFirst()
+          .ifPresent(id -> createReplica(id, current.getInitial()));
+    } else if (isRemoved(replica.id, current)) {
+      deleteReplica(
+          replica,
+          Configurations.fromAssignment(current.getCommitted()),
+          current.getRetired() ? RETIRED_EPOCH : replica.id.getEpoch());
+    } else {
+      replica.onGroupChanged(current);
+    }
+  }
+
+  /**
+   * Returns the replicas that should exist, the oldest first. A voter is needed for its own
+   * removal, even if the target dropped it before its node created it.
+   */
+  static Stream<ReplicaId> streamReplicas(Group group) {
+    Assignment voters =
+        group.getCommitted().getEpoch() == 0 ? group.getInitial() : group.getCommitted();
+    return Stream.concat(
+        voters.getReplicasList().stream(), group.getTarget().getReplicasList().stream());
+  }
+
+  private boolean isOnThisDisk(ReplicaId id) {
+    return id.getNodeId() == host.context.nodeId() && id.getDiskId() == host.diskId;
+  }
+
+  private static boolean isRemoved(ReplicaId id, Group group) {
+    return group.getRetired()
+        || (group.getCommitted().getEpoch() >= id.getEpoch()
+            && !group.getCommitted().getReplicasList().contains(id)
+            && !group.getTarget().getReplicasList().contains(id));
+  }
+
+  /** All initial replicas write the same first entry, so it is committed from the start. */
+  private void createReplica(ReplicaId id, Assignment initial) {
+    boolean isInitial = initial.getReplicasList().contains(id);
+    LOG.info(
+        "Group {}: node {} creates {}",
+        groupId,
+        id.getNodeId(),
+        isInitial ? "an initial voter" : "a learner");
+    HardState.Builder hardState = getHardState().toBuilder().setReplica(id);
+    LogEntry firstEntry = null;
+    if (isInitial) {
+      hardState.setTerm(1).setCommitIndex(1);
+      firstEntry =
+          LogEntry.newBuilder()
+              .setIndex(1)
+              .setTerm(1)
+              .setConfiguration(Configurations.fromAssignment(initial))
+              .build();
+    }
+    resetStorage(hardState.build(), firstEntry, () -> openReplica(false));
+  }
+
+  private void deleteReplica(Replica removed, Configuration successor, long removedEpoch) {
+    LOG.info(
+        "{} is deleted: the group is retired, or epoch {} excludes it",
+        removed,
+        successor.getEpoch());
+    replica = null;
+    busy = true;
+    removed.close("the replica was removed");
+    HardState tombstone =
+        HardState.newBuilder()
+            .setTerm(removed.getTerm())
+            .setRemovedEpoch(removedEpoch)
+            .setSuccessor(
+                Configurations.selectNewer(successor, removed.admission.getNewestCommitted()))
+            .build();
+    log.saveHardState(tombstone);
+    host.logSession.syncLogs(() -> resetStorage(tombstone, null, this::finishTransition));
+  }
+
+  /** The hard state is written last: a replica exists only once its store and log are in place. */
+  private void resetStorage(
+      HardState hardState, @Nullable LogEntry firstEntry, Runnable onDurable) {
+    busy = true;
+    storeQueue.run(
+        () -> host.stateStorage.deleteStores(groupId),
+        () -> {
+          log.deleteLog();
+          log = host.logSession.openLog(groupId, this::onFlushRequested);
+          if (firstEntry != null) {
+            log.appendEntry(firstEntry);
+          }
+          log.saveHardState(hardState);
+          host.logSession.syncLogs(onDurable);
+        });
+  }
+
+  private void openReplica(boolean isDiskTrusted) {
+    busy = true;
+    storeQueue.submitWork(
+        () -> {
+          KeyValueStore store = host.stateStorage.openStore(groupId);
+          return new OpenedStore(store, StoreRecords.readAppliedState(store));
+        },
+        opened -> {
+          boolean isIntact = checkStoreReachesLog(opened.applied());
+          Replica newReplica =
+              new Replica(
+                  host,
+                  groupId,
+                  log,
+                  storeQueue,
+                  opened.store(),
+                  opened.applied(),
+                  isIntact && (isDiskTrusted || diskConfirmed));
+          replica = newReplica;
+          if (flushRequested) {
+            onFlushRequested();
+          }
+          finishTransition();
+          if (!newReplica.isClosed()) {
+            newReplica.start();
+          }
+        });
+  }
+
+  /** Returns false if the store has lost flushed writes, which only another voter can restore. */
+  private boolean checkStoreReachesLog(RaftAppliedState applied) {
+    if (applied.getIndex() >= log.getBaseIndex()) {
+      return true;
+    }
+    String problem =
+        "Group %d: the store's applied index %d is below the log's base index %d"
+            .formatted(groupId, applied.getIndex(), log.getBaseIndex());
+    if (applied.getConfiguration().getVotersCount() == 1) {
+      throw new IllegalStateException(problem + ", and the group has no other voter");
+    }
+    LOG.error("{}; the replica discards its log and catches up from the leader", problem);
+    return false;
+  }
+
+  void onMessage(RaftMessage message) {
+    if (busy) {
+      // A replica that is still opening must not be reported as nonexistent.
+      return;
+    }
+    boolean exists = replica != null && replica.id.equals(message.getReceiver());
+    if (message.hasAdmissionQuery()) {
+      answerQuery(message, exists);
+    } else if (replica != null && message.getAdmissionAnswer().getRetired()) {
+      // Replicas from old disks would otherwise form a quorum, and serve slots that have moved.
+      deleteReplica(replica, message.getAdmissionAnswer().getCommitted(), RETIRED_EPOCH);
+    } else if (replica != null && exists) {
+      replica.onMessage(message);
+    } else if (replica != null && message.getHeartbeat().hasSettled()) {
+      deleteIfSuperseded(replica, message);
+    }
+  }
+
+  /**
+   * Frees the disk for the learner that {@code message} addresses. The metadata cannot order this
+   * deletion, since no assignment commits before that learner has caught up.
+   */
+  private void deleteIfSuperseded(Replica local, RaftMessage message) {
+    Configuration settled = message.getHeartbeat().getSettled();
+    if (!isOnThisDisk(message.getReceiver())
+        || local.id.getEpoch() >= message.getReceiver().getEpoch()
+        || Configurations.isVoter(settled, local.id)) {
+      return;
+    }
+    if (message.getTerm() >= local.getTerm()) {
+      deleteReplica(local, settled, local.id.getEpoch());
+    } else {
+      // The leader of a later term may be promoting the local replica.
+      host.sendMessage(
+          createReply(message)
+              .setTerm(local.getTerm())
+              .setFollowerStatus(FollowerStatus.getDefaultInstance()));
+    }
+  }
+
+  /** A replica that does not exist answers with an empty log and the configurations known here. */
+  private void answerQuery(RaftMessage query, boolean exists) {
+    AdmissionAnswer.Builder answer =
+        replica == null
+            ? AdmissionAnswer.newBuilder().setCommitted(getHardState().getSuccessor())
+            : replica.admission.createAnswer();
+    if (replica != null && exists) {
+      replica.onAdmissionQuery(query);
+    } else {
+      answer.clearLastIndex().clearLastTerm();
+    }
+    host.sendMessage(
+        createReply(query)
+            .setTerm(getHardState().getTerm())
+            .setAdmissionAnswer(
+                answer
+                    .setRetired(isRetired())
+                    .setRound(query.getAdmissionQuery().getRound())
+                    .setAskerIncarnation(query.getIncarnation())));
+  }
+
+  private boolean isRetired() {
+    return getHardState().getRemovedEpoch() == RETIRED_EPOCH
+        || (group != null && group.getRetired());
+  }
+
+  private RaftMessage.Builder createReply(RaftMessage message) {
+    return RaftMessage.newBuilder()
+        .setGroupId(groupId)
+        .setSender(message.getReceiver())
+        .setReceiver(message.getSender());
+  }
+}

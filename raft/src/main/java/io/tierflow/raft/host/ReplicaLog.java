@@ -1,0 +1,181 @@
+package io.tierflow.raft.host;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.protocol.schema.HardState;
+import io.tierflow.protocol.schema.LogEntry;
+import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.spi.GroupLog;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A replica's log and hard state, with their durable and committed positions.
+ *
+ * <p>Invariant: base index &le; applied index &le; min(commit index, durable index) &le; last
+ * index.
+ */
+final class ReplicaLog {
+  private final GroupLog log;
+  private final EntryCache cache = new EntryCache();
+  private final ConfigurationHistory configurations = new ConfigurationHistory();
+  private HardState hardState;
+  private long commitIndex;
+  private long durableIndex;
+  private long appendedBytes;
+  private boolean syncRequired;
+
+  /** A sync that began before a truncation does not cover the entries that replaced it. */
+  private long truncationCount;
+
+  /** Continues from {@code applied}, the position of the store. The log's content is durable. */
+  ReplicaLog(GroupLog log, RaftAppliedState applied) {
+    this.log = log;
+    hardState = requireNonNull(log.getHardState());
+    durableIndex = log.getLastIndex();
+    alignWithStore(applied);
+    advanceCommitIndex(Math.min(hardState.getCommitIndex(), log.getLastIndex()));
+    // If the log was discarded, the saved index must not apply to the entries that replace it.
+    saveCommitIndex();
+    if (hardState.getTerm() < getLastPosition().term()) {
+      saveTerm(getLastPosition().term());
+    }
+  }
+
+  /**
+   * Discards the log unless it contains the store's position. This also completes a snapshot
+   * installation that a crash interrupted after the promotion of the staging store.
+   */
+  void alignWithStore(RaftAppliedState applied) {
+    long index = applied.getIndex();
+    if (index < log.getBaseIndex()
+        || index > log.getLastIndex()
+        || log.getTerm(index) != applied.getTerm()) {
+      log.resetLog(index, applied.getTerm());
+      cache.evictEntries(Long.MAX_VALUE, 0);
+      truncationCount++;
+      durableIndex = index;
+      syncRequired = true;
+    }
+    durableIndex = Math.max(durableIndex, index);
+    commitIndex = Math.max(commitIndex, index);
+    configurations.restoreHistory(applied, log.getConfigurationEntries());
+    configurations.onCommitted(commitIndex);
+  }
+
+  HardState getHardState() {
+    return hardState;
+  }
+
+  void saveTerm(long term) {
+    saveHardState(hardState.toBuilder().setTerm(term).clearVote());
+  }
+
+  void saveVote(ReplicaId candidate) {
+    saveHardState(hardState.toBuilder().setVote(candidate));
+  }
+
+  /** Lets a restart apply the committed entries before it receives a leader message. */
+  void saveCommitIndex() {
+    if (hardState.getCommitIndex() != commitIndex) {
+      saveHardState(hardState.toBuilder());
+    }
+  }
+
+  private void saveHardState(HardState.Builder builder) {
+    hardState = builder.setCommitIndex(commitIndex).build();
+    log.saveHardState(hardState);
+    syncRequired = true;
+  }
+
+  ConfigurationHistory getConfigurations() {
+    return configurations;
+  }
+
+  EntryCache getCache() {
+    return cache;
+  }
+
+  long getBaseIndex() {
+    return log.getBaseIndex();
+  }
+
+  long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  LogPosition getLastPosition() {
+    return new LogPosition(log.getTerm(log.getLastIndex()), log.getLastIndex());
+  }
+
+  long getTerm(long index) {
+    return log.getTerm(index);
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  /** Returns the size of all entries that were appended since this log was opened. */
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
+  /** Replaces any entries from {@code entry.index} on. */
+  void appendEntry(LogEntry entry) {
+    if (entry.getIndex() <= commitIndex) {
+      throw new IllegalStateException(
+          "Entry %d would replace a committed entry; commitIndex is %d"
+              .formatted(entry.getIndex(), commitIndex));
+    }
+    if (entry.getIndex() <= log.getLastIndex()) {
+      truncationCount++;
+      durableIndex = Math.min(durableIndex, entry.getIndex() - 1);
+    }
+    log.appendEntry(entry);
+    cache.appendEntry(entry);
+    configurations.onAppended(entry);
+    appendedBytes += EntryCache.getSizeBytes(entry);
+    syncRequired = true;
+  }
+
+  /** Returns whether the commit index changed. */
+  boolean advanceCommitIndex(long index) {
+    if (index <= commitIndex) {
+      return false;
+    }
+    commitIndex = index;
+    configurations.onCommitted(index);
+    return true;
+  }
+
+  /** Reads from disk. See {@link GroupLog#readEntries}. */
+  void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    log.readEntries(fromIndex, maxBytes, callback);
+  }
+
+  void permitCompaction(long index) {
+    log.setFlushedIndex(index);
+  }
+
+  boolean isSyncRequired() {
+    return syncRequired;
+  }
+
+  /** Returns the action to run when the sync that starts now has completed. */
+  Runnable beginSync() {
+    syncRequired = false;
+    long syncedIndex = log.getLastIndex();
+    long expectedTruncationCount = truncationCount;
+    return () -> {
+      if (truncationCount == expectedTruncationCount) {
+        durableIndex = Math.max(durableIndex, syncedIndex);
+      }
+    };
+  }
+}

@@ -1,0 +1,47 @@
+package io.tierflow.raft.host;
+
+import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Counts heartbeat intervals, the unit of all failure timeouts. A stall of the local event loop
+ * counts as one tick whatever its duration, so the loop drains its input before it suspects a peer.
+ */
+final class Ticker {
+  private final EventLoop loop;
+  private final RaftSettings settings;
+  private long tickCount;
+
+  Ticker(EventLoop loop, RaftSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+  }
+
+  void start(Runnable onTick) {
+    loop.schedule(
+        TimeUnit.MILLISECONDS.toNanos(settings.heartbeatIntervalMillis()),
+        () -> {
+          tickCount++;
+          onTick.run();
+          start(onTick);
+        });
+  }
+
+  long getTickCount() {
+    return tickCount;
+  }
+
+  long toTicks(long durationMillis) {
+    return Math.ceilDiv(durationMillis, settings.heartbeatIntervalMillis());
+  }
+
+  long getElectionTicks() {
+    return toTicks(settings.electionTimeoutMillis());
+  }
+
+  /** Returns true in one tick per {@code periodMillis}. */
+  boolean isPeriodDue(long periodMillis) {
+    return tickCount % toTicks(periodMillis) == 0;
+  }
+}

@@ -1,0 +1,247 @@
+package io.tierflow.raft.host;
+
+import io.tierflow.protocol.schema.Configuration;
+import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
+import io.tierflow.protocol.schema.RaftMessage.AdmissionQuery;
+import io.tierflow.protocol.schema.ReplicaId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica out of elections and quorums until it has recovered the terms and entries that it
+ * may have acknowledged before a rollback of its disk. See journal/admission.md.
+ *
+ * <p>The replica queries all other voters in two consecutive rounds. It then votes only in terms
+ * above the highest reported one, and only for a log that is as up to date as the best reported
+ * one.
+ */
+final class VoterRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterRecovery.class);
+
+  /** The second round collects what a voter sent before it lost its own state in the first. */
+  private static final int LAST_ROUND = 2;
+
+  private static final long FIRST_WARNING_MILLIS = 2_000;
+  private static final long WARNING_INTERVAL_MILLIS = 30_000;
+
+  private final Replica replica;
+  private final ReplicaLog log;
+
+  /**
+   * The last answer of each voter in the current round. Cleared once the replica is admitted and
+   * its own log is as up to date as all of them.
+   */
+  private final Map<ReplicaId, AdmissionAnswer> answers = new LinkedHashMap<>();
+
+  private Configuration reportedCommitted;
+  private final List<Configuration> reportedUncommitted = new ArrayList<>();
+  private int round = 1;
+  private boolean admitted;
+  private long waitingTicks;
+
+  /** An earlier incarnation may have voted in any term up to this one. */
+  private long highestForbiddenTerm;
+
+  VoterRecovery(Replica replica, ReplicaLog log, boolean admitted) {
+    this.replica = replica;
+    this.log = log;
+    this.admitted = admitted;
+    reportedCommitted = log.getHardState().getSuccessor();
+  }
+
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  /**
+   * Whether this replica may vote in {@code term} for a candidate whose log ends at {@code
+   * position}.
+   */
+  boolean permitsVote(long term, LogPosition position) {
+    return admitted && term > highestForbiddenTerm && !isBehindAnswers(position);
+  }
+
+  private boolean isBehindAnswers(LogPosition position) {
+    return !answers.isEmpty() && !getVotersAheadOf(position).isEmpty();
+  }
+
+  private List<ReplicaId> getVotersAheadOf(LogPosition position) {
+    return answers.entrySet().stream()
+        .filter(entry ->
+            position.isBehind(
+                new LogPosition(entry.getValue().getLastTerm(), entry.getValue().getLastIndex())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * An admitted replica still depends on the voters that reported a longer log than its own, until
+   * a leader has replicated its log to it.
+   */
+  List<Integer> getAwaitedNodeIds() {
+    if (!admitted) {
+      return Configurations.getNodeIds(getAwaitedVoters());
+    }
+    return replica.getLeaderId() == null
+        ? Configurations.getNodeIds(getVotersAheadOf(log.getLastPosition()))
+        : List.of();
+  }
+
+  Configuration getNewestCommitted() {
+    return Configurations.selectNewer(log.getConfigurations().getCommitted(), reportedCommitted);
+  }
+
+  void recordCommittedConfiguration(Configuration configuration) {
+    reportedCommitted = Configurations.selectNewer(reportedCommitted, configuration);
+  }
+
+  /** Returns the voters of the newest committed configuration and of all that may follow it. */
+  private List<ReplicaId> getRequiredVoters() {
+    Configuration committed = getNewestCommitted();
+    Stream<Configuration> successors =
+        Stream.concat(
+                log.getConfigurations().getUncommitted().stream(), reportedUncommitted.stream())
+            .filter(configuration -> Configurations.isNewer(configuration, committed));
+    return Stream.concat(Stream.of(committed), successors)
+        .flatMap(configuration -> Configurations.getAllVoters(configuration).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Empty for a learner, which has nothing to be admitted to. */
+  private List<ReplicaId> getAwaitedVoters() {
+    List<ReplicaId> voters = getRequiredVoters();
+    return voters.contains(replica.id)
+        ? voters.stream()
+            .filter(voter -> !voter.equals(replica.id) && !answers.containsKey(voter))
+            .toList()
+        : List.of();
+  }
+
+  void onTick() {
+    if (!admitted) {
+      queryAwaitedVoters();
+      logLongWait();
+    } else if (!isBehindAnswers(log.getLastPosition())) {
+      answers.clear();
+    } else if (replica.getLeaderId() == null) {
+      // The best reported log may have lost an unsynced tail, which no candidate would then have.
+      answers.keySet().forEach(this::sendQuery);
+      logLongWait();
+    }
+  }
+
+  void queryAwaitedVoters() {
+    advanceRound();
+    if (!admitted) {
+      getAwaitedVoters().forEach(this::sendQuery);
+    }
+  }
+
+  private void sendQuery(ReplicaId voter) {
+    replica.host.sendMessage(
+        replica
+            .createMessage(voter)
+            .setAdmissionQuery(AdmissionQuery.newBuilder().setRound(round)));
+  }
+
+  private void logLongWait() {
+    List<Integer> nodeIds = getAwaitedNodeIds();
+    Ticker ticker = replica.host.ticker;
+    if (!nodeIds.isEmpty()
+        && ++waitingTicks % ticker.toTicks(WARNING_INTERVAL_MILLIS)
+            == ticker.toTicks(FIRST_WARNING_MILLIS)) {
+      LOG.warn(
+          "{} awaits admission by nodes {}. If they cannot return"
+              + " and this node's disk was not restored from a copy, run `tierflow node confirm-disk` for node {}",
+          replica,
+          nodeIds,
+          replica.id.getNodeId());
+    }
+  }
+
+  /** Returns this replica's state, without the fields that identify the query. */
+  AdmissionAnswer.Builder createAnswer() {
+    AdmissionAnswer.Builder answer =
+        AdmissionAnswer.newBuilder()
+            .setCommitted(getNewestCommitted())
+            .addAllUncommitted(log.getConfigurations().getUncommitted());
+    // A learner cannot campaign, so its log must not become the minimum for candidates.
+    if (replica.isVoter()) {
+      answer.setLastIndex(log.getLastIndex()).setLastTerm(log.getLastPosition().term());
+    }
+    return answer;
+  }
+
+  /** The replica has already adopted the term of the answer. */
+  void onAnswer(ReplicaId voter, AdmissionAnswer answer) {
+    if (answer.getAskerIncarnation() != replica.incarnation || answer.getRound() != round) {
+      return;
+    }
+    if (admitted) {
+      answers.replace(voter, answer);
+      return;
+    }
+    answers.put(voter, answer);
+    recordCommittedConfiguration(answer.getCommitted());
+    answer.getUncommittedList().forEach(this::recordUncommitted);
+    if (getAwaitedVoters().isEmpty()) {
+      queryAwaitedVoters();
+    }
+  }
+
+  private void advanceRound() {
+    List<ReplicaId> voters = getRequiredVoters();
+    while (!admitted && voters.contains(replica.id) && getAwaitedVoters().isEmpty()) {
+      if (round == LAST_ROUND) {
+        answers.keySet().retainAll(voters);
+        admitReplica("all other voters answered");
+      } else {
+        round++;
+        answers.clear();
+      }
+    }
+  }
+
+  /** {@code configuration} is in the log of some replica, and may or may not be committed. */
+  void recordConfiguration(Configuration configuration) {
+    if (configuration.getPromotedIncarnationsList().contains(replica.incarnation)) {
+      // This incarnation was a learner until then, so it has lost no vote or acknowledgement.
+      admitWithoutAnswers("its running incarnation was promoted");
+    } else {
+      recordUncommitted(configuration);
+    }
+  }
+
+  private void recordUncommitted(Configuration configuration) {
+    if (!admitted && !reportedUncommitted.contains(configuration)) {
+      reportedUncommitted.add(configuration);
+    }
+  }
+
+  /** The disk is not an old copy, so no reported log can hold an entry that this one has lost. */
+  void confirmDisk() {
+    answers.clear();
+    admitWithoutAnswers("an operator confirmed the disk");
+  }
+
+  private void admitWithoutAnswers(String reason) {
+    if (!admitted) {
+      answers.clear();
+      admitReplica(reason);
+    }
+  }
+
+  private void admitReplica(String reason) {
+    admitted = true;
+    highestForbiddenTerm = replica.getTerm();
+    reportedUncommitted.clear();
+    LOG.info("{} is admitted in term {}: {}", replica, highestForbiddenTerm, reason);
+    replica.election.campaignIfFirstInRank();
+  }
+}

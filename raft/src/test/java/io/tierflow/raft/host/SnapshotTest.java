@@ -1,0 +1,124 @@
+package io.tierflow.raft.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
+import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.testing.Latency;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest {
+  /** Returns a cluster whose node 2 is down, and behind the leader's compacted log. */
+  private static TestCluster createClusterWithLaggingNode(long seed, RaftSettings settings) {
+    TestCluster cluster = TestCluster.start(seed, settings, 3);
+    cluster.getNode(2).killProcess();
+    TestNode leader = cluster.getNode(0);
+    leader.executeTask(() ->
+        IntStream.range(0, 10)
+            .forEach(
+                _ -> cluster.getGroup().proposeWrite(leader.sessionsByGroupId.get(0), 100_000)));
+    cluster.runForMillis(12_000);
+    return cluster;
+  }
+
+  private static List<SnapshotChunk> recordChunks(TestCluster cluster) {
+    List<SnapshotChunk> chunks = new ArrayList<>();
+    cluster.dropMessages(
+        message -> message.hasSnapshotChunk() && !chunks.add(message.getSnapshotChunk()));
+    return chunks;
+  }
+
+  @Test
+  void rateLimitedTransferOutlastsCompactionAndRunsOnce() {
+    long bytesPerSecond = 200_000;
+    TestCluster cluster =
+        createClusterWithLaggingNode(
+            1, TestCluster.SETTINGS.withSnapshotBytesPerSecond(bytesPerSecond));
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    long startNanos = cluster.scheduler.getNowNanos();
+    cluster.getNode(2).start();
+    cluster.waitForConvergence();
+    long byteCount = chunks.stream().mapToLong(chunk -> chunk.getRecords().size()).sum();
+    assertThat(byteCount).isGreaterThan(1_000_000);
+    assertThat(cluster.scheduler.getNowNanos() - startNanos)
+        .isGreaterThan(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+    cluster.verifyStores();
+    assertThat(chunks.stream().map(SnapshotChunk::getTransferId).distinct()).hasSize(1);
+  }
+
+  @Test
+  void followerCatchesUpAfterCrashAtAnyStep() {
+    for (int eventCount = 0; eventCount < 400; eventCount += 13) {
+      TestCluster cluster = createClusterWithLaggingNode(eventCount, TestCluster.SETTINGS);
+      List<SnapshotChunk> chunks = recordChunks(cluster);
+      cluster.getNode(2).start();
+      cluster.waitUntil("the transfer starts", () -> !chunks.isEmpty());
+      cluster.runForEvents(eventCount);
+      cluster.getNode(eventCount % 3 == 0 ? 0 : 2).restartProcess();
+      cluster.verifyStores();
+    }
+  }
+
+  @Test
+  void restartBetweenPromotionAndLogResetKeepsTheSnapshot() {
+    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
+    TestNode node = cluster.getNode(2);
+    KeyValueStore oldStore = node.stateStorage.openStore(0);
+    node.start();
+    cluster.scheduler.waitUntil(
+        "the staging store is promoted",
+        () -> node.stateStorage.openStore(0) != oldStore,
+        TestCluster.TIMEOUT);
+    node.killProcess();
+    long snapshotIndex = StoreRecords.readAppliedState(node.stateStorage.openStore(0)).getIndex();
+    assertThat(node.logStorage.getDurableEntries(0))
+        .allMatch(entry -> entry.getIndex() < snapshotIndex);
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    node.start();
+    cluster.verifyStores();
+    assertThat(chunks).isEmpty();
+  }
+
+  @Test
+  void toleratesLostDuplicatedAndReorderedChunks() {
+    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    cluster.network.setLossProbability(0.1);
+    cluster.network.setDuplicateProbability(1);
+    cluster.network.setReordering(0.2, Latency.ofMillis(0, 100));
+    cluster.getNode(2).start();
+    cluster.verifyStores();
+    assertThat(chunks).isNotEmpty();
+  }
+
+  @Test
+  void restartReplaysCommittedEntriesWithoutLeader() {
+    TestCluster cluster = TestCluster.start(3);
+    TestNode node = cluster.getNode(1);
+    cluster.verifyStores();
+    cluster.runForMillis(1_000);
+    long appliedIndex = node.getStatus().appliedIndex();
+    cluster.nodes.forEach(TestNode::killProcess);
+    node.stateStorage.wipeStores();
+    node.start();
+    cluster.runForMillis(100);
+    assertThat(node.getStatus().appliedIndex()).isEqualTo(appliedIndex);
+  }
+
+  @Test
+  void storeThatLostFlushedWritesIsRestoredFromTheLeader() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.runForMillis(3_000);
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    cluster.getNode(1).killProcess();
+    cluster.getNode(1).stateStorage.wipeStores();
+    cluster.getNode(1).start();
+    cluster.verifyStores();
+    assertThat(chunks).isNotEmpty();
+  }
+}
