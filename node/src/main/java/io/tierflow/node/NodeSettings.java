@@ -96,6 +96,7 @@ record NodeSettings(
             log.blockBytes()),
         new StateSettings(
             config.getBytes(Setting.STATE_MEMORY, 16 << 20),
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8)));
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
+            config.getBytes(Setting.MIN_FREE_DISK, 0)));
   }
 }

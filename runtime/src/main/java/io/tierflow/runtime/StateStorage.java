@@ -16,4 +16,7 @@ public interface StateStorage {
 
   /** Durably deletes the group's current and staging stores. Later writes to them are ignored. */
   void deleteStores(int groupId);
+
+  /** Returns the reservations of the disk that holds the stores. Does not block. */
+  DiskSpace getDiskSpace();
 }

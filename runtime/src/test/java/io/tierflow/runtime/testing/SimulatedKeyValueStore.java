@@ -23,6 +23,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private final ArrayDeque<List<Undo>> unflushedWrites = new ArrayDeque<>();
   private Runnable writeListener = () -> {};
   private long stateHash;
+  private long sizeBytes;
   private boolean discarded;
 
   @Override
@@ -73,7 +74,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
 
   @Override
   public long estimateSizeBytes() {
-    return records.values().stream().mapToLong(SortedRecords::getSizeBytes).sum();
+    return sizeBytes;
   }
 
   /** Returns all records in key order. */
@@ -104,6 +105,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     records.clear();
     unflushedWrites.clear();
     stateHash = 0;
+    sizeBytes = 0;
   }
 
   SimulatedKeyValueStore createCopy() {
@@ -111,6 +113,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     copy.records.putAll(records);
     copy.unflushedWrites.addAll(unflushedWrites);
     copy.stateHash = stateHash;
+    copy.sizeBytes = sizeBytes;
     return copy;
   }
 
@@ -120,6 +123,8 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
             ? records.remove(key.toByteArray())
             : records.put(key.toByteArray(), new KeyValue(key, value));
     ByteString previousValue = previous == null ? null : previous.value();
+    sizeBytes += value == null ? 0 : key.size() + value.size();
+    sizeBytes -= previous == null ? 0 : getSizeBytes(previous);
     if (key.size() < 2 || StorageKeys.getSlotOrNamespace(key) != StorageKeys.RAFT_NAMESPACE) {
       stateHash += hashRecord(key, value) - hashRecord(key, previousValue);
     }

@@ -1,5 +1,6 @@
 package io.tierflow.runtime.testing;
 
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.StateStorage;
 import java.util.Collections;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The key-value stores of one machine. Call {@link #simulateCrash} whenever its process ends. */
 public final class SimulatedStateStorage implements StateStorage {
@@ -14,6 +16,9 @@ public final class SimulatedStateStorage implements StateStorage {
   private final TreeMap<Integer, SimulatedKeyValueStore> stores = new TreeMap<>();
   private final TreeMap<Integer, SimulatedKeyValueStore> stagingStores = new TreeMap<>();
   private ObjIntConsumer<SimulatedKeyValueStore> writeListener = (_, _) -> {};
+  private long capacityBytes = Long.MAX_VALUE;
+  private long minFreeBytes;
+  private DiskSpace diskSpace = new DiskSpace(this::getUsableBytes, 0);
 
   public SimulatedStateStorage(RandomGenerator random) {
     this.random = random;
@@ -24,6 +29,30 @@ public final class SimulatedStateStorage implements StateStorage {
     writeListener = listener;
   }
 
+  /** Makes the disk finite. Call before the process starts. The records count as its contents. */
+  public void setCapacity(long capacityBytes, long minFreeBytes) {
+    this.capacityBytes = capacityBytes;
+    this.minFreeBytes = minFreeBytes;
+    diskSpace = new DiskSpace(this::getUsableBytes, minFreeBytes);
+  }
+
+  /** Returns the size of the current and the staging stores. */
+  public long getUsedBytes() {
+    return Stream.concat(stores.values().stream(), stagingStores.values().stream())
+        .mapToLong(SimulatedKeyValueStore::estimateSizeBytes)
+        .sum();
+  }
+
+  /** Negative once the stores have overfilled the disk. */
+  public long getUsableBytes() {
+    return capacityBytes - getUsedBytes();
+  }
+
+  @Override
+  public DiskSpace getDiskSpace() {
+    return diskSpace;
+  }
+
   /** Returns the current stores by group id. */
   public SortedMap<Integer, SimulatedKeyValueStore> getStores() {
     return Collections.unmodifiableSortedMap(stores);
@@ -31,6 +60,7 @@ public final class SimulatedStateStorage implements StateStorage {
 
   /** Each store keeps a prefix of its writes that includes its last flush. */
   public void simulateCrash() {
+    diskSpace = new DiskSpace(this::getUsableBytes, minFreeBytes);
     discardAll(stagingStores);
     stores.values().forEach(store -> store.simulateCrash(random));
   }

@@ -31,6 +31,7 @@ final class RocksOptions implements AutoCloseable {
 
   final RateLimiter compactionLimiter;
   final long writeBufferBytes;
+  final long minFreeDiskBytes;
   final DBOptions database;
   final ColumnFamilyOptions columnFamily;
   final Options table;
@@ -39,6 +40,7 @@ final class RocksOptions implements AutoCloseable {
 
   RocksOptions(StateSettings settings) {
     RocksDB.loadLibrary();
+    minFreeDiskBytes = settings.minFreeDiskBytes();
     writeBufferBytes = settings.memoryBytes() / 2;
     // Lock-free, so that a descheduled compaction thread cannot block a read.
     cache =

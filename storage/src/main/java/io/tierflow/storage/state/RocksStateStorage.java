@@ -2,6 +2,7 @@ package io.tierflow.storage.state;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.DamagedDiskException;
@@ -30,6 +31,7 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksStateStorage implements StateStorage, AutoCloseable {
   private final RocksDatabase database;
+  private final DiskSpace diskSpace;
   private final FlushScheduler scheduler;
   private final Map<Integer, GroupStores> groups = new ConcurrentHashMap<>();
 
@@ -40,6 +42,9 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
 
   private RocksStateStorage(RocksDatabase database) {
     this.database = database;
+    diskSpace =
+        new DiskSpace(
+            database.directory().toFile()::getUsableSpace, database.options().minFreeDiskBytes);
     this.scheduler = new FlushScheduler(database);
   }
 
@@ -131,6 +136,11 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
           group.dropCurrent();
           return true;
         });
+  }
+
+  @Override
+  public DiskSpace getDiskSpace() {
+    return diskSpace;
   }
 
   /** Waits for the calls in progress and flushes. Later calls throw IllegalStateException. */

@@ -5,11 +5,12 @@ package io.tierflow.storage.state;
  *
  * @param memoryBytes the native memory for memtables and for cached data, index and filter blocks
  * @param compactionThreadCount the most compactions that run at once
+ * @param minFreeDiskBytes the free space below which the node refuses new work from clients
  */
-public record StateSettings(long memoryBytes, int compactionThreadCount) {
+public record StateSettings(long memoryBytes, int compactionThreadCount, long minFreeDiskBytes) {
   private static final long MIN_MEMORY_BYTES = 16 << 20;
 
-  public static final StateSettings DEFAULT = new StateSettings(512 << 20, 2);
+  public static final StateSettings DEFAULT = new StateSettings(512 << 20, 2, 0);
 
   public StateSettings {
     if (memoryBytes < MIN_MEMORY_BYTES || compactionThreadCount < 1) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BufferedStoreTest {
-  private static final StateSettings SETTINGS = new StateSettings(16 << 20, 1);
+  private static final StateSettings SETTINGS = new StateSettings(16 << 20, 1, 0);
   private static final byte[] KEY_ALPHABET = {0, 1, 2, (byte) 0x80, (byte) 0xFE};
   private static final KeyRange ALL_KEYS =
       new KeyRange(ByteString.EMPTY, ByteString.copyFrom(new byte[] {-1}));

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStateStorageTest {
-  private static final StateSettings SETTINGS = new StateSettings(16 << 20, 1);
+  private static final StateSettings SETTINGS = new StateSettings(16 << 20, 1, 0);
   private static final KeyRange ALL_KEYS = createRange("a", "z");
 
   @TempDir Path directory;

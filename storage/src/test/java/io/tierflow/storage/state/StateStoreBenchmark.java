@@ -65,7 +65,7 @@ final class StateStoreBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    StateSettings settings = new StateSettings(Long.parseLong(arguments[1]) << 20, 2);
+    StateSettings settings = new StateSettings(Long.parseLong(arguments[1]) << 20, 2, 0);
     try (RocksStateStorage storage = RocksStateStorage.create(Path.of(arguments[0]), settings)) {
       List<KeyValueStore> stores =
           IntStream.range(0, Integer.parseInt(arguments[2])).mapToObj(storage::openStore).toList();
