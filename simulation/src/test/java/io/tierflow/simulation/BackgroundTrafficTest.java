@@ -2,8 +2,8 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.JobReceiver;
-import io.tierflow.gateway.core.JobSelection;
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.ReplicaId;

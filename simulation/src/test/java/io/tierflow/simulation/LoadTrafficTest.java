@@ -3,9 +3,9 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.JobReceiver;
-import io.tierflow.gateway.core.JobSelection;
 import io.tierflow.gateway.core.Requests;
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeasedJob;

@@ -3,9 +3,9 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.JobReceiver;
-import io.tierflow.gateway.core.JobSelection;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;

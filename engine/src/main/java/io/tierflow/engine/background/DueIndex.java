@@ -198,7 +198,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     scanDueSlots();
   }
 
-  boolean hasUnprobedSlots() {
+  public boolean hasUnprobedSlots() {
     return !unprobedSlots.isEmpty();
   }
 

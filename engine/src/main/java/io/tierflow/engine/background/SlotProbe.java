@@ -44,7 +44,7 @@ public final class SlotProbe {
   }
 
   /** Returns false if a slot with this first key has no entry of {@code kind}. */
-  static boolean mayHaveEntries(ByteString firstKey, RecordKind kind) {
+  public static boolean mayHaveEntries(ByteString firstKey, RecordKind kind) {
     return kind.compareToKindOf(firstKey) >= 0;
   }
 

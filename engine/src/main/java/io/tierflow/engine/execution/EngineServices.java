@@ -3,10 +3,10 @@ package io.tierflow.engine.execution;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.background.JobDispatcher;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.background.SignalBarrier;
+import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.state.DefinitionCache;
 import java.util.function.Function;
 

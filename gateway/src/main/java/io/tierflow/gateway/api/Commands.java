@@ -14,8 +14,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRe
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobTimeoutRequest;
-import io.tierflow.gateway.core.JobSelection;
 import io.tierflow.gateway.core.Requests;
+import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.BroadcastSignal;
 import io.tierflow.protocol.schema.CancelInstance;
 import io.tierflow.protocol.schema.CompleteJob;

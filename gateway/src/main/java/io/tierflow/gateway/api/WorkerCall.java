@@ -2,9 +2,9 @@ package io.tierflow.gateway.api;
 
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.JobHandle;
-import io.tierflow.gateway.core.JobReceiver;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.jobs.JobHandle;
+import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
 import java.util.function.Consumer;

@@ -15,8 +15,6 @@ final class CoreContext {
   long refusedCallCount;
   long resentCallCount;
   long unknownOutcomeCount;
-  long deliveredJobCount;
-  long returnedJobCount;
   CallObserver callObserver = (_, _, _) -> {};
 
   private final BatchTrigger flushTrigger;

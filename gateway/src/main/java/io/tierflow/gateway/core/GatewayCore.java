@@ -2,6 +2,12 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tierflow.gateway.jobs.JobBroker;
+import io.tierflow.gateway.jobs.JobHandle;
+import io.tierflow.gateway.jobs.JobHost;
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.gateway.jobs.JobSettings;
 import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -33,7 +39,13 @@ public final class GatewayCore {
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
     router = new RequestRouter(context, this::handleLinkChange);
-    jobs = new JobBroker(context, router);
+    jobs =
+        new JobBroker(
+            new JobRouting(context, router),
+            new JobSettings(
+                settings.maxJobsPerStream(),
+                settings.maxWorkers(),
+                settings.maxRememberedLeases()));
   }
 
   public void onMetadata(Metadata newMetadata) {
@@ -71,7 +83,22 @@ public final class GatewayCore {
       @Nullable String idempotencyKey,
       Consumer<CallResult> callback) {
     Request keyed = IdempotencyKeys.applyKey(request, idempotencyKey);
-    router.submitCall(keyed, timeoutMillis, jobs.trackJobEnd(keyed, callback));
+    router.submitCall(keyed, timeoutMillis, trackJobEnd(keyed, callback));
+  }
+
+  /** Returns {@code callback}, extended to free the lease that {@code request} ends. */
+  private Consumer<CallResult> trackJobEnd(Request request, Consumer<CallResult> callback) {
+    Consumer<JobHost.CommandResult> tracker =
+        request.hasCompleteJob() || request.hasFailJob() || request.hasThrowError()
+            ? jobs.trackJobEnd(request, Requests.getTargetKey(request))
+            : null;
+    if (tracker == null) {
+      return callback;
+    }
+    return result -> {
+      tracker.accept(JobRouting.translateResult(result));
+      callback.accept(result);
+    };
   }
 
   /** Submits a creation, and answers when the instance has ended or the timeout has expired. */
@@ -218,8 +245,8 @@ public final class GatewayCore {
         context.refusedCallCount,
         context.resentCallCount,
         context.unknownOutcomeCount,
-        context.deliveredJobCount,
-        context.returnedJobCount);
+        jobs.getDeliveredJobCount(),
+        jobs.getReturnedJobCount());
   }
 
   private long getMonotonicMillis() {
@@ -227,7 +254,7 @@ public final class GatewayCore {
   }
 
   private void handleLinkChange(PartitionChannel channel) {
-    jobs.handleLinkChange(channel);
+    jobs.handleLinkChange(new JobRouting.ChannelLink(context, channel));
   }
 
   private void flushRequests() {

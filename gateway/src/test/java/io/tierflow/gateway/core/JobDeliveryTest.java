@@ -3,6 +3,8 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.jobs.JobHandle;
+import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.LeasedJob;

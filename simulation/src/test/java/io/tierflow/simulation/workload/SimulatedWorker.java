@@ -2,9 +2,9 @@ package io.tierflow.simulation.workload;
 
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.JobHandle;
-import io.tierflow.gateway.core.JobReceiver;
-import io.tierflow.gateway.core.JobSelection;
+import io.tierflow.gateway.jobs.JobHandle;
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.Latency;

@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 /** A poll or stream of one subscription. */
 abstract class Worker implements JobHandle {

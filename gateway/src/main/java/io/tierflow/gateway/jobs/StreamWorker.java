@@ -1,8 +1,9 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tierflow.gateway.jobs.JobHost.CommandResult;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.UpdateJob;
@@ -22,31 +23,31 @@ final class StreamWorker extends Worker {
   private static final long MAX_CHECK_DELAY_NANOS = SECONDS.toNanos(1);
   private static final long CHECK_TIMEOUT_MILLIS = 1_000;
 
-  private final CoreContext context;
-  private final RequestRouter router;
+  private final JobHost host;
+  private final JobSettings settings;
   private final LeaseLedger ledger;
-  private final DeadlineTimer checkTimer;
+  private final JobHost.EarliestTimer checkTimer;
   private final SequencedSet<LeaseLedger.Entry> unfinished = new LinkedHashSet<>();
   private long checkDelayNanos = MIN_CHECK_DELAY_NANOS;
   private int runningCheckCount;
   private boolean hasRemoteCompletions;
 
   StreamWorker(
-      CoreContext context,
-      RequestRouter router,
+      JobHost host,
+      JobSettings settings,
       LeaseLedger ledger,
       Subscription subscription,
       JobReceiver receiver) {
     super(subscription, receiver);
-    this.context = context;
-    this.router = router;
+    this.host = host;
+    this.settings = settings;
     this.ledger = ledger;
-    checkTimer = new DeadlineTimer(context, this::checkLeases);
+    checkTimer = host.createTimer(this::checkLeases);
   }
 
   @Override
   int getFreeCapacity() {
-    return context.settings.maxJobsPerStream() - unfinished.size();
+    return settings.maxJobsPerStream() - unfinished.size();
   }
 
   /** Takes one job, so that the streams of a subscription get jobs round-robin. */
@@ -54,7 +55,7 @@ final class StreamWorker extends Worker {
   boolean takeJobs() {
     List<LeasedJob> jobs = subscription.takeHeldJobs(1, this);
     if (!jobs.isEmpty()) {
-      context.deferCallback(() -> receiver.onJobs(jobs));
+      host.deferCallback(() -> receiver.onJobs(jobs));
     }
     return true;
   }
@@ -62,7 +63,7 @@ final class StreamWorker extends Worker {
   @Override
   void shutDown() {
     close();
-    context.deferCallback(receiver::onStreamClosed);
+    host.deferCallback(receiver::onStreamClosed);
   }
 
   void addLease(LeaseLedger.Entry entry) {
@@ -95,16 +96,16 @@ final class StreamWorker extends Worker {
       unfinished.addLast(entry);
       runningCheckCount++;
       UpdateJob.Builder query = UpdateJob.newBuilder().setJobKey(entry.jobKey);
-      router.submitCall(
-          Requests.addressToSlot(Request.newBuilder().setUpdateJob(query)),
+      host.submitCommand(
+          Request.newBuilder().setUpdateJob(query),
           CHECK_TIMEOUT_MILLIS,
-          result -> handleCheckResult(entry, result.outcome()));
+          result -> handleCheckResult(entry, result));
     }
   }
 
-  private void handleCheckResult(LeaseLedger.Entry entry, Outcome outcome) {
+  private void handleCheckResult(LeaseLedger.Entry entry, CommandResult result) {
     runningCheckCount--;
-    boolean hasEnded = outcome == Outcome.NOT_FOUND || outcome == Outcome.FAILED_PRECONDITION;
+    boolean hasEnded = result == CommandResult.JOB_NOT_FOUND || result == CommandResult.WRONG_STATE;
     if (hasEnded && unfinished.contains(entry)) {
       hasRemoteCompletions = true;
       checkDelayNanos = MIN_CHECK_DELAY_NANOS;

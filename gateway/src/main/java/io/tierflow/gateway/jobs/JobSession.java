@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -46,7 +46,10 @@ final class JobSession {
     }
   }
 
-  final PartitionChannel channel;
+  final PartitionLink link;
+
+  /** Whether demand is registered, or a push may still arrive. */
+  boolean isActive;
 
   /** The newest demand that the engine has confirmed. */
   long syncedSequence;
@@ -69,19 +72,17 @@ final class JobSession {
   /** The last demand that had subscriptions. Until a later one is confirmed, a push may be lost. */
   private long lastActiveSequence;
 
-  JobSession(PartitionChannel channel) {
-    this.channel = channel;
+  JobSession(PartitionLink link) {
+    this.link = link;
   }
 
   boolean isServing() {
-    return channel.link.isServing() && !channel.link.isRetired();
+    return link.isServing() && !link.isRetired();
   }
 
   /** Returns whether the partition may have leased a job whose push has not arrived. */
   boolean isUnsettled() {
-    return lastActiveSequence != 0
-        && syncedSequence <= lastActiveSequence
-        && !channel.link.isRetired();
+    return lastActiveSequence != 0 && syncedSequence <= lastActiveSequence && !link.isRetired();
   }
 
   Credit getCredit(long subscriptionId) {
@@ -109,13 +110,13 @@ final class JobSession {
   /** Starts a registration if the current one is of another term, has a gap or may have expired. */
   boolean renewRegistration(long nowNanos) {
     if (!needsRegistration
-        && term == channel.link.getTerm()
+        && term == link.getTerm()
         && nowNanos - syncedNanos < idleRefreshNanos + REGISTRATION_GRACE_NANOS) {
       return false;
     }
     needsRegistration = false;
     registration++;
-    term = channel.link.getTerm();
+    term = link.getTerm();
     eventSequence = 0;
     syncedSequence = 0;
     syncedNanos = nowNanos;
@@ -145,7 +146,7 @@ final class JobSession {
           subscription.createJobSubscription(getCredit(subscription.id).issueLimit));
       lastActiveSequence = sequence;
     }
-    channel.setDemand(demand.build());
+    link.setDemand(demand.build());
     if (needsSync) {
       sentNanos = nowNanos;
     }

@@ -1,10 +1,11 @@
-package io.tierflow.engine.background;
+package io.tierflow.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.schema.LeaseRecord;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.schema.JobEvent;

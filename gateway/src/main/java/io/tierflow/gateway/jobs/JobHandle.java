@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 /** An open poll or stream. Call its methods on the core's loop. */
 public interface JobHandle {

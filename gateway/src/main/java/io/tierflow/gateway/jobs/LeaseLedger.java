@@ -1,6 +1,5 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
-import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ReturnJob;
@@ -41,8 +40,8 @@ final class LeaseLedger {
           .thenComparingLong(entry -> entry.jobKey)
           .thenComparingLong(entry -> entry.leaseId);
 
-  private final CoreContext context;
-  private final RequestRouter router;
+  private final JobHost host;
+  private final JobSettings settings;
 
   /** Leases that are held for a worker, or were delivered and are not known to have ended. */
   private final NavigableSet<Entry> received = new TreeSet<>(DEADLINE_ORDER);
@@ -56,9 +55,11 @@ final class LeaseLedger {
   /** The highest deadline of an evicted returned lease. Pushes up to it are ignored. */
   private long returnedWatermarkMillis;
 
-  LeaseLedger(CoreContext context, RequestRouter router) {
-    this.context = context;
-    this.router = router;
+  long returnedJobCount;
+
+  LeaseLedger(JobHost host, JobSettings settings) {
+    this.host = host;
+    this.settings = settings;
   }
 
   boolean isEmpty() {
@@ -78,7 +79,7 @@ final class LeaseLedger {
       // It stays in `received`: after a slot move, pushes of two leases can arrive in either order.
       releaseStream(previous);
     }
-    if (received.size() > context.settings.maxRememberedLeases()) {
+    if (received.size() > settings.maxRememberedLeases()) {
       evictEarliestDelivery();
     }
     return entry;
@@ -99,18 +100,17 @@ final class LeaseLedger {
     if (stored != null && DEADLINE_ORDER.compare(stored, entry) == 0) {
       removeDelivery(stored);
     }
-    if (returned.size() < context.settings.maxRememberedLeases()) {
+    if (returned.size() < settings.maxRememberedLeases()) {
       returned.putIfAbsent(entry, entry);
     }
     Entry returnedEntry = returned.get(entry);
     if (returnedEntry != null && !returnedEntry.isReturnInFlight) {
       returnedEntry.isReturnInFlight = true;
-      context.returnedJobCount++;
+      returnedJobCount++;
       ReturnJob.Builder command =
           ReturnJob.newBuilder().setJobKey(entry.jobKey).setLeaseId(entry.leaseId);
-      router.startCall(
-          Requests.addressToSlot(Request.newBuilder().setReturnJob(command)),
-          Limits.MAX_RETRY_MILLIS,
+      host.startCommand(
+          Request.newBuilder().setReturnJob(command),
           result -> returnedEntry.isReturnInFlight = false);
     }
   }

@@ -1,9 +1,11 @@
-package io.tierflow.engine.background;
+package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.background.SlotProbe;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.RecordKind;

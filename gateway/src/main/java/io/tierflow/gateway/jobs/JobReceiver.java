@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
@@ -7,8 +7,8 @@ import java.util.List;
 @FunctionalInterface
 public interface JobReceiver {
   /**
-   * The jobs count as delivered unless they are passed to {@link GatewayCore#returnJobs}. A poll
-   * gets one call, possibly with no jobs, or none if it was closed first.
+   * The jobs count as delivered unless they are passed to {@link JobBroker#returnJobs}. A poll gets
+   * one call, possibly with no jobs, or none if it was closed first.
    */
   void onJobs(List<LeasedJob> jobs);
 

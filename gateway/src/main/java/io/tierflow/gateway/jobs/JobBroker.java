@@ -1,9 +1,9 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tierflow.protocol.Limits;
+import io.tierflow.gateway.jobs.JobHost.CommandResult;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Registers the workers' demand with every leader, and passes the leased jobs to subscriptions. */
-final class JobBroker {
+public final class JobBroker {
   /** Every demand lists all subscriptions, so their number bounds its size. */
   private static final int MAX_SUBSCRIPTIONS = 2_000;
 
@@ -31,10 +31,10 @@ final class JobBroker {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final long IDLE_SUBSCRIPTION_NANOS = SECONDS.toNanos(2);
 
-  private final CoreContext context;
-  private final RequestRouter router;
+  private final JobHost host;
+  private final JobSettings settings;
   private final LeaseLedger ledger;
-  private final DeadlineTimer tickTimer;
+  private final JobHost.EarliestTimer tickTimer;
   private final Map<Integer, JobSession> sessions = new TreeMap<>();
   private final Map<JobSelection, Subscription> subscriptions = new LinkedHashMap<>();
   private final Map<Long, Subscription> subscriptionsById = new HashMap<>();
@@ -49,14 +49,24 @@ final class JobBroker {
   /** Whether any session may have to send or register in the next flush. */
   private boolean needsUpdate;
 
-  JobBroker(CoreContext context, RequestRouter router) {
-    this.context = context;
-    this.router = router;
-    ledger = new LeaseLedger(context, router);
-    tickTimer = new DeadlineTimer(context, this::runTick);
+  long deliveredJobCount;
+
+  public JobBroker(JobHost host, JobSettings settings) {
+    this.host = host;
+    this.settings = settings;
+    ledger = new LeaseLedger(host, settings);
+    tickTimer = host.createTimer(this::runTick);
   }
 
-  int getWorkerCount() {
+  public long getDeliveredJobCount() {
+    return deliveredJobCount;
+  }
+
+  public long getReturnedJobCount() {
+    return ledger.returnedJobCount;
+  }
+
+  public int getWorkerCount() {
     return workerCount;
   }
 
@@ -64,20 +74,20 @@ final class JobBroker {
     workerCount += difference;
   }
 
-  boolean hasUnsettledSession() {
+  public boolean hasUnsettledSession() {
     return sessions.values().stream()
         .anyMatch(session -> session.isServing() && session.isUnsettled());
   }
 
-  @Nullable JobHandle openStream(JobSelection selection, JobReceiver receiver) {
+  public @Nullable JobHandle openStream(JobSelection selection, JobReceiver receiver) {
     Subscription subscription = openSubscription(selection);
     if (subscription == null) {
       return null;
     }
-    return addWorker(new StreamWorker(context, router, ledger, subscription, receiver));
+    return addWorker(new StreamWorker(host, settings, ledger, subscription, receiver));
   }
 
-  @Nullable JobHandle openPoll(
+  public @Nullable JobHandle openPoll(
       JobSelection selection, int maxJobs, long timeoutMillis, JobReceiver receiver) {
     Subscription subscription = openSubscription(selection);
     if (subscription == null) {
@@ -85,7 +95,7 @@ final class JobBroker {
     }
     long requiredSequence = timeoutMillis < 0 ? nextSequence : subscription.firstSequence;
     PollWorker poll =
-        new PollWorker(context, subscription, receiver, maxJobs, timeoutMillis, requiredSequence);
+        new PollWorker(host, subscription, receiver, maxJobs, timeoutMillis, requiredSequence);
     if (timeoutMillis < 0) {
       subscription.addImmediatePoll(poll);
       requestSyncOnAllPartitions();
@@ -105,13 +115,13 @@ final class JobBroker {
 
   private @Nullable Subscription openSubscription(JobSelection selection) {
     Subscription subscription = subscriptions.get(selection);
-    if (workerCount >= context.settings.maxWorkers()
+    if (workerCount >= settings.maxWorkers()
         || (subscription == null && subscriptions.size() >= MAX_SUBSCRIPTIONS)) {
       return null;
     }
     if (subscription == null) {
       subscription =
-          new Subscription(context, this, ledger, ++lastSubscriptionId, selection, nextSequence);
+          new Subscription(host, this, ledger, ++lastSubscriptionId, selection, nextSequence);
       subscriptions.put(selection, subscription);
       subscriptionsById.put(subscription.id, subscription);
       requestSyncOnAllPartitions();
@@ -127,7 +137,7 @@ final class JobBroker {
 
   private void requestUpdate() {
     needsUpdate = true;
-    context.requestFlush();
+    host.requestFlush();
   }
 
   /** The next flush dispatches the subscription's jobs and allocates its credit again. */
@@ -147,21 +157,21 @@ final class JobBroker {
     return false;
   }
 
-  void handleLinkChange(PartitionChannel channel) {
+  public void handleLinkChange(PartitionLink link) {
     JobSession session =
-        sessions.computeIfAbsent(channel.partitionId, id -> new JobSession(channel));
+        sessions.computeIfAbsent(link.getPartitionId(), id -> new JobSession(link));
     // The confirmation reveals any event that was lost while the link was suspended.
     session.requestUpdate(true);
     changed.addAll(subscriptions.values());
     requestUpdate();
   }
 
-  void handleEvents(ResponseBatch batch) {
+  public void handleEvents(ResponseBatch batch) {
     JobSession session = sessions.get(batch.getPartitionId());
     if (session == null || batch.getJobEventsCount() == 0) {
       return;
     }
-    long nowNanos = context.getNanos();
+    long nowNanos = host.getNanos();
     Set<Subscription> affected = new LinkedHashSet<>();
     for (JobEvent event : batch.getJobEventsList()) {
       if (!session.acceptEvent(event, nowNanos)) {
@@ -193,7 +203,7 @@ final class JobBroker {
     if (subscription != null) {
       JobSession.Credit credit = session.getCredit(subscription.id);
       credit.receivedCount++;
-      credit.lastLeaseNanos = context.getNanos();
+      credit.lastLeaseNanos = host.getNanos();
       markChanged(subscription);
       affected.add(subscription);
     }
@@ -206,7 +216,7 @@ final class JobBroker {
     } else if (job.getSerializedSize() > MAX_JOB_BYTES) {
       failOversizedJob(job);
     } else {
-      subscription.holdJob(job, entry, session.channel.clock);
+      subscription.holdJob(job, entry, session.link);
     }
   }
 
@@ -218,49 +228,46 @@ final class JobBroker {
             .setErrorMessage(
                 "The job has %d bytes, and a worker can receive %d. Reduce its variables or set fetchVariables"
                     .formatted(job.getSerializedSize(), MAX_JOB_BYTES));
-    router.startCall(
-        Requests.addressToSlot(Request.newBuilder().setFailJob(failure)),
-        Limits.MAX_RETRY_MILLIS,
-        result -> {});
+    host.startCommand(Request.newBuilder().setFailJob(failure), result -> {});
   }
 
-  void returnJobs(List<LeasedJob> jobs) {
+  public void returnJobs(List<LeasedJob> jobs) {
     jobs.forEach(job -> ledger.returnLease(job.getLease()));
     tickTimer.runWithin(TICK_NANOS);
   }
 
-  /** Returns {@code callback}, extended to free the lease that {@code request} ends. */
-  Consumer<CallResult> trackJobEnd(Request request, Consumer<CallResult> callback) {
-    if (!request.hasCompleteJob() && !request.hasFailJob() && !request.hasThrowError()) {
-      return callback;
-    }
+  /**
+   * Returns what to call with the result of {@code request}, which completes or fails the job with
+   * {@code jobKey}, or null if this gateway knows no lease of that job.
+   */
+  public @Nullable Consumer<CommandResult> trackJobEnd(Request request, long jobKey) {
     // Looked up now, because a failed job can have a new lease when the answer arrives.
-    LeaseLedger.Entry entry = ledger.findLatestLease(Requests.getTargetKey(request));
+    LeaseLedger.Entry entry = ledger.findLatestLease(jobKey);
     if (entry == null) {
-      return callback;
+      return null;
     }
     // The stored result of a client's earlier call may refer to an earlier lease.
     boolean mayBeReplayed = request.hasRequestId() && !request.hasCompleteJob();
     return result -> {
-      if (result.outcome() == Outcome.NOT_FOUND || (result.isOk() && !mayBeReplayed)) {
+      boolean isApplied = result == CommandResult.APPLIED;
+      if (result == CommandResult.JOB_NOT_FOUND || (isApplied && !mayBeReplayed)) {
         ledger.removeDelivery(entry);
-      } else if (result.isOk()) {
+      } else if (isApplied) {
         LeaseLedger.releaseStream(entry);
       }
-      callback.accept(result);
     };
   }
 
   /** Computes the demands that are sent with the next request batches. */
-  void prepareDemands() {
+  public void prepareDemands() {
     if (!needsUpdate) {
       return;
     }
-    long nowNanos = context.getNanos();
+    long nowNanos = host.getNanos();
     List<JobSession> serving = new ArrayList<>();
     for (JobSession session : sessions.values()) {
       updateSessionActivity(session);
-      if (session.channel.hasJobSession && session.isServing()) {
+      if (session.isActive && session.isServing()) {
         serving.add(session);
         if (session.renewRegistration(nowNanos)) {
           changed.addAll(subscriptions.values());
@@ -282,11 +289,12 @@ final class JobBroker {
   }
 
   private void updateSessionActivity(JobSession session) {
-    session.channel.hasJobSession = !subscriptions.isEmpty() || session.isUnsettled();
+    session.isActive = !subscriptions.isEmpty() || session.isUnsettled();
+    session.link.setHasJobSession(session.isActive);
   }
 
   private void runTick() {
-    long nowNanos = context.getNanos();
+    long nowNanos = host.getNanos();
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       if (subscription.isUnusedSince(nowNanos - IDLE_SUBSCRIPTION_NANOS)) {
         removeSubscription(subscription);
@@ -296,13 +304,12 @@ final class JobBroker {
     long earliestTimeMillis = Long.MAX_VALUE;
     for (JobSession session : sessions.values()) {
       updateSessionActivity(session);
-      isActive |= session.channel.hasJobSession;
-      if (session.channel.hasJobSession && session.checkRefresh(nowNanos) && session.isServing()) {
+      isActive |= session.isActive;
+      if (session.isActive && session.checkRefresh(nowNanos) && session.isServing()) {
         requestUpdate();
       }
-      if (session.channel.clock.hasSample()) {
-        earliestTimeMillis =
-            Math.min(earliestTimeMillis, session.channel.clock.getMillis(nowNanos));
+      if (session.link.hasPartitionTime()) {
+        earliestTimeMillis = Math.min(earliestTimeMillis, session.link.getPartitionTimeMillis());
       }
     }
     if (earliestTimeMillis != Long.MAX_VALUE) {
@@ -320,7 +327,7 @@ final class JobBroker {
     requestUpdate();
   }
 
-  void shutDown() {
+  public void shutDown() {
     isShutDown = true;
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       subscription.shutDown();

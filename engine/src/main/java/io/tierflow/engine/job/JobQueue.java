@@ -1,4 +1,4 @@
-package io.tierflow.engine.background;
+package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;

@@ -1,4 +1,4 @@
-package io.tierflow.engine.background;
+package io.tierflow.engine.job;
 
 import io.tierflow.engine.GatewayId;
 import io.tierflow.protocol.schema.JobBacklog;

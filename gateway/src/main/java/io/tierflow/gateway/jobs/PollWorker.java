@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -14,24 +14,24 @@ final class PollWorker extends Worker {
   /** The first demand whose confirmation shows the backlog that this poll should see. */
   final long requiredSequence;
 
-  private final CoreContext context;
+  private final JobHost host;
   private final int maxJobs;
   private final EventLoop.Timer timeout;
 
   /** A negative {@code timeoutMillis} asks only for the existing backlog. */
   PollWorker(
-      CoreContext context,
+      JobHost host,
       Subscription subscription,
       JobReceiver receiver,
       int maxJobs,
       long timeoutMillis,
       long requiredSequence) {
     super(subscription, receiver);
-    this.context = context;
+    this.host = host;
     this.maxJobs = maxJobs;
     this.requiredSequence = requiredSequence;
     long waitMillis = timeoutMillis < 0 ? IMMEDIATE_TIMEOUT_MILLIS : timeoutMillis;
-    timeout = context.scheduleTask(MILLISECONDS.toNanos(waitMillis), this::answerPoll);
+    timeout = host.scheduleTask(MILLISECONDS.toNanos(waitMillis), this::answerPoll);
   }
 
   @Override
@@ -63,7 +63,7 @@ final class PollWorker extends Worker {
 
   private void finishPoll(List<LeasedJob> jobs) {
     close();
-    context.deferCallback(() -> receiver.onJobs(jobs));
+    host.deferCallback(() -> receiver.onJobs(jobs));
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import java.util.List;
 

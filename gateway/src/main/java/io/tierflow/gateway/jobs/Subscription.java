@@ -1,4 +1,4 @@
-package io.tierflow.gateway.core;
+package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -33,7 +33,7 @@ final class Subscription {
   private static final long NO_EXCESS = -1;
 
   private record HeldJob(
-      LeasedJob job, LeaseLedger.Entry entry, PartitionClock clock, long receivedNanos) {}
+      LeasedJob job, LeaseLedger.Entry entry, PartitionLink link, long receivedNanos) {}
 
   final long id;
   final JobSelection selection;
@@ -41,11 +41,11 @@ final class Subscription {
   /** The first demand that includes this subscription. */
   final long firstSequence;
 
-  private final CoreContext context;
+  private final JobHost host;
   private final JobBroker broker;
   private final LeaseLedger ledger;
   private final JobSubscription description;
-  private final DeadlineTimer deadlineTimer;
+  private final JobHost.EarliestTimer deadlineTimer;
   private final Set<Worker> workers = new LinkedHashSet<>();
 
   /** The workers that have capacity, in round-robin order. */
@@ -60,13 +60,13 @@ final class Subscription {
   private long lastUsedNanos;
 
   Subscription(
-      CoreContext context,
+      JobHost host,
       JobBroker broker,
       LeaseLedger ledger,
       long id,
       JobSelection selection,
       long firstSequence) {
-    this.context = context;
+    this.host = host;
     this.broker = broker;
     this.ledger = ledger;
     this.id = id;
@@ -79,7 +79,7 @@ final class Subscription {
             .setTimeoutMillis(selection.timeoutMillis())
             .addAllFetchVariables(selection.fetchVariables())
             .build();
-    deadlineTimer = new DeadlineTimer(context, () -> broker.markChanged(this));
+    deadlineTimer = host.createTimer(() -> broker.markChanged(this));
   }
 
   JobSubscription createJobSubscription(long issueLimit) {
@@ -106,7 +106,7 @@ final class Subscription {
       immediatePolls.remove(poll);
     }
     broker.countWorkers(-1);
-    lastUsedNanos = context.getNanos();
+    lastUsedNanos = host.getNanos();
     updateCapacity(worker);
   }
 
@@ -125,8 +125,8 @@ final class Subscription {
     broker.markChanged(this);
   }
 
-  void holdJob(LeasedJob job, LeaseLedger.Entry entry, PartitionClock clock) {
-    heldJobs.add(new HeldJob(job, entry, clock, context.getNanos()));
+  void holdJob(LeasedJob job, LeaseLedger.Entry entry, PartitionLink link) {
+    heldJobs.add(new HeldJob(job, entry, link, host.getNanos()));
   }
 
   /** Passes held jobs to workers, returns those held too long, and ends immediate polls. */
@@ -152,7 +152,7 @@ final class Subscription {
   }
 
   private long getOldestHoldNanos() {
-    return context.getNanos() - heldJobs.getFirst().receivedNanos();
+    return host.getNanos() - heldJobs.getFirst().receivedNanos();
   }
 
   boolean shouldGatherJobs(int maxJobs, long requiredSequence) {
@@ -172,7 +172,7 @@ final class Subscription {
         break;
       }
       HeldJob held = heldJobs.remove();
-      if (held.entry().deadlineMillis <= held.clock().getMillis(context.getNanos())) {
+      if (held.entry().deadlineMillis <= held.link().getPartitionTimeMillis()) {
         // The estimate may be ahead of the partition, which then still has a valid lease.
         ledger.returnLease(held.job().getLease());
       } else {
@@ -182,12 +182,12 @@ final class Subscription {
         }
       }
     }
-    context.deliveredJobCount += jobs.size();
+    broker.deliveredJobCount += jobs.size();
     return jobs;
   }
 
   void allocateCredit(List<JobSession.Credit> credits) {
-    long nowNanos = context.getNanos();
+    long nowNanos = host.getNanos();
     boolean mayKeepExcess =
         excessSinceNanos == NO_EXCESS || nowNanos - excessSinceNanos < LINGER_NANOS;
     long capacity = Math.max(0, totalCapacity - heldJobs.size());
