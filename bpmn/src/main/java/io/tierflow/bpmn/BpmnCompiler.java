@@ -3,6 +3,8 @@ package io.tierflow.bpmn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.bpmn.index.IndexTable;
+import io.tierflow.bpmn.index.Level1IndexTable;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.ProcessCompiler;
 import io.tierflow.bpmn.xml.BpmnXmlParser;
@@ -11,6 +13,9 @@ import io.tierflow.bpmn.xml.ModelException;
 import io.tierflow.bpmn.xml.XmlElement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles BPMN 2.0 XML to executable graphs. Thread-safe and deterministic. */
 public final class BpmnCompiler {
@@ -40,24 +45,49 @@ public final class BpmnCompiler {
       </definitions>
       """;
 
+  private interface TableSource {
+    @Nullable IndexTable findTable(XmlElement process) throws ModelException;
+  }
+
   private BpmnCompiler() {}
 
   /**
    * Validates the resource and returns its executable processes in document order, at least one.
-   * The same bytes always give the same element indexes.
    */
   public static List<ExecutableProcess> compileResource(String resourceName, byte[] xml)
       throws InvalidModelException {
-    return parseAndCompile(resourceName, xml, true);
+    return parseAndCompile(resourceName, xml, _ -> null, true);
   }
 
   /**
-   * Compiles a resource that {@link #compileResource} has accepted before, with the same result. It
-   * skips the design-time validators, whose cost is quadratic in the size of the model.
+   * Compiles a resource that {@link #compileResource} has accepted before, with the indexes that it
+   * had then. It skips the design-time validators, whose cost is quadratic in the model's size.
+   *
+   * @param indexTables the result of {@link #encodeIndexTables} at deployment; empty for a resource
+   *     that was deployed at feature level 1
    */
-  public static List<ExecutableProcess> compileDeployed(String resourceName, byte[] xml)
+  public static List<ExecutableProcess> compileDeployed(
+      String resourceName, byte[] xml, byte[] indexTables) throws InvalidModelException {
+    if (indexTables.length == 0) {
+      return parseAndCompile(resourceName, xml, Level1IndexTable::deriveTable, false);
+    }
+    Map<String, IndexTable> tablesByProcessId =
+        IndexTable.decodeTables(indexTables).stream()
+            .collect(Collectors.toMap(IndexTable::processId, table -> table));
+    return parseAndCompile(
+        resourceName, xml, process -> tablesByProcessId.get(process.getId()), false);
+  }
+
+  /** Returns the tables that must be stored with the resource of {@code processes}. */
+  public static byte[] encodeIndexTables(List<ExecutableProcess> processes) {
+    return IndexTable.encodeTables(
+        processes.stream().map(ExecutableProcess::getIndexTable).toList());
+  }
+
+  /** Compiles a model that ships with the product, which needs no validation. */
+  static List<ExecutableProcess> compileWithoutValidation(String resourceName, byte[] xml)
       throws InvalidModelException {
-    return parseAndCompile(resourceName, xml, false);
+    return parseAndCompile(resourceName, xml, _ -> null, false);
   }
 
   /**
@@ -71,8 +101,9 @@ public final class BpmnCompiler {
     }
   }
 
-  static List<ExecutableProcess> parseAndCompile(
-      String resourceName, byte[] xml, boolean validating) throws InvalidModelException {
+  private static List<ExecutableProcess> parseAndCompile(
+      String resourceName, byte[] xml, TableSource tables, boolean validating)
+      throws InvalidModelException {
     if (xml.length > MAX_RESOURCE_BYTES) {
       throw new InvalidModelException(
           resourceName, "it has " + xml.length + " bytes; the limit is " + MAX_RESOURCE_BYTES);
@@ -86,7 +117,7 @@ public final class BpmnCompiler {
       for (XmlElement child : definitions.getChildren()) {
         if (child.getType().equals("process")
             && Boolean.parseBoolean(child.getAttribute("isExecutable"))) {
-          processes.add(ProcessCompiler.compileProcess(child));
+          processes.add(ProcessCompiler.compileProcess(child, tables.findTable(child)));
         }
       }
       return List.copyOf(processes);

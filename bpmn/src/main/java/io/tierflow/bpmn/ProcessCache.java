@@ -16,7 +16,7 @@ public final class ProcessCache {
   private static final long DEFAULT_MAX_CONTENT_BYTES = 32L * 1024 * 1024;
 
   private final long maxContentBytes;
-  private final Map<ByteBuffer, CachedResource> resources = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<CacheKey, CachedResource> resources = new LinkedHashMap<>(16, 0.75f, true);
   private long contentBytes;
   private boolean skipsValidation;
 
@@ -41,33 +41,41 @@ public final class ProcessCache {
    */
   public List<ExecutableProcess> getOrCompile(String resourceName, byte[] content)
       throws InvalidModelException {
-    return getProcesses(resourceName, content, !skipsValidation);
+    return getProcesses(
+        new CacheKey(ByteBuffer.wrap(content.clone()), null),
+        () ->
+            skipsValidation
+                ? BpmnCompiler.compileWithoutValidation(resourceName, content)
+                : BpmnCompiler.compileResource(resourceName, content));
   }
 
   /**
    * Returns the result of {@link BpmnCompiler#compileDeployed}, for resources read from storage.
+   * The caller must not modify the arrays afterwards.
    */
-  public List<ExecutableProcess> getOrCompileDeployed(String resourceName, byte[] content)
-      throws InvalidModelException {
-    return getProcesses(resourceName, content, false);
+  public List<ExecutableProcess> getOrCompileDeployed(
+      String resourceName, byte[] content, byte[] indexTables) throws InvalidModelException {
+    return getProcesses(
+        new CacheKey(ByteBuffer.wrap(content), ByteBuffer.wrap(indexTables)),
+        () -> BpmnCompiler.compileDeployed(resourceName, content, indexTables));
   }
 
-  private List<ExecutableProcess> getProcesses(
-      String resourceName, byte[] content, boolean validating) throws InvalidModelException {
+  private List<ExecutableProcess> getProcesses(CacheKey key, Compilation compilation)
+      throws InvalidModelException {
     try {
-      return getOrAddResource(content).getProcesses(resourceName, content, validating);
+      return getOrAddResource(key).getProcesses(compilation);
     } catch (InvalidModelException e) {
-      removeResource(ByteBuffer.wrap(content));
+      removeResource(key);
       throw e;
     }
   }
 
-  private synchronized CachedResource getOrAddResource(byte[] content) {
-    CachedResource resource = resources.get(ByteBuffer.wrap(content));
+  private synchronized CachedResource getOrAddResource(CacheKey key) {
+    CachedResource resource = resources.get(key);
     if (resource == null) {
       resource = new CachedResource();
-      resources.put(ByteBuffer.wrap(content.clone()), resource);
-      contentBytes += content.length;
+      resources.put(key, resource);
+      contentBytes += key.content().capacity();
       while (contentBytes > maxContentBytes) {
         removeResource(resources.keySet().iterator().next());
       }
@@ -75,22 +83,27 @@ public final class ProcessCache {
     return resource;
   }
 
-  private synchronized void removeResource(ByteBuffer content) {
-    if (resources.remove(content) != null) {
-      contentBytes -= content.capacity();
+  private synchronized void removeResource(CacheKey key) {
+    if (resources.remove(key) != null) {
+      contentBytes -= key.content().capacity();
     }
+  }
+
+  /** {@code indexTables} is null for a resource that is not deployed yet. */
+  private record CacheKey(ByteBuffer content, @Nullable ByteBuffer indexTables) {}
+
+  private interface Compilation {
+    List<ExecutableProcess> compileProcesses() throws InvalidModelException;
   }
 
   /** Has its own lock, so that a compilation delays only the callers that need its result. */
   private static final class CachedResource {
     private @Nullable List<ExecutableProcess> processes;
-    private boolean validated;
 
-    synchronized List<ExecutableProcess> getProcesses(
-        String resourceName, byte[] content, boolean validating) throws InvalidModelException {
-      if (processes == null || (validating && !validated)) {
-        processes = BpmnCompiler.parseAndCompile(resourceName, content, validating);
-        validated = validating;
+    synchronized List<ExecutableProcess> getProcesses(Compilation compilation)
+        throws InvalidModelException {
+      if (processes == null) {
+        processes = compilation.compileProcesses();
       }
       return processes;
     }

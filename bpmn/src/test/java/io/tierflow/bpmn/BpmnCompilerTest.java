@@ -77,7 +77,7 @@ class BpmnCompilerTest {
     assertThat(body.getInnerActivity().getFlowScope()).isSameAs(body);
     assertThat(body.getLoop().sequential()).isTrue();
     assertThat(body.getLoop().outputElementVariable()).isEqualTo("result");
-    assertThat(process.getReferencedVariableNames())
+    assertThat(process.getIndexTable().variableNames())
         .containsExactly("done", "item", "items", "result");
   }
 

@@ -27,7 +27,11 @@ class CorpusTest {
       byte[] xml = Files.readAllBytes(file);
       try {
         assertThat(BpmnCompiler.compileResource(name, xml).getFirst().getElements().toString())
-            .isEqualTo(BpmnCompiler.compileDeployed(name, xml).getFirst().getElements().toString());
+            .isEqualTo(
+                BpmnCompiler.compileDeployed(name, xml, new byte[0])
+                    .getFirst()
+                    .getElements()
+                    .toString());
         compiledCount++;
       } catch (InvalidModelException e) {
         System.out.println(e.getMessage());

@@ -49,7 +49,7 @@ class ProcessCacheTest {
     ProcessCache cache = new ProcessCache();
     byte[] withoutStartEvent = Models.createDocument("").getBytes(UTF_8);
 
-    assertThat(cache.getOrCompileDeployed("r", withoutStartEvent)).hasSize(1);
+    assertThat(cache.getOrCompileDeployed("r", withoutStartEvent, new byte[0])).hasSize(1);
     assertThatThrownBy(() -> cache.getOrCompile("r", withoutStartEvent))
         .hasMessageContaining("start event");
   }

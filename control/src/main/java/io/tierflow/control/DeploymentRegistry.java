@@ -61,7 +61,9 @@ final class DeploymentRegistry {
       result = createVersions(request);
       indexDeployment(result.build());
     }
-    result.getResourcesBuilderList().forEach(Resource.Builder::clearContent);
+    result
+        .getResourcesBuilderList()
+        .forEach(resource -> resource.clearContent().clearIndexTables());
     return result.build();
   }
 

@@ -78,7 +78,10 @@ final class TestClient {
       throw new IllegalArgumentException(e);
     }
     Resource.Builder resource =
-        Resource.newBuilder().setName("test.bpmn").setContent(ByteString.copyFromUtf8(xml));
+        Resource.newBuilder()
+            .setName("test.bpmn")
+            .setContent(ByteString.copyFromUtf8(xml))
+            .setIndexTables(ByteString.copyFrom(BpmnCompiler.encodeIndexTables(processes)));
     for (ExecutableProcess process : processes) {
       latestProcesses.put(process.getId(), process);
       resource

@@ -17,9 +17,8 @@ public abstract sealed class BpmnElement permits FlowNode, SequenceFlow {
   }
 
   /**
-   * Returns the dense index within the process: 0 for the process, then document order, with a
-   * multi-instance body directly before its activity. Indexes are stored on disk, so this numbering
-   * must never change.
+   * Returns the dense index within the process, which is 0 for the process itself. It is stored on
+   * disk, so the process's {@code IndexTable} fixes it at deployment.
    */
   public final int getIndex() {
     return header.index();

@@ -1,18 +1,17 @@
 package io.tierflow.bpmn.model;
 
 import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.index.IndexTable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled process: the element with index 0, whose id is the BPMN process id. */
 public final class ExecutableProcess extends FlowContainer {
   List<BpmnElement> elements = List.of();
   Map<String, BpmnElement> elementsById = Map.of();
-  private Set<String> referencedVariableNames = Set.of();
-  private List<String> referencedNamesByIndex = List.of();
+  private IndexTable indexTable = new IndexTable("", List.of(), List.of());
   private final Map<String, Integer> referencedIndexesByName = new HashMap<>();
   @Nullable Expression mainCorrelationKey;
 
@@ -34,21 +33,21 @@ public final class ExecutableProcess extends FlowContainer {
     return elementsById.get(id);
   }
 
-  /** Returns every name that an expression or mapping may look up. Iterates in sorted order. */
-  public Set<String> getReferencedVariableNames() {
-    return referencedVariableNames;
+  /** Returns the table that a deployment stores with this process. */
+  public IndexTable getIndexTable() {
+    return indexTable;
   }
 
   /**
-   * Returns the position of {@code name} in {@link #getReferencedVariableNames}, or -1. Like an
-   * element's index, it is part of the disk format.
+   * Returns the index of {@code name} in {@link IndexTable#variableNames}, or -1. These are the
+   * names that expressions referenced at deployment; an evaluation may look up others.
    */
   public int getReferencedVariableIndex(String name) {
     return referencedIndexesByName.getOrDefault(name, -1);
   }
 
   public String getReferencedVariableName(int index) {
-    return referencedNamesByIndex.get(index);
+    return indexTable.variableNames().get(index);
   }
 
   /**
@@ -60,9 +59,10 @@ public final class ExecutableProcess extends FlowContainer {
     return mainCorrelationKey;
   }
 
-  void setReferencedVariableNames(Set<String> names) {
-    referencedVariableNames = names;
-    referencedNamesByIndex = List.copyOf(names);
-    names.forEach(name -> referencedIndexesByName.put(name, referencedIndexesByName.size()));
+  void setIndexTable(IndexTable table) {
+    indexTable = table;
+    for (String name : table.variableNames()) {
+      referencedIndexesByName.put(name, referencedIndexesByName.size());
+    }
   }
 }

@@ -2,16 +2,19 @@ package io.tierflow.bpmn.model;
 
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.VariableMappings;
+import io.tierflow.bpmn.index.ElementIndexer;
+import io.tierflow.bpmn.index.IndexTable;
 import io.tierflow.bpmn.xml.ModelException;
 import io.tierflow.bpmn.xml.XmlElement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the elements of one process in index order. Internal: use {@code BpmnCompiler}. */
+/** Creates the elements of one process. Internal: use {@code BpmnCompiler}. */
 public final class ProcessCompiler {
   private static final String MAIN_CORRELATION_KEY_PROPERTY = "tierflow:mainCorrelationKey";
 
@@ -51,12 +54,21 @@ public final class ProcessCompiler {
   private final EventCompiler events = new EventCompiler(expressions, activities);
   private final List<BpmnElement> elements = new ArrayList<>();
   private final Map<String, BpmnElement> elementsById = new HashMap<>();
+  private final @Nullable IndexTable storedTable;
+  private final ElementIndexer indexer;
 
-  private ProcessCompiler() {}
+  private ProcessCompiler(@Nullable IndexTable storedTable) {
+    this.storedTable = storedTable;
+    this.indexer = new ElementIndexer(storedTable == null ? List.of() : storedTable.elementIds());
+  }
 
-  /** Compiles a {@code process} element that has passed the design-time validation. */
-  public static ExecutableProcess compileProcess(XmlElement xml) throws ModelException {
-    return new ProcessCompiler().createProcess(xml);
+  /**
+   * Compiles a {@code process} element that has passed the design-time validation. {@code
+   * storedTable} is null unless the process is deployed.
+   */
+  public static ExecutableProcess compileProcess(XmlElement xml, @Nullable IndexTable storedTable)
+      throws ModelException {
+    return new ProcessCompiler(storedTable).createProcess(xml);
   }
 
   private ExecutableProcess createProcess(XmlElement xml) throws ModelException {
@@ -71,9 +83,16 @@ public final class ProcessCompiler {
                 xml, MAIN_CORRELATION_KEY_PROPERTY, property.getAttribute("value"));
       }
     }
+    elements.sort(Comparator.comparingInt(BpmnElement::getIndex));
     process.elements = List.copyOf(elements);
     process.elementsById = Map.copyOf(elementsById);
-    process.setReferencedVariableNames(expressions.getVariableNames());
+    process.setIndexTable(
+        new IndexTable(
+            process.getId(),
+            indexer.getElementIds(),
+            storedTable == null
+                ? List.copyOf(expressions.getVariableNames())
+                : storedTable.variableNames()));
     return process;
   }
 
@@ -100,7 +119,7 @@ public final class ProcessCompiler {
     }
     ElementHeader header =
         new ElementHeader(
-            elements.size(),
+            indexer.assignIndex(xml.getId()),
             xml.getId(),
             "multiInstanceBody",
             container,
@@ -159,7 +178,7 @@ public final class ProcessCompiler {
   private ElementHeader createHeader(XmlElement xml, @Nullable FlowNode flowScope)
       throws ModelException {
     return new ElementHeader(
-        elements.size(),
+        indexer.assignIndex(xml.getId()),
         xml.getId(),
         xml.getType(),
         flowScope,

@@ -88,7 +88,9 @@ public final class Definitions {
       ProcessCache processes, Resource resource) {
     try {
       return processes.getOrCompileDeployed(
-          resource.getName(), resource.getContent().toByteArray());
+          resource.getName(),
+          resource.getContent().toByteArray(),
+          resource.getIndexTables().toByteArray());
     } catch (InvalidModelException e) {
       throw new IllegalStateException("A deployed resource does not compile", e);
     }

@@ -3,13 +3,11 @@ package io.tierflow.engine.state;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.runtime.KeyRange;
 import java.util.Arrays;
 
-/**
- * The third byte of every storage key of the engine. A code also versions its record's format: an
- * incompatible change takes a new code.
- */
+/** The third byte of every storage key of the engine. A code is never reused. */
 public enum RecordKind {
   MAILBOX(0x01),
   CHANNEL(0x02),
@@ -83,6 +81,7 @@ public enum RecordKind {
     return Arrays.stream(values())
         .filter(kind -> kind.code == key.byteAt(2))
         .findFirst()
-        .orElseThrow();
+        .orElseThrow(() ->
+            new UnknownFormatException("a record of kind " + Byte.toUnsignedInt(key.byteAt(2))));
   }
 }

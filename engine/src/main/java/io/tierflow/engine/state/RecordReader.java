@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import io.tierflow.protocol.UnknownFormatException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,15 +12,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Decodes what a {@link RecordWriter} wrote. Reading beyond the end throws. */
+/**
+ * Decodes what a {@link RecordWriter} wrote. An unknown version, or reading beyond the end, throws.
+ */
 final class RecordReader {
   static final VarHandle FIXED_INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final RecordSection ZEROS = new RecordSection(new byte[32], 0, 32);
+  private static final RecordSection ZEROS = new RecordSection(new byte[64], 0, 64);
 
   private final byte[] array;
   private final int limit;
+  private final int version;
   private int position;
   private long baseKey;
 
@@ -34,6 +38,12 @@ final class RecordReader {
     this.position = source.offset;
     this.limit = source.offset + source.length;
     this.baseKey = baseKey;
+    this.version = section.isEmpty() ? RecordWriter.VERSION : readVersion();
+  }
+
+  /** A field that version N added is read only if this returns N or more. */
+  int getVersion() {
+    return version;
   }
 
   long readLong() {
@@ -82,6 +92,19 @@ final class RecordReader {
 
   ByteString readByteString() {
     return readSection().asByteString();
+  }
+
+  private int readVersion() {
+    if (limit - position < RecordWriter.MARKER_BYTES
+        || array[position] >= 0
+        || array[position + 1] != 0) {
+      return 1;
+    }
+    int storedVersion = array[advance(RecordWriter.MARKER_BYTES)] & 0x7F;
+    if (storedVersion < 2 || storedVersion > RecordWriter.VERSION) {
+      throw new UnknownFormatException("an engine record of version " + storedVersion);
+    }
+    return storedVersion;
   }
 
   private long readMultiByteLong(byte firstPart) {

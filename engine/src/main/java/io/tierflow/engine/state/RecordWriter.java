@@ -13,8 +13,16 @@ import java.util.List;
  * length-prefixed byte strings, without tags. Rarely set fields go in one embedded protobuf
  * message. With protobuf throughout, these records were larger and their coding was the engine's
  * largest cost (journal/engine-cost.md).
+ *
+ * <p>Every record, and every section that can be copied without decoding, starts with a version
+ * marker: the bytes {@code 0x80 | version} and 0. Version 1 had none. It starts with a varint of
+ * minimal length, which never ends in a 0 after a continuation byte.
  */
 final class RecordWriter {
+  /** Equals the feature level that last changed a layout. See {@link RecordReader#getVersion}. */
+  static final int VERSION = 2;
+
+  static final int MARKER_BYTES = 2;
   private static final int MAX_VARINT_BYTES = 10;
 
   private byte[] array;
@@ -27,7 +35,9 @@ final class RecordWriter {
 
   /** Keys are stored relative to {@code baseKey} or, if that is 0, to the first one written. */
   RecordWriter(int capacityBytes, long baseKey) {
-    this.array = new byte[capacityBytes];
+    this.array = new byte[MARKER_BYTES + capacityBytes];
+    this.array[0] = (byte) (0x80 | VERSION);
+    this.length = MARKER_BYTES;
     this.baseKey = baseKey;
   }
 

@@ -2,7 +2,9 @@ package io.tierflow.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.protocol.UnknownFormatException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -33,6 +35,33 @@ class RecordCodingTest {
       assertThat(reader.readStrings()).containsExactly("", "荷" + value);
     }
     assertThatIllegalStateException().isThrownBy(reader::readLong);
+  }
+
+  @Test
+  void readsARecordWithoutMarkerAsVersion1WhateverItsFirstField() {
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      for (long firstField : new long[] {0, (1L << shift) - 1, 1L << shift, (1L << shift) + 2}) {
+        RecordWriter writer = new RecordWriter(0);
+        writer.writeLong(firstField);
+        writer.writeLong(0);
+        RecordSection marked = writer.toSection();
+        RecordReader reader =
+            new RecordReader(new RecordSection(marked.array, 2, marked.length - 2));
+
+        assertThat(new RecordReader(marked).getVersion()).isEqualTo(2);
+        assertThat(reader.getVersion()).isEqualTo(1);
+        assertThat(reader.readLong()).isEqualTo(firstField);
+      }
+    }
+  }
+
+  @Test
+  void refusesAnUnknownVersion() {
+    RecordSection record = new RecordSection(new byte[] {(byte) 0x83, 0, 7}, 0, 3);
+
+    assertThatThrownBy(() -> new RecordReader(record))
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("version 3");
   }
 
   @Test

@@ -2,8 +2,10 @@ package io.tierflow.gateway.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
+import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.ExecutableProcess;
@@ -16,6 +18,7 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -105,8 +108,10 @@ public final class Deployer {
               .addResourcesBuilder()
               .setName(source.getName())
               .setContent(source.getContent());
-      for (ExecutableProcess process :
-          processCache.getOrCompile(source.getName(), source.getContent().toByteArray())) {
+      List<ExecutableProcess> processes =
+          processCache.getOrCompile(source.getName(), source.getContent().toByteArray());
+      resource.setIndexTables(ByteString.copyFrom(BpmnCompiler.encodeIndexTables(processes)));
+      for (ExecutableProcess process : processes) {
         if (!processIds.add(process.getId())) {
           throw new InvalidModelException(
               source.getName(), "the deployment defines process '" + process.getId() + "' twice");

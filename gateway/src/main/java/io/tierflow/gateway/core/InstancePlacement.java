@@ -126,7 +126,10 @@ public final class InstancePlacement {
     Resource resource = definition.resource();
     try {
       return processCache
-          .getOrCompileDeployed(resource.getName(), resource.getContent().toByteArray())
+          .getOrCompileDeployed(
+              resource.getName(),
+              resource.getContent().toByteArray(),
+              resource.getIndexTables().toByteArray())
           .stream()
           .filter(process -> process.getId().equals(definition.process().getProcessId()))
           .findFirst()

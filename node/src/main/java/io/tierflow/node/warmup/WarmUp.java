@@ -188,7 +188,10 @@ public final class WarmUp {
             .limit(MAX_PRECOMPILED_RESOURCES)
             .toList();
     for (Resource resource : newestResources) {
-      processes.getOrCompileDeployed(resource.getName(), resource.getContent().toByteArray());
+      processes.getOrCompileDeployed(
+          resource.getName(),
+          resource.getContent().toByteArray(),
+          resource.getIndexTables().toByteArray());
     }
   }
 
