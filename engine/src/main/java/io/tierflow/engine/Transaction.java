@@ -1,6 +1,7 @@
 package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,11 @@ public interface Transaction {
 
   /** Partition time, constant within the transaction. */
   long getTimeMillis();
+
+  /** Returns the number of steps after which the engine yields, if the host chooses it. */
+  default OptionalInt getWorkLimit() {
+    return OptionalInt.empty();
+  }
 
   /**
    * Returns a new public key in this slot. The keys of one slot increase, and those of one

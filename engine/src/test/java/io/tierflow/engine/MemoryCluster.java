@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
@@ -55,6 +56,7 @@ final class MemoryCluster {
   final Statistics statistics = new Statistics();
   long nowMillis = 1_800_000_000_000L;
   long nextCounter = Keys.FIRST_COUNTER;
+  int workLimit = Integer.getInteger("engine.workLimit", WorkBudget.DEFAULT_LIMIT);
   double missProbability = 0.2;
   double lossProbability;
   double duplicationProbability;
@@ -67,6 +69,8 @@ final class MemoryCluster {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::number));
+  private final List<Runnable> pausedTasks = new ArrayList<>();
+  private boolean areTasksPaused;
   private long eventCount;
   private long termCount;
   private long watermarkMillis;
@@ -98,6 +102,18 @@ final class MemoryCluster {
     owners[half] = 1 - owners[half];
     source.engine.onSlotsReleased(getSlots(half));
     partitions.get(owners[half]).engine.onSlotsAcquired(getSlots(half));
+  }
+
+  /** Withholds background tasks, so that a test can act between two transactions of one step. */
+  void pauseTasks() {
+    areTasksPaused = true;
+  }
+
+  void resumeTasks() {
+    areTasksPaused = false;
+    pausedTasks.forEach(Runnable::run);
+    pausedTasks.clear();
+    runPending();
   }
 
   void installDeployment(Deployment deployment) {
@@ -257,6 +273,10 @@ final class MemoryCluster {
 
     @Override
     public void submitTask(int slot, Task task) {
+      if (areTasksPaused) {
+        pausedTasks.add(() -> submitTask(slot, task));
+        return;
+      }
       scheduleAction(
           drawLocalDelayMillis(),
           () -> {

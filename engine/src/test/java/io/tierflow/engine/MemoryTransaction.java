@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -44,6 +45,11 @@ final class MemoryTransaction implements Transaction {
   @Override
   public long getTimeMillis() {
     return cluster.nowMillis;
+  }
+
+  @Override
+  public OptionalInt getWorkLimit() {
+    return OptionalInt.of(cluster.workLimit);
   }
 
   @Override

@@ -45,8 +45,11 @@ class ScaleTest extends EngineFixture {
                 createScript("add", "n", "=n + 1"),
                 createNode("exclusiveGateway", "again"),
                 "add"));
+    long unpacedCount = Long.parseLong(client.getVariables(key).get("n"));
     cluster.runFor(200);
-    assertThat(Long.parseLong(client.getVariables(key).get("n"))).isBetween(1_000L, 10_000L);
+    assertThat(unpacedCount).isLessThan(100_000);
+    assertThat(Long.parseLong(client.getVariables(key).get("n")) - unpacedCount)
+        .isBetween(1_000L, 10_000L);
     client.cancelInstance(key);
     cluster.assertNoRecordRemains();
   }
@@ -63,7 +66,7 @@ class ScaleTest extends EngineFixture {
                 createNode("task", "a"),
                 "merge"),
             connectItems("fork", createNode("task", "b"), "merge"));
-    assertThat(cluster.countRecords().get(RecordKind.DUE_TASK)).isGreaterThan(100);
+    assertThat(cluster.countRecords().get(RecordKind.ELEMENT)).isGreaterThan(100);
     client.cancelInstance(key);
     cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.ELEMENT));
     cluster.assertNoRecordRemains();
@@ -109,9 +112,13 @@ class ScaleTest extends EngineFixture {
                     createLoop(false, "", "")),
                 END));
     cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.DUE_TASK));
+    cluster.pauseTasks();
     client.cancelInstance(key);
     assertThat(cluster.countRecords()).containsKey(RecordKind.BACKLOG);
-    assertThat(client.activateJobs("each")).isEmpty();
+    assertThat(client.isRunning(key)).isFalse();
+    client.sendDemand(TestClient.GATEWAY, 1, TestClient.createSubscription("each", COUNT));
+    cluster.resumeTasks();
+    assertThat(client.takePushedJobs()).isEmpty();
     assertThat(client.sendRequest(client.createAwaitRequest(key)).getStatus())
         .isEqualTo(Response.Status.NOT_FOUND);
     assertLinearCost("cancelled multi-instance job", 20, 2_000);

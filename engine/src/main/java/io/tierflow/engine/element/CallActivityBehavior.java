@@ -47,7 +47,7 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
 
   @Override
   public void resumeElement(Execution execution, Element element) {
-    if (!element.hasChildren()) {
+    if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);
     }
   }

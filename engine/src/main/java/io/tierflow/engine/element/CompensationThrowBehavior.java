@@ -24,7 +24,7 @@ record CompensationThrowBehavior(ThrowEvent event) implements Behavior {
     if (handler != null) {
       execution.getInterpreter().activateElement(element, handler);
       execution.getInterpreter().scheduleElement(element);
-    } else if (!element.hasChildren()) {
+    } else if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);
     }
   }

@@ -36,7 +36,7 @@ record ContainerBehavior(FlowContainer container) implements Behavior {
       if (gateway != null) {
         execution.getInterpreter().activateElement(element, gateway);
       }
-    } else if (!element.hasChildren()) {
+    } else if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);
     }
   }

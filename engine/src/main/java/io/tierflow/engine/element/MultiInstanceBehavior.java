@@ -15,7 +15,6 @@ import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.LoopCollection;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.VariableScope;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The body of a multi-instance activity. It starts one inner instance per step. */
@@ -38,20 +37,15 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     LoopRecord.Builder loop = element.editDetails().getLoopBuilder();
     boolean isSequential = body.getLoop().sequential();
     if (!loop.getStopped() && loop.getStartedCount() < loop.getItemCount()) {
-      if (!isSequential || !element.hasChildren()) {
+      if (!isSequential || !element.hasLiveChildren()) {
         startInner(execution, element, loop.getStartedCount());
         loop.setStartedCount(loop.getStartedCount() + 1);
       }
       if (!isSequential) {
         execution.getInterpreter().scheduleElement(element);
       }
-    } else if (!element.hasChildren()) {
-      String outputName = body.getLoop().outputCollection();
-      if (outputName != null) {
-        byte[] outputs = JsonDocuments.joinArray(getOutputs(element).readAll());
-        element.getVariables().mergeVariables(List.of(new JsonVariable(outputName, outputs)));
-      }
-      execution.getInterpreter().completeElement(element);
+    } else if (!element.hasLiveChildren()) {
+      completeBody(execution, element);
     }
   }
 
@@ -77,8 +71,8 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
       getOutputs(element).writeItem(child.getDetails().getLoopIndex(), output);
     }
     if (isCompletionConditionMet(execution, element, child)) {
-      loop.setStopped(true);
       execution.getInterpreter().terminateChildren(element);
+      completeBody(execution, element);
     }
     loop.setCompletedCount(loop.getCompletedCount() + 1);
     loop.setOutputBytes(loop.getOutputBytes() + outputBytes);
@@ -92,6 +86,15 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     if (body.getLoop().outputElement() != null) {
       getOutputs(element).deleteAll();
     }
+  }
+
+  private void completeBody(Execution execution, Element element) {
+    String outputName = body.getLoop().outputCollection();
+    if (outputName != null) {
+      JsonVariable outputs = new JsonVariable(outputName, getOutputs(element).readJson());
+      element.getParent().getVariables().mergeVariables(List.of(outputs));
+    }
+    execution.getInterpreter().completeElement(element);
   }
 
   private void startInner(Execution execution, Element element, int index) {
@@ -117,16 +120,14 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     }
     LoopRecord loop = element.getDetails().getLoop();
     int completedCount = loop.getCompletedCount() + 1;
-    List<JsonVariable> overlay = new ArrayList<>();
-    overlay.add(createCount("numberOfInstances", loop.getStartedCount()));
-    overlay.add(createCount("numberOfActiveInstances", loop.getStartedCount() - completedCount));
-    overlay.add(createCount("numberOfCompletedInstances", completedCount));
-    overlay.add(createCount("numberOfTerminatedInstances", 0));
-    String outputName = body.getLoop().outputCollection();
-    if (outputName != null && condition.getVariableNames().contains(outputName)) {
-      overlay.add(
-          new JsonVariable(outputName, JsonDocuments.joinArray(getOutputs(element).readAll())));
-    }
+    // All instances of a parallel body count as created with it, although each step starts one.
+    int createdCount = body.getLoop().sequential() ? loop.getStartedCount() : loop.getItemCount();
+    List<JsonVariable> overlay =
+        List.of(
+            createCount("numberOfInstances", createdCount),
+            createCount("numberOfActiveInstances", createdCount - completedCount),
+            createCount("numberOfCompletedInstances", completedCount),
+            createCount("numberOfTerminatedInstances", 0));
     VariableLookup lookup = child.getVariables().withOverlay(overlay);
     return StepFailure.evaluateOrFail(
         () -> condition.evaluateBoolean(lookup, execution.getTimeMillis()));

@@ -4,10 +4,11 @@ import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.state.Element;
 
-/** Terminates everything else in its flow scope, which then completes normally. */
+/** Terminates everything else in its flow scope, which completes and catches no further event. */
 record TerminateBehavior() implements Behavior {
   @Override
   public void leaveElement(Execution execution, Element element) {
     execution.getInterpreter().terminateChildren(element.getParent());
+    execution.getInterpreter().completeElement(element.getParent());
   }
 }

@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class Compensations {
   private Compensations() {}
 
-  /** Records {@code completed} and the activities within it in its parent. */
+  /**
+   * Records {@code completed} and the activities within it in its parent, unless it is a handler.
+   */
   static void recordCompletion(Element completed) {
-    if (completed.isProcess() || !(completed.getNode() instanceof Activity activity)) {
+    if (completed.isProcess()
+        || !(completed.getNode() instanceof Activity activity)
+        || activity.isForCompensation()) {
       return;
     }
     for (IndexCount nested : completed.getDetails().getCompensationsList()) {

@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.tierflow.engine.Transaction;
@@ -10,6 +12,7 @@ import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.runtime.KeyValue;
 import java.util.function.Consumer;
 
@@ -18,9 +21,11 @@ import java.util.function.Consumer;
  * its owner, and a discriminator: a timer's event index or one of the negative constants.
  */
 public final class DueTasks {
-  private static final int CONTINUATION = -1;
+
   private static final int JOB_BACKOFF = -2;
   private static final int UNOWNED = -3;
+  private static final int AGENDA = -4;
+  private static final int REMOVAL = -5;
 
   private final Execution execution;
 
@@ -43,7 +48,7 @@ public final class DueTasks {
     ByteString key = createKey(execution.getTimeMillis(), transaction.generateKey(), UNOWNED);
     putTask(key, DueTask.newBuilder().setMatch(channel.getRef()));
     if (!channel.isSignal()) {
-      execution.getServices().dueTasks().runSoon(transaction, new KeyValue(key, ByteString.EMPTY));
+      runSoon(key);
     }
   }
 
@@ -64,16 +69,14 @@ public final class DueTasks {
     long dueMillis = DueIndex.getDueMillis(key);
     int eventIndex = (int) task.getIndex();
     switch (task.getTaskCase()) {
-      case TIMER ->
-          runOnLiveElement(
-              task.getTimer(),
-              owner -> execution.getEvents().fireTimer(owner, eventIndex, dueMillis));
-      case CONTINUATION -> {
-        Element element = execution.getState().findElement(task.getContinuation());
-        if (element != null) {
-          execution.getInterpreter().scheduleElement(element);
-        }
+      case TIMER -> runOnLiveElement(task.getTimer(), owner -> runTimer(owner, key, task));
+      case AGENDA -> {
+        Instance instance = execution.getState().findInstance(task.getAgenda());
+        execution.getInterpreter().resumeAgenda(requireNonNull(instance));
       }
+      case REMOVAL -> runOnElement(task.getRemoval(), execution.getInterpreter()::resumeRemoval);
+      case CONTINUATION ->
+          runOnElement(task.getContinuation(), execution.getInterpreter()::resumeElement);
       case JOB_BACKOFF -> runOnLiveElement(task.getJobBackoff(), execution.getJobs()::activateJob);
       case MATCH -> execution.getCorrelator().continueMatching(getChannel(task.getMatch()));
       case CLEANUP -> new Retention(execution).runCleanup(getChannel(task.getCleanup()), dueMillis);
@@ -96,10 +99,23 @@ public final class DueTasks {
     execution.getTransaction().delete(key);
   }
 
-  void scheduleContinuation(Element element) {
-    putTask(
-        createKey(execution.getTimeMillis(), element.getKey(), CONTINUATION),
-        DueTask.newBuilder().setContinuation(element.getRef()));
+  /** Continues the agenda of {@code instance} at the next tick, or at once if {@code isUrgent}. */
+  void scheduleAgendaTask(Instance instance, boolean isUrgent) {
+    ByteString key = createKey(execution.getTimeMillis(), instance.getKey(), AGENDA);
+    putTask(key, DueTask.newBuilder().setAgenda(instance.getRef()));
+    if (isUrgent) {
+      runSoon(key);
+    }
+  }
+
+  void cancelAgendaTask(Instance instance, long dueMillis) {
+    execution.getTransaction().delete(createKey(dueMillis, instance.getKey(), AGENDA));
+  }
+
+  void scheduleRemovalTask(Element element) {
+    ByteString key = createKey(execution.getTimeMillis(), element.getKey(), REMOVAL);
+    putTask(key, DueTask.newBuilder().setRemoval(element.getRef()));
+    runSoon(key);
   }
 
   void scheduleJobBackoff(Element element, long dueMillis) {
@@ -110,6 +126,27 @@ public final class DueTasks {
 
   void cancelJobBackoff(Element element, long dueMillis) {
     execution.getTransaction().delete(createKey(dueMillis, element.getKey(), JOB_BACKOFF));
+  }
+
+  /** A timer that is due waits for the deferred steps of its instance, which may cancel it. */
+  private void runTimer(Element owner, ByteString key, DueTask task) {
+    if (execution.getInterpreter().hasDeferredSteps(owner.getInstance())) {
+      putTask(key, task.toBuilder());
+    } else {
+      execution.getEvents().fireTimer(owner, (int) task.getIndex(), DueIndex.getDueMillis(key));
+    }
+  }
+
+  private void runSoon(ByteString key) {
+    DueIndex index = execution.getServices().dueTasks();
+    index.runSoon(execution.getTransaction(), new KeyValue(key, ByteString.EMPTY));
+  }
+
+  private void runOnElement(ElementRef ref, Consumer<Element> action) {
+    Element element = execution.getState().findElement(ref);
+    if (element != null) {
+      action.accept(element);
+    }
   }
 
   private void runOnLiveElement(ElementRef ref, Consumer<Element> action) {

@@ -18,6 +18,7 @@ import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Records;
 import io.tierflow.engine.state.VariableScope;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -182,16 +183,22 @@ public final class Events {
         .setStartVariables(Records.joinVariables(variables));
   }
 
+  /**
+   * An event sub-process does not catch what it throws itself, which would restart it without end.
+   * After an interrupting one has started, none of its siblings catches anything.
+   */
   private boolean throwToCatcher(
       Element source, List<JsonVariable> variables, Function<CatchEvent, Integer> ranking) {
-    boolean isFromEventSubProcess = false;
+    FlowNode throwingChild = null;
     for (Element scope = source; ; scope = scope.getParent()) {
       FlowNode node = scope.getNode();
       CatchEvent catcher = null;
-      if (node instanceof FlowContainer container
-          && !isFromEventSubProcess
-          && !scope.getDetails().getInterrupted()) {
-        catcher = selectCatcher(getEventSubProcessStarts(container), ranking);
+      if (node instanceof FlowContainer container && !scope.getDetails().getInterrupted()) {
+        List<StartEvent> starts = new ArrayList<>(getEventSubProcessStarts(container));
+        if (throwingChild instanceof EventSubProcess thrower) {
+          starts.remove(thrower.getStartEvent());
+        }
+        catcher = selectCatcher(starts, ranking);
       }
       if (catcher == null) {
         catcher = selectCatcher(node.getBoundaryEvents(), ranking);
@@ -203,7 +210,7 @@ public final class Events {
       if (scope.isRoot()) {
         return false;
       }
-      isFromEventSubProcess = node instanceof EventSubProcess;
+      throwingChild = node;
     }
   }
 

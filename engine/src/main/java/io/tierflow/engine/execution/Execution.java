@@ -82,6 +82,7 @@ public final class Execution {
   /** Runs what is queued, leases or enqueues the new jobs, and writes all changes. */
   public void finishExecution() {
     runUntilIdle();
+    interpreter.saveRemainingWork();
     jobs.dispatchActivatableJobs();
     Retention retention = new Retention(this);
     for (Channel channel : state.getLoadedChannels()) {
@@ -94,7 +95,7 @@ public final class Execution {
 
   /** Runs the queued steps without correlating messages. */
   void runSteps() {
-    interpreter.runAgenda();
+    interpreter.runAgendas();
     subscriptions.closeDetached();
   }
 

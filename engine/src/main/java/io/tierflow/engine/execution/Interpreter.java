@@ -7,30 +7,48 @@ import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.ElementState;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.WorkBudget;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Moves elements through their states. The queue holds the elements that have a step to take; it is
- * processed breadth-first, and what exceeds the budget becomes durable continuations. A step is
- * determined by the element's state alone, so a repeated or stale continuation has no effect.
+ * Moves elements through their states, breadth-first in the order of each instance's {@link
+ * Agenda}. A step is determined by the element's state alone, so a stale entry has no effect.
  */
 public final class Interpreter {
   /** Stops a model that multiplies its tokens without end. */
   private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
 
   private final Execution execution;
-  private final SequencedSet<Element> workQueue = new LinkedHashSet<>();
+  private final Map<Instance, Agenda> agendas = new LinkedHashMap<>(2);
+
+  /** The agendas that are not empty and that this transaction is to continue. */
+  private final SequencedSet<Agenda> runnableAgendas = new LinkedHashSet<>(2);
+
+  private final Removals removals;
 
   Interpreter(Execution execution) {
     this.execution = execution;
+    this.removals = new Removals(execution);
   }
 
   public void scheduleElement(Element element) {
-    workQueue.add(element);
+    resumeAgenda(element.getInstance()).addElement(element);
+  }
+
+  /**
+   * Returns whether {@code instance} has steps left that it would have taken with an unlimited work
+   * budget. Its next timer or message must wait for them. False for an endless loop.
+   */
+  public boolean hasDeferredSteps(Instance instance) {
+    Agenda agenda = agendas.get(instance);
+    return agenda == null ? Agenda.hasStoredSteps(instance) : agenda.hasSteps();
   }
 
   public Element activateElement(Element scope, FlowNode node) {
@@ -63,16 +81,14 @@ public final class Interpreter {
 
   /** Terminates the element and its descendants, which stop reacting at once. */
   public void terminateElement(Element element) {
-    releaseWaits(element);
-    element.setState(ElementState.TERMINATING);
-    workQueue.addFirst(element);
+    endElement(element, false);
   }
 
-  /** Terminates the scope's present children and tokens. The scope resumes after their removal. */
+  /** Terminates the scope's present children and tokens, which stop reacting at once. */
   public void terminateChildren(Element scope) {
     scope.markChildrenTerminated();
     scope.editDetails().clearJoinTokens();
-    workQueue.addFirst(scope);
+    removals.scheduleRemoval(scope);
   }
 
   public void takeFlows(Element source, List<SequenceFlow> flows) {
@@ -84,31 +100,69 @@ public final class Interpreter {
     }
   }
 
-  void runAgenda() {
-    WorkBudget budget = execution.getState().getBudget();
-    while (!workQueue.isEmpty()) {
-      Element element = workQueue.removeFirst();
-      if (element.isRemoved()) {
-        continue;
+  /** Makes {@link #runAgendas} continue the steps of {@code instance}. */
+  Agenda resumeAgenda(Instance instance) {
+    Agenda agenda = agendas.computeIfAbsent(instance, _ -> new Agenda(execution, instance));
+    runnableAgendas.add(agenda);
+    return agenda;
+  }
+
+  void resumeRemoval(Element element) {
+    removals.scheduleRemoval(element);
+  }
+
+  /**
+   * Continues a step that version 0.1.0 deferred. If that was part of a termination, the nearest
+   * live scope still waits for it.
+   */
+  void resumeElement(Element element) {
+    removals.scheduleRemoval(element);
+    Element scope = element;
+    while (!scope.isLive()) {
+      if (scope.isRoot()) {
+        return;
       }
-      if (budget.allowsStep()) {
+      scope = scope.getParent();
+    }
+    scheduleElement(scope);
+  }
+
+  /** Takes steps until all agendas are empty or the budget is spent. */
+  void runAgendas() {
+    WorkBudget budget = execution.getState().getBudget();
+    removals.runRemovals();
+    while (!runnableAgendas.isEmpty() && budget.allowsStep()) {
+      Agenda agenda = runnableAgendas.getFirst();
+      if (!agenda.isEmpty()) {
         budget.chargeStep();
-        runStep(element);
-      } else {
-        execution.getDueTasks().scheduleContinuation(element);
+        runStep(agenda.removeFirst());
+        // Removing early lets a following wait take a terminated one's subscription over.
+        removals.runRemovals();
+      }
+      if (agenda.isEmpty()) {
+        runnableAgendas.remove(agenda);
       }
     }
   }
 
-  private void runStep(Element element) {
-    if (terminateFirstChild(element)) {
-      return;
-    }
-    if (element.isTerminating()) {
-      removeElement(element, false);
-      return;
-    }
-    if (!element.isLive() || element.getDetails().getIncidentKey() != 0) {
+  /** Stores the steps and removals that the budget did not cover. */
+  void saveRemainingWork() {
+    agendas.values().forEach(Agenda::saveEntries);
+    removals.savePositions();
+  }
+
+  void releaseWaits(Element element) {
+    execution.getEvents().unsubscribeEvents(element, _ -> true);
+    execution.getJobs().deleteJob(element);
+    execution.getIncidents().deleteIncident(element);
+  }
+
+  Behavior getBehavior(Element element) {
+    return execution.getServices().behaviors().apply(element.getNode());
+  }
+
+  private void runStep(@Nullable Element element) {
+    if (element == null || !element.isLive() || element.getDetails().getIncidentKey() != 0) {
       return;
     }
     Behavior behavior = getBehavior(element);
@@ -121,15 +175,6 @@ public final class Interpreter {
     } catch (StepFailure failure) {
       execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
     }
-  }
-
-  /** Returns whether a terminated child remains. Its removal schedules {@code scope} again. */
-  private boolean terminateFirstChild(Element scope) {
-    Element child = scope.findTerminatedChild();
-    if (child != null && !child.isTerminating()) {
-      terminateElement(child);
-    }
-    return child != null;
   }
 
   private void runActivation(Element element, Behavior behavior) throws StepFailure {
@@ -177,7 +222,7 @@ public final class Interpreter {
       behavior.leaveElement(execution, element);
       Compensations.recordCompletion(element);
     }
-    removeElement(element, true);
+    endElement(element, true);
   }
 
   private List<JsonVariable> evaluateMappings(Element element, VariableMappings mappings)
@@ -189,25 +234,20 @@ public final class Interpreter {
             () -> mappings.evaluateMappings(element.getVariables(), execution.getTimeMillis()));
   }
 
-  private void removeElement(Element element, boolean isCompleted) {
-    getBehavior(element).releaseRecords(execution, element);
+  /** Takes the element out of its scope. Only the removal of its descendants may be left. */
+  private void endElement(Element element, boolean isCompleted) {
     if (element.isRoot()) {
       execution.getLifecycle().endInstance(element, isCompleted);
-    } else if (isCompleted) {
-      scheduleElement(element.getParent());
+      resumeAgenda(element.getInstance()).clearEntries();
     } else {
-      workQueue.addFirst(element.getParent());
+      scheduleElement(element.getParent());
     }
-    element.removeElement();
-  }
-
-  private void releaseWaits(Element element) {
-    execution.getEvents().unsubscribeEvents(element, _ -> true);
-    execution.getJobs().deleteJob(element);
-    execution.getIncidents().deleteIncident(element);
-  }
-
-  private Behavior getBehavior(Element element) {
-    return execution.getServices().behaviors().apply(element.getNode());
+    if (element.findFirstChild() == null) {
+      removals.removeElement(element);
+    } else {
+      releaseWaits(element);
+      element.markEnded();
+      removals.scheduleRemoval(element);
+    }
   }
 }

@@ -48,7 +48,9 @@ public final class Joins {
         return true;
       }
     }
-    for (Element child = scope.findFirstChild(); child != null; child = child.findNextSibling()) {
+    for (Element child = scope.findLastLiveChild();
+        child != null;
+        child = child.findPreviousLiveSibling()) {
       if (isAwaited(scope, gateway, child.getNode())) {
         return true;
       }

@@ -59,7 +59,7 @@ public final class Lifecycle {
     return execution.getState().readRecord(key, Response.parser());
   }
 
-  /** Called just before {@code root} is removed. */
+  /** Publishes the end of the instance, whose records may remain for a while. Idempotent. */
   void endInstance(Element root, boolean isCompleted) {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
@@ -72,7 +72,9 @@ public final class Lifecycle {
           .requestRecords()
           .putCompletion(execution.getTransaction(), completion);
     }
-    if (!instance.getAttributes().getStoreResult()) {
+    boolean storesResult = instance.getAttributes().getStoreResult();
+    instance.getAttributes().clearHoldsStartLock().clearCompletions().clearStoreResult();
+    if (!storesResult) {
       return;
     }
     long key = root.getKey();

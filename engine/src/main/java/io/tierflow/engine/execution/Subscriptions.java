@@ -55,6 +55,9 @@ public final class Subscriptions {
       if (message.getKey() <= subscription.getLastAppliedMessageKey()) {
         continue;
       }
+      if (execution.getInterpreter().hasDeferredSteps(instance)) {
+        break;
+      }
       applyMessage(instance, address.getKey(), message);
       if (instance.findSubscription(address.getKey()) == null) {
         return;
@@ -137,9 +140,15 @@ public final class Subscriptions {
 
   /**
    * Triggers the subscription's event and runs the resulting steps. If its element is terminated
-   * but not yet removed, closes the subscription instead and returns false.
+   * but not yet removed, closes the subscription instead and returns false. If the instance has
+   * deferred steps, which precede the message, takes those instead and returns false.
    */
   boolean applyMessage(Instance instance, long subscriptionKey, DeliveredMessage message) {
+    if (execution.getInterpreter().hasDeferredSteps(instance)) {
+      execution.getInterpreter().resumeAgenda(instance);
+      execution.runSteps();
+      return false;
+    }
     Subscription subscription = requireNonNull(instance.findSubscription(subscriptionKey));
     Element owner = requireNonNull(instance.findElement(subscription.getElementKey()));
     boolean isLive = owner.isLive();

@@ -60,7 +60,7 @@ final class InstanceCommands {
     Element root = instance.getRoot();
     root.getVariables().setLocal(Records.splitVariables(command.getVariables()));
     execution.runUntilIdle();
-    if (command.getStoreResult() && root.isRemoved()) {
+    if (command.getStoreResult() && !root.isLive()) {
       return requireNonNull(execution.getLifecycle().findResult(root.getKey()));
     }
     return Response.newBuilder()

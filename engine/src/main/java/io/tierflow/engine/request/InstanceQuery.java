@@ -39,8 +39,11 @@ final class InstanceQuery {
 
   /** A called instance is listed as an element, and its own elements are not. */
   private void addChildren(InstanceView.Builder view, Element scope) {
-    Element child = scope.findFirstChild();
-    while (child != null && view.getActiveElementsCount() < MAX_ELEMENT_COUNT) {
+    for (Element child :
+        scope.listLiveChildren(MAX_ELEMENT_COUNT - view.getActiveElementsCount())) {
+      if (view.getActiveElementsCount() == MAX_ELEMENT_COUNT) {
+        return;
+      }
       child.indexKey();
       view.addActiveElementsBuilder()
           .setElementInstanceKey(child.getKey())
@@ -56,7 +59,6 @@ final class InstanceQuery {
       if (!child.isProcess()) {
         addChildren(view, child);
       }
-      child = child.findNextSibling();
     }
   }
 

@@ -4,7 +4,9 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.ElementDetailsOrBuilder;
 import io.tierflow.engine.schema.ElementRef;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An element instance: a token or a scope in the tree of an {@link Instance}. */
@@ -124,24 +126,17 @@ public final class Element {
     return isRemoved;
   }
 
-  public boolean isTerminating() {
-    return stored.state == ElementState.TERMINATING;
-  }
-
   /**
-   * Returns false once this element or an ancestor is terminated. Removing a large subtree takes
+   * Returns false once this element or an ancestor has ended. Removing a large subtree takes
    * several transactions, during which its elements must not react to anything.
    */
   public boolean isLive() {
-    for (Element scope = this;
-        !scope.isRemoved && !scope.isTerminating();
-        scope = scope.getParent()) {
+    Element scope = this;
+    while (!scope.hasEnded()) {
       if (scope.isRoot()) {
         return true;
       }
-      if (scope.stored.generation < scope.getParent().stored.childGeneration) {
-        return false;
-      }
+      scope = scope.getParent();
     }
     return false;
   }
@@ -151,24 +146,60 @@ public final class Element {
     stored.childGeneration++;
   }
 
-  /** Returns the first child if it is terminated with this element or on its own, or else null. */
-  public @Nullable Element findTerminatedChild() {
-    Element child = isTerminating() || stored.childGeneration > 0 ? findFirstChild() : null;
-    return child != null && (isTerminating() || child.stored.generation < stored.childGeneration)
-        ? child
-        : null;
+  /**
+   * Ends an element whose descendants are still stored. It becomes its parent's first child, so
+   * that the ended children of a scope always precede the live ones.
+   */
+  public void markEnded() {
+    stored.state = ElementState.ENDED;
+    if (stored.previousKey != 0) {
+      getParent().linkChildren(stored.previousKey, stored.nextKey);
+      getParent().linkChildren(getKey(), getParent().stored.firstChildKey);
+      getParent().linkChildren(0, getKey());
+    }
   }
 
-  public boolean hasChildren() {
-    return stored.firstChildKey != 0;
+  public boolean hasLiveChildren() {
+    return findLastLiveChild() != null;
   }
 
+  /** Returns the first child, which may have ended. */
   public @Nullable Element findFirstChild() {
-    return hasChildren() ? instance.getElement(stored.firstChildKey) : null;
+    return findLinked(stored.firstChildKey);
   }
 
-  public @Nullable Element findNextSibling() {
-    return stored.nextKey == 0 ? null : instance.getElement(stored.nextKey);
+  public @Nullable Element findLastLiveChild() {
+    return findLiveBackwards(stored.lastChildKey);
+  }
+
+  public @Nullable Element findPreviousLiveSibling() {
+    return findLiveBackwards(stored.previousKey);
+  }
+
+  /**
+   * Returns up to {@code maxCount} live children in the order of their creation: the oldest, or the
+   * newest while ended ones precede them.
+   */
+  public List<Element> listLiveChildren(int maxCount) {
+    List<Element> children = new ArrayList<>();
+    Element first = findFirstChild();
+    boolean isForward = first != null && !first.hasEnded();
+    Element child = isForward ? first : findLastLiveChild();
+    while (child != null && children.size() < maxCount) {
+      if (!child.hasEnded()) {
+        children.add(child);
+      }
+      child.prefetchFollowingElements();
+      child = isForward ? findLinked(child.stored.nextKey) : child.findPreviousLiveSibling();
+    }
+    return isForward ? children : children.reversed();
+  }
+
+  /** Prepares a traversal of this element's following siblings and their descendants. */
+  public void prefetchFollowingElements() {
+    if (stored.nextKey != 0) {
+      instance.prefetchElements(stored.nextKey, stored.subscriptionKeys.length > 0);
+    }
   }
 
   /** Appends an activating child for {@code node}. */
@@ -233,6 +264,26 @@ public final class Element {
       stored.details = RecordSection.copyFrom(edited.build().toByteString());
     }
     stored.encode(writer);
+  }
+
+  /** Returns whether this element has left its parent, whatever became of that. */
+  private boolean hasEnded() {
+    return isRemoved
+        || stored.state == ElementState.ENDED
+        || stored.state == ElementState.TERMINATING
+        || (!isRoot() && stored.generation < getParent().stored.childGeneration);
+  }
+
+  private @Nullable Element findLinked(long key) {
+    return key == 0 ? null : instance.getElement(key);
+  }
+
+  private @Nullable Element findLiveBackwards(long startKey) {
+    Element element = findLinked(startKey);
+    while (element != null && element.stored.state == ElementState.TERMINATING) {
+      element = findLinked(element.stored.previousKey);
+    }
+    return element == null || element.hasEnded() ? null : element;
   }
 
   private void linkChildren(long previousKey, long nextKey) {

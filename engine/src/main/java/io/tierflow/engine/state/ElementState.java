@@ -9,6 +9,8 @@ public enum ElementState {
   COMPLETING,
   /** The choice of outgoing flows is outstanding. */
   LEAVING,
-  /** The element is removed once it has no children. */
-  TERMINATING
+  /** As {@link #ENDED}, but anywhere among its siblings. Only version 0.1.0 wrote it. */
+  TERMINATING,
+  /** The element has completed or was terminated, and is removed after its descendants. */
+  ENDED
 }

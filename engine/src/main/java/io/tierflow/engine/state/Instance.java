@@ -25,6 +25,7 @@ public final class Instance {
   private static final int MAX_INLINE_ELEMENTS = 16;
   private static final int MAX_INLINE_SUBSCRIPTIONS = 8;
   private static final int SPARE_BYTES = 96;
+  private static final int PREFETCH_KEY_COUNT = 128;
 
   private final WorkflowState state;
   private final long key;
@@ -38,6 +39,9 @@ public final class Instance {
   private int usedBlockKeyCount;
 
   private boolean hasEnded;
+
+  /** The aligned block of keys that was prefetched last. */
+  private long prefetchedBlockStart;
 
   Instance(
       WorkflowState state, long key, RecordSection stored, @Nullable Mailbox embeddingMailbox) {
@@ -166,6 +170,25 @@ public final class Instance {
   Element getElement(long elementKey) {
     return requireNonNull(
         findElement(elementKey), () -> "Instance " + key + " lacks element " + elementKey);
+  }
+
+  /**
+   * Makes the next miss load the elements, and optionally the subscriptions, whose keys are near
+   * {@code elementKey}. Elements that were created together have such keys, and following their
+   * links would otherwise cost one round of reads each.
+   */
+  void prefetchElements(long elementKey, boolean includesSubscriptions) {
+    long blockStart = elementKey & -PREFETCH_KEY_COUNT;
+    if (blockStart == prefetchedBlockStart || getElementCount() <= MAX_INLINE_ELEMENTS) {
+      return;
+    }
+    prefetchedBlockStart = blockStart;
+    for (long nearKey = blockStart; nearKey < blockStart + PREFETCH_KEY_COUNT; nearKey++) {
+      state.getTransaction().prefetchKey(RecordKind.ELEMENT.createKey(nearKey));
+      if (includesSubscriptions) {
+        state.getTransaction().prefetchKey(RecordKind.SUBSCRIPTION.createKey(nearKey));
+      }
+    }
   }
 
   long generateElementKey(FlowNode node) {

@@ -39,7 +39,8 @@ public final class LoopCollection {
     return getItem(readChunk(index), index);
   }
 
-  public List<byte[]> readAll() {
+  /** Returns all items as a JSON array. */
+  public byte[] readJson() {
     forEachChunkKey(state.getTransaction()::prefetchKey);
     List<byte[]> items = new ArrayList<>(itemCount);
     while (items.size() < itemCount) {
@@ -49,7 +50,7 @@ public final class LoopCollection {
         items.add(getItem(chunk, items.size()));
       }
     }
-    return items;
+    return JsonDocuments.joinArray(items);
   }
 
   public void writeItem(int index, byte[] item) {

@@ -27,6 +27,7 @@ public enum RecordKind {
   USER_TASK(0x18),
   RESULT(0x19),
   START_TIMERS(0x1A),
+  AGENDA_PAGE(0x1E),
   // The indexes, in ascending order of the probability that a slot has an entry. See SlotProbe.
   THROWN_SIGNAL(0x20),
   BACKLOG(0x21),

@@ -23,7 +23,7 @@ final class StoredElement {
 
   boolean hasColdVariables;
 
-  /** Children form a doubly linked list in the order of their creation. */
+  /** Children form a doubly linked list: the ended ones, then the others in order of creation. */
   long parentKey;
 
   long previousKey;

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.Transaction;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A variable is stored in the element's record, unless its value is large, which gets a record
  * of its own, or no expression reads it. The latter kind moves to the scope's cold record once it
  * exceeds a small write buffer, so that a payload which each message replaces costs no cold write.
+ *
+ * <p>The output collection of a multi-instance body is a read-only variable of that body. A write
+ * to it ends there, so that an instance which returns its stale copy loses no sibling's output.
  */
 public final class VariableScope implements VariableLookup {
   private static final int MAX_INLINE_VALUE_BYTES = 1_024;
@@ -68,6 +72,9 @@ public final class VariableScope implements VariableLookup {
   }
 
   public byte @Nullable [] findLocal(String name) {
+    if (name.equals(findOutputCollectionName())) {
+      return new LoopCollection(element, RecordKind.LOOP_OUTPUT).readJson();
+    }
     byte[] value = values.get(name);
     if (value == null) {
       return mayBeCold(name) ? getColdValues().get(name) : null;
@@ -80,6 +87,9 @@ public final class VariableScope implements VariableLookup {
   }
 
   public void setLocal(String name, byte[] value) {
+    if (name.equals(findOutputCollectionName())) {
+      return;
+    }
     state.getBudget().chargeBytes(value.length);
     byte[] previous = values.put(name, value);
     if (previous != null && previous.length == 0) {
@@ -184,6 +194,10 @@ public final class VariableScope implements VariableLookup {
       }
     });
     names.addAll(getColdValues().keySet());
+    String outputCollectionName = findOutputCollectionName();
+    if (outputCollectionName != null) {
+      names.add(outputCollectionName);
+    }
   }
 
   private List<JsonVariable> collectVariables(Set<String> names) {
@@ -214,7 +228,16 @@ public final class VariableScope implements VariableLookup {
   }
 
   private boolean definesVariable(String name) {
-    return values.containsKey(name) || (mayBeCold(name) && getColdValues().containsKey(name));
+    return values.containsKey(name)
+        || name.equals(findOutputCollectionName())
+        || (mayBeCold(name) && getColdValues().containsKey(name));
+  }
+
+  /** The variable exists once the body has evaluated its input collection. */
+  private @Nullable String findOutputCollectionName() {
+    return element.getNode() instanceof MultiInstanceBody body && element.getDetails().hasLoop()
+        ? body.getLoop().outputCollection()
+        : null;
   }
 
   private boolean mayBeCold(String name) {

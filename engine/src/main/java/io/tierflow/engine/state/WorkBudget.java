@@ -5,20 +5,30 @@ package io.tierflow.engine.state;
  * in a task of the due-time index.
  */
 public final class WorkBudget {
-  /** No delivery starts beyond this limit, so that an ordinary one finishes without yielding. */
-  private static final int DELIVERY_LIMIT = 750;
-
-  private static final int STEP_LIMIT = 1_500;
+  /** The limit of a transaction on a node. */
+  public static final int DEFAULT_LIMIT = 1_500;
 
   /** A read may miss the cache, and each miss repeats the transaction's earlier work. */
   private static final int READ_COST = 16;
 
   private static final int BYTES_PER_STEP = 4_096;
 
+  private final int limit;
   private long spent;
+  private boolean hasStepped;
+
+  /** However low {@code limit} is, a transaction can take one step, so that all work advances. */
+  public WorkBudget(int limit) {
+    this.limit = limit;
+  }
+
+  public long getSpentWork() {
+    return spent;
+  }
 
   public void chargeStep() {
     spent++;
+    hasStepped = true;
   }
 
   public void chargeRead() {
@@ -29,11 +39,12 @@ public final class WorkBudget {
     spent += byteCount / BYTES_PER_STEP;
   }
 
+  /** No delivery starts in the second half, so that an ordinary one finishes without yielding. */
   public boolean allowsDelivery() {
-    return spent < DELIVERY_LIMIT;
+    return spent < (hasStepped ? limit : Math.max(limit, DEFAULT_LIMIT)) / 2;
   }
 
   public boolean allowsStep() {
-    return spent < STEP_LIMIT;
+    return spent < limit || !hasStepped;
   }
 }

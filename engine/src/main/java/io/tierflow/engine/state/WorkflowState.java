@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowState {
   private final Transaction transaction;
   private final Definitions definitions;
-  private final WorkBudget budget = new WorkBudget();
+  private final WorkBudget budget;
   private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>();
   private final Map<Long, Instance> instances = new LinkedHashMap<>();
 
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
+    this.budget = new WorkBudget(transaction.getWorkLimit().orElse(WorkBudget.DEFAULT_LIMIT));
     this.definitions = new Definitions(transaction, cache);
   }
 

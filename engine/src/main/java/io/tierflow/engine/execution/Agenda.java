@@ -1,0 +1,159 @@
+package io.tierflow.engine.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.schema.AgendaPage;
+import io.tierflow.engine.schema.AgendaRecord;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.RecordKind;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The FIFO queue of one instance's elements that have a step to take. An element is in it at most
+ * once. What a transaction leaves is stored in pages, and a later transaction continues with the
+ * same entry, so the order of steps does not depend on the work budget.
+ */
+final class Agenda {
+  /**
+   * The work after which a queue that has never been empty counts as an endless loop. From then on
+   * it runs once per tick, and no longer delays the instance's timers and messages.
+   */
+  private static final long ENDLESS_LOOP_WORK = 300_000;
+
+  private static final int MAX_PAGE_KEY_COUNT = 256;
+
+  private final Execution execution;
+  private final Instance instance;
+  private final InstanceAttributes.Builder attributes;
+
+  /** The entries that follow the stored ones. */
+  private final SequencedSet<Element> appended = new LinkedHashSet<>();
+
+  private @Nullable AgendaPage firstPage;
+
+  Agenda(Execution execution, Instance instance) {
+    this.execution = execution;
+    this.instance = instance;
+    this.attributes = instance.getAttributes();
+  }
+
+  /** Returns whether {@code instance} has stored entries, other than those of an endless loop. */
+  static boolean hasStoredSteps(Instance instance) {
+    AgendaRecord record = instance.getAttributes().getAgenda();
+    return record.getFirstPage() < record.getEndPage() && !isEndless(record);
+  }
+
+  /** Returns whether entries remain, other than those of an endless loop. */
+  boolean hasSteps() {
+    return !isEmpty() && !isEndless(attributes.getAgenda());
+  }
+
+  boolean isEmpty() {
+    return appended.isEmpty() && !hasPages();
+  }
+
+  void addElement(Element element) {
+    if (!hasPages() || !element.getDetails().getInAgendaPage()) {
+      appended.add(element);
+    }
+  }
+
+  /** Removes the first entry. Returns its element, or null if that is no longer stored. */
+  @Nullable Element removeFirst() {
+    if (!hasPages()) {
+      return appended.removeFirst();
+    }
+    AgendaRecord.Builder record = attributes.getAgendaBuilder();
+    AgendaPage page = firstPage == null ? readFirstPage() : firstPage;
+    long elementKey = page.getElementKeys(record.getFirstOffset());
+    record.setFirstOffset(record.getFirstOffset() + 1);
+    firstPage = page;
+    if (record.getFirstOffset() == page.getElementKeysCount()) {
+      execution.getTransaction().delete(createPageKey(record.getFirstPage()));
+      record.setFirstPage(record.getFirstPage() + 1).clearFirstOffset();
+      firstPage = null;
+    }
+    Element element = instance.findElement(elementKey);
+    if (element != null) {
+      element.editDetails().clearInAgendaPage();
+    }
+    return element;
+  }
+
+  /** Removes all entries of an instance that has ended, in constant time. */
+  void clearEntries() {
+    appended.clear();
+    if (hasPages()) {
+      AgendaRecord.Builder record = attributes.getAgendaBuilder();
+      execution
+          .getTransaction()
+          .deleteRange(createPageKey(record.getFirstPage()), createPageKey(record.getEndPage()));
+      record.setFirstPage(record.getEndPage());
+    }
+  }
+
+  /** Stores the remaining entries, with exactly one task that continues them. */
+  void saveEntries() {
+    DueTasks dueTasks = execution.getDueTasks();
+    if (attributes.hasAgenda()) {
+      dueTasks.cancelAgendaTask(instance, attributes.getAgenda().getTaskDueMillis());
+    }
+    if (isEmpty()) {
+      attributes.clearAgenda();
+      return;
+    }
+    AgendaRecord.Builder record = attributes.getAgendaBuilder();
+    List<Element> elements = List.copyOf(appended);
+    for (int start = 0; start < elements.size(); start += MAX_PAGE_KEY_COUNT) {
+      appendPage(elements.subList(start, Math.min(elements.size(), start + MAX_PAGE_KEY_COUNT)));
+    }
+    record
+        .setSpentWork(record.getSpentWork() + execution.getState().getBudget().getSpentWork())
+        .setTaskDueMillis(execution.getTimeMillis());
+    dueTasks.scheduleAgendaTask(instance, !isEndless(record.build()));
+  }
+
+  private static boolean isEndless(AgendaRecord record) {
+    return record.getSpentWork() >= ENDLESS_LOOP_WORK;
+  }
+
+  private boolean hasPages() {
+    return attributes.hasAgenda()
+        && attributes.getAgendaOrBuilder().getFirstPage()
+            < attributes.getAgendaOrBuilder().getEndPage();
+  }
+
+  private AgendaPage readFirstPage() {
+    AgendaRecord record = attributes.getAgenda();
+    ByteString key = createPageKey(record.getFirstPage());
+    AgendaPage page = requireNonNull(execution.getState().readRecord(key, AgendaPage.parser()));
+    page.getElementKeysList().stream()
+        .skip(record.getFirstOffset())
+        .map(RecordKind.ELEMENT::createKey)
+        .forEach(execution.getTransaction()::prefetchKey);
+    return page;
+  }
+
+  private void appendPage(List<Element> elements) {
+    AgendaPage.Builder page = AgendaPage.newBuilder();
+    for (Element element : elements) {
+      element.editDetails().setInAgendaPage(true);
+      page.addElementKeys(element.getKey());
+    }
+    AgendaRecord.Builder record = attributes.getAgendaBuilder();
+    execution.getTransaction().put(createPageKey(record.getEndPage()), page.build().toByteString());
+    record.setEndPage(record.getEndPage() + 1);
+  }
+
+  private ByteString createPageKey(long pageNumber) {
+    KeyBuilder key = execution.getState().startKey(RecordKind.AGENDA_PAGE);
+    return key.addLong(instance.getKey()).addLong(pageNumber).build();
+  }
+}
