@@ -120,6 +120,11 @@ public final class BpmnCompiler {
           processes.add(ProcessCompiler.compileProcess(child, tables.findTable(child)));
         }
       }
+      if (validating) {
+        for (ExecutableProcess process : processes) {
+          StartEventNames.checkNames(process);
+        }
+      }
       return List.copyOf(processes);
     } catch (ModelException e) {
       throw new InvalidModelException(resourceName, requireNonNull(e.getMessage()));

@@ -7,6 +7,7 @@ import io.tierflow.node.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -36,6 +37,11 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // The JVM decodes all invalid bytes to one character, so distinct keys would become equal.
+    if (Arrays.stream(arguments).anyMatch(argument -> argument.contains("\uFFFD"))) {
+      System.err.println("Error: An argument is not valid UTF-8, or contains U+FFFD");
+      System.exit(CommandLine.ExitCode.USAGE);
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -5,6 +5,9 @@ public final class Limits {
   /** The largest variable document or deployment in one request. */
   public static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
+  /** The longest name, correlation key, message id or job type, in UTF-8. */
+  public static final int MAX_NAME_BYTES = 1024;
+
   /** The most that one transaction may write. A larger one fails and leaves no mutation. */
   public static final int MAX_TRANSACTION_BYTES = 24 << 20;
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.UnicodeText;
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Ref;
@@ -103,10 +103,11 @@ public final class Expression {
   public String evaluateCorrelationKey(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
     String key = evaluateScalarText("a string or a number", lookup, nowMillis);
-    // A char takes at most three bytes in UTF-8.
-    if (key.length() > MAX_CORRELATION_KEY_BYTES / 3
-        && key.getBytes(StandardCharsets.UTF_8).length > MAX_CORRELATION_KEY_BYTES) {
-      throw createFailure("gives a key longer than " + MAX_CORRELATION_KEY_BYTES + " bytes");
+    if (!UnicodeText.isWellFormed(key)) {
+      throw createFailure("gives text that " + UnicodeText.ILL_FORMED);
+    }
+    if (UnicodeText.exceedsUtf8Length(key, MAX_CORRELATION_KEY_BYTES)) {
+      throw createFailure("gives text longer than " + MAX_CORRELATION_KEY_BYTES + " bytes");
     }
     return key;
   }

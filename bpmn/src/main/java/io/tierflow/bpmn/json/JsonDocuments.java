@@ -64,7 +64,11 @@ public final class JsonDocuments {
     return removeRepeatedNames(variables);
   }
 
-  /** Accepts exactly the documents that {@link #splitObject} accepts, without copying values. */
+  /**
+   * Checks a variable document without copying values. It accepts what {@link #splitObject}
+   * accepts, unless a variable's name has an unpaired surrogate. A value may have one, as an
+   * escape.
+   */
   public static void validateObject(byte[] document) throws InvalidJsonException {
     if (!FlatObjectScanner.scanObject(document, null)) {
       readObject(document, null);
@@ -144,11 +148,24 @@ public final class JsonDocuments {
     }
   }
 
-  /** Returns {@code text} as a JSON string. */
+  /** Returns {@code text} as a JSON string, with an escape for each unpaired surrogate. */
   public static byte[] encodeString(String text) {
     StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
     JsonStringEncoder.getInstance().quoteAsString(text, quoted);
-    return quoted.append('"').toString().getBytes(UTF_8);
+    quoted.append('"');
+    return (UnicodeText.isWellFormed(text) ? quoted.toString() : escapeSurrogates(quoted))
+        .getBytes(UTF_8);
+  }
+
+  private static String escapeSurrogates(CharSequence json) {
+    StringBuilder escaped = new StringBuilder();
+    json.chars()
+        .forEach(unit ->
+            escaped.append(
+                Character.isSurrogate((char) unit)
+                    ? "\\u" + Integer.toHexString(unit)
+                    : Character.toString(unit)));
+    return escaped.toString();
   }
 
   /** Returns {@code number} as a JSON number. */
@@ -212,6 +229,9 @@ public final class JsonDocuments {
       }
       parser.nextToken();
       if (variables == null) {
+        if (!UnicodeText.isWellFormed(name)) {
+          throw new InvalidJsonException("A variable name " + UnicodeText.ILL_FORMED);
+        }
         parser.skipChildren();
       } else {
         variables.add(new JsonVariable(name, sliceValue(parser, document)));

@@ -1,6 +1,7 @@
 package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.RecordKind;
@@ -46,7 +47,7 @@ public final class Incidents {
             .setElementInstanceKey(element.getKey())
             .setJobKey(element.getDetails().hasJob() ? element.getKey() : 0)
             .setErrorType(type.name())
-            .setErrorMessage(text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH)))
+            .setErrorMessage(UnicodeText.truncateText(text, MAX_MESSAGE_LENGTH))
             .setCreationTimeMillis(execution.getTimeMillis());
     IncidentRecord record =
         IncidentRecord.newBuilder()

@@ -1,6 +1,8 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.json.UnicodeText;
+import io.tierflow.protocol.Limits;
 
 /** A step cannot proceed with the current variables or definitions, and raises an incident. */
 public final class StepFailure extends Exception {
@@ -34,16 +36,21 @@ public final class StepFailure extends Exception {
     }
   }
 
-  /** Evaluates a job type, message name, correlation key or similar, which has a length limit. */
+  /** Evaluates a job type, message name or similar, which must be one that a client can send. */
   public static String evaluateName(String description, Evaluation<String> evaluation)
       throws StepFailure {
-    int maxLength = 32_768;
     String name = evaluateOrFail(evaluation);
-    if (name.length() > maxLength) {
+    if (!UnicodeText.isWellFormed(name)) {
       throw new StepFailure(
           ErrorType.EXTRACT_VALUE_ERROR,
-          "Expected the %s to have at most %d characters, but it has %d"
-              .formatted(description, maxLength, name.length()));
+          "Expected the %s to be Unicode text, but it %s"
+              .formatted(description, UnicodeText.ILL_FORMED));
+    }
+    if (UnicodeText.exceedsUtf8Length(name, Limits.MAX_NAME_BYTES)) {
+      throw new StepFailure(
+          ErrorType.EXTRACT_VALUE_ERROR,
+          "Expected the %s to have at most %d bytes, but it is longer"
+              .formatted(description, Limits.MAX_NAME_BYTES));
     }
     return name;
   }

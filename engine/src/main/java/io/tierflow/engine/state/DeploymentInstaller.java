@@ -3,6 +3,7 @@ package io.tierflow.engine.state;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.engine.Transaction;
@@ -100,12 +101,16 @@ public final class DeploymentInstaller {
             .build();
     switch (event.getDefinition()) {
       case EventDefinition.Message message -> {
-        String name = message.name().evaluateString(VariableLookup.EMPTY, nowMillis);
+        String name =
+            UnicodeText.replaceUnpairedSurrogates(
+                message.name().evaluateString(VariableLookup.EMPTY, nowMillis));
         latest.addStartMessageNames(name);
         replaceSubscription(RecordKind.MESSAGE_START, name, processId, subscription);
       }
       case EventDefinition.Signal signal -> {
-        String name = signal.name().evaluateString(VariableLookup.EMPTY, nowMillis);
+        String name =
+            UnicodeText.replaceUnpairedSurrogates(
+                signal.name().evaluateString(VariableLookup.EMPTY, nowMillis));
         latest.addStartSignalNames(name);
         replaceSubscription(RecordKind.SIGNAL_START, name, processId, subscription);
       }

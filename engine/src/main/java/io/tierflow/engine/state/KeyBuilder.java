@@ -1,8 +1,7 @@
 package io.tierflow.engine.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.runtime.KeyRange;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -32,8 +31,9 @@ public final class KeyBuilder {
     return this;
   }
 
+  /** Throws IllegalArgumentException for ill-formed text, which would alias another key. */
   public KeyBuilder addString(String text) {
-    return addBytes(text.getBytes(UTF_8));
+    return addBytes(UnicodeText.encodeUtf8(text));
   }
 
   /** Adds a short value with its length, and a long one as its SHA-256 digest. */

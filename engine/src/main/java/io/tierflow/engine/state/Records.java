@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.engine.Transaction;
 import java.util.Collection;
 import java.util.List;
@@ -38,13 +39,28 @@ public final class Records {
     return bytes == null ? null : parseRecord(parser, bytes);
   }
 
-  /** Splits a variable document that the gateway has validated. */
+  /**
+   * Splits a variable document that the gateway has validated. The first release accepted names
+   * with unpaired surrogates, which its buffered messages may still have.
+   */
   public static List<JsonVariable> splitVariables(ByteString document) {
     try {
-      return document.isEmpty() ? List.of() : JsonDocuments.splitObject(document.toByteArray());
+      if (document.isEmpty()) {
+        return List.of();
+      }
+      List<JsonVariable> variables = JsonDocuments.splitObject(document.toByteArray());
+      variables.replaceAll(Records::repairName);
+      return variables;
     } catch (InvalidJsonException e) {
       throw new IllegalArgumentException("The variable document is not a JSON object", e);
     }
+  }
+
+  private static JsonVariable repairName(JsonVariable variable) {
+    return UnicodeText.isWellFormed(variable.name())
+        ? variable
+        : new JsonVariable(
+            UnicodeText.replaceUnpairedSurrogates(variable.name()), variable.value());
   }
 
   public static ByteString joinVariables(Collection<JsonVariable> variables) {

@@ -14,6 +14,10 @@ public record CallOptions(long timeoutMillis, @Nullable String idempotencyKey) {
   public CallOptions {
     if (idempotencyKey != null) {
       Checks.requireName(IDEMPOTENCY_KEY, idempotencyKey);
+      // gRPC decodes all other bytes of a header to one character, so distinct keys would be equal.
+      Checks.requireCondition(
+          idempotencyKey.chars().allMatch(unit -> unit >= ' ' && unit <= '~'),
+          IDEMPOTENCY_KEY + " must consist of printable ASCII characters");
     }
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
@@ -14,8 +15,6 @@ import java.util.List;
 public final class Checks {
   /** The one tenant. */
   public static final String DEFAULT_TENANT = "<default>";
-
-  static final int MAX_NAME_BYTES = 1024;
 
   /** Longer durations are shortened to this, so that adding one to a time cannot overflow. */
   private static final long MAX_DURATION_MILLIS = Duration.ofDays(365_000).toMillis();
@@ -53,9 +52,9 @@ public final class Checks {
   }
 
   static String checkLength(String field, String value) {
-    // A char takes at most three bytes in UTF-8.
-    if (value.length() > MAX_NAME_BYTES / 3 && value.getBytes(UTF_8).length > MAX_NAME_BYTES) {
-      throw new InvalidRequestException(field + " is longer than " + MAX_NAME_BYTES + " bytes");
+    if (UnicodeText.exceedsUtf8Length(value, Limits.MAX_NAME_BYTES)) {
+      throw new InvalidRequestException(
+          field + " is longer than " + Limits.MAX_NAME_BYTES + " bytes");
     }
     return value;
   }

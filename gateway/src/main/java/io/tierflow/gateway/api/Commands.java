@@ -14,6 +14,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRe
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobTimeoutRequest;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.BroadcastSignal;
@@ -244,7 +245,7 @@ public final class Commands {
   }
 
   private static String truncateMessage(String message) {
-    return message.substring(0, Math.min(message.length(), MAX_ERROR_MESSAGE_CHARS));
+    return UnicodeText.truncateText(message, MAX_ERROR_MESSAGE_CHARS);
   }
 
   private static Request addressRequest(Request.Builder request) {

@@ -92,8 +92,12 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
   }
 
   @Override
-  public void onMessage(MessageBatch messages) {
+  public void onMessage(@Nullable MessageBatch messages) {
     isReading = false;
+    if (messages == null) {
+      endStream(Status.INVALID_ARGUMENT.withDescription(RequestParsing.MALFORMED));
+      return;
+    }
     if (messages.getMessagesCount() > MAX_BATCH_MESSAGES) {
       endStream(
           Status.INVALID_ARGUMENT.withDescription(

@@ -75,7 +75,7 @@ public final class GatewayService {
         GatewayGrpc.getDeployResourceMethod(),
         (request, options, call) ->
             deployResources(request, options, call, Responses::describeDeployment));
-    return service.build();
+    return RequestParsing.parseMalformedToNull(service.build());
   }
 
   private void addJobMethods() {

@@ -19,7 +19,7 @@ abstract class SingleRequestListener<Q, R> extends ServerCall.Listener<Q> {
   abstract void handleRequest(Q request);
 
   @Override
-  public final void onMessage(Q message) {
+  public final void onMessage(@Nullable Q message) {
     request = message;
   }
 
@@ -30,7 +30,7 @@ abstract class SingleRequestListener<Q, R> extends ServerCall.Listener<Q> {
     request = null;
     try {
       if (received == null) {
-        throw new InvalidRequestException("The call has no request");
+        throw new InvalidRequestException(RequestParsing.MALFORMED);
       }
       handleRequest(received);
     } catch (InvalidRequestException e) {

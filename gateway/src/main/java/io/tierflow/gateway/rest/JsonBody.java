@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.InvalidRequestException;
 import java.io.IOException;
@@ -74,6 +75,11 @@ final class JsonBody {
 
   /** Also accepts a number, as correlation keys and entity keys may be written as one. */
   String takeString(String name) {
+    return checkWellFormed(name, takeDisplayText(name));
+  }
+
+  /** Returns a string that identifies nothing, and may therefore have an unpaired surrogate. */
+  String takeDisplayText(String name) {
     JsonNode value = takeNode(name);
     requireType(
         name, value.isMissingNode() || value.isTextual() || value.isIntegralNumber(), "a string");
@@ -110,7 +116,7 @@ final class JsonBody {
         value.isMissingNode()
             || (value.isArray() && value.valueStream().allMatch(JsonNode::isTextual)),
         "an array of strings");
-    return value.valueStream().map(JsonNode::asText).toList();
+    return value.valueStream().map(item -> checkWellFormed(name, item.asText())).toList();
   }
 
   /** Refuses the request if it sets a field that nothing has read. */
@@ -120,6 +126,13 @@ final class JsonBody {
             EMPTY_VALUES.contains(new String(value, UTF_8).replaceAll("\\s", "")),
             "The field " + prefix + name + " is not supported"));
     children.forEach(JsonBody::rejectUnreadFields);
+  }
+
+  private String checkWellFormed(String name, String text) {
+    if (!UnicodeText.isWellFormed(text)) {
+      throw new InvalidRequestException(prefix + name + " " + UnicodeText.ILL_FORMED);
+    }
+    return text;
   }
 
   private JsonNode takeNode(String name) {

@@ -93,7 +93,7 @@ final class RestParsers {
         FailJobRequest.newBuilder()
             .setJobKey(jobKey)
             .setRetries(body.takeInt("retries"))
-            .setErrorMessage(body.takeString("errorMessage"))
+            .setErrorMessage(body.takeDisplayText("errorMessage"))
             .setRetryBackOff(body.takeLong("retryBackOff"))
             .setVariables(body.takeJson(VARIABLES))
             .build());
@@ -104,7 +104,7 @@ final class RestParsers {
         ThrowErrorRequest.newBuilder()
             .setJobKey(jobKey)
             .setErrorCode(body.takeString("errorCode"))
-            .setErrorMessage(body.takeString("errorMessage"))
+            .setErrorMessage(body.takeDisplayText("errorMessage"))
             .setVariables(body.takeJson(VARIABLES))
             .build());
   }

@@ -1,0 +1,33 @@
+package io.tierflow.bpmn;
+
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.StartEvent;
+import io.tierflow.bpmn.xml.ModelException;
+
+/** Checks the names of message and signal start events, which deployment evaluates. */
+final class StartEventNames {
+  private StartEventNames() {}
+
+  /** Refuses a name that no client can send. The first release accepted such names. */
+  static void checkNames(ExecutableProcess process) throws ModelException {
+    for (StartEvent event : process.getStartEvents()) {
+      switch (event.getDefinition()) {
+        case EventDefinition.Message message -> checkName(event, message.name());
+        case EventDefinition.Signal signal -> checkName(event, signal.name());
+        default -> {}
+      }
+    }
+  }
+
+  private static void checkName(StartEvent event, Expression name) throws ModelException {
+    try {
+      name.evaluateCorrelationKey(VariableLookup.EMPTY, 0);
+    } catch (EvaluationException e) {
+      throw new ModelException("the name of " + event + " is invalid: " + e.getMessage());
+    }
+  }
+}
