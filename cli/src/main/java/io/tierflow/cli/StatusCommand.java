@@ -3,6 +3,7 @@ package io.tierflow.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.node.admin.StatusDocument;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,6 +73,14 @@ final class StatusCommand implements Runnable {
         .path("operations")
         .forEach(
             operation -> output.printf("%nOperation: %s", operation.path("description").asText()));
+    for (JsonNode partition : status.path("partitions")) {
+      long offsetMillis = partition.path("timeOffsetMillis").asLong();
+      if (offsetMillis != 0) {
+        output.printf(
+            "%nNote: partition %s measures durations with a time offset of %s, after a clock error",
+            partition.path("id"), Duration.ofMillis(offsetMillis));
+      }
+    }
     status.path("problems").forEach(problem -> output.printf("%nProblem: %s", problem.asText()));
     output.println();
   }

@@ -43,14 +43,14 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
   @Override
   public byte[] transform(
       ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
-    if (!"io/tierflow/transport/NettyEventLoop".equals(name)) {
+    if (!"io/tierflow/transport/SystemClocks".equals(name)) {
       return null;
     }
     return ClassFile.of()
         .transformClass(
             ClassFile.of().parse(bytes),
             ClassTransform.transformingMethodBodies(
-                method -> method.methodName().equalsString("getWallClockMillis"),
+                method -> method.methodName().equalsString("getSystemMillis"),
                 (code, element) -> {
                   if (element instanceof ReturnInstruction) {
                     code.loadConstant(offsetMillis).ladd();

@@ -70,7 +70,8 @@ final class PurgeWatermark {
       return;
     }
     long watermarkMillis = Math.min(previousMinimumMillis, minimumMillis);
-    if (watermarkMillis > state.getHeader().getPurgeWatermarkMillis()) {
+    // It goes back after a clock error is corrected. A lower value only delays purges.
+    if (watermarkMillis != 0 && watermarkMillis != state.getHeader().getPurgeWatermarkMillis()) {
       state.editHeader().setPurgeWatermarkMillis(watermarkMillis);
     }
     previousMinimumMillis = minimumMillis;

@@ -40,12 +40,16 @@ public interface Engine {
   /** A leader or a slot owner changed, so unacknowledged slot commands should be resent now. */
   void onRoutingChanged();
 
+  /** {@link EngineHost#getTimeOffsetMillis} has changed for some slots. */
+  default void onTimeOffsetsChanged() {}
+
   /** The gateway on {@code nodeId} has probably failed. It gets no lease until its next demand. */
   default void suspendJobDemand(int nodeId) {}
 
   /**
    * Returns the minimum of the current time, the oldest unacknowledged subscription open and the
-   * match time of the oldest pending delivery in the owned slots, or 0 while any is unknown.
+   * match time of the oldest pending delivery in the owned slots, or 0 while any is unknown. It is
+   * a calendar time.
    */
   long getPurgeBoundMillis();
 

@@ -18,13 +18,18 @@ import java.util.function.Consumer;
 public interface EngineHost {
   long getTerm();
 
-  /** Partition time. It never decreases, across terms and slot moves. */
+  /** Returns the partition's calendar time. It goes back only when the offsets change. */
   long getTimeMillis();
+
+  /** A slot's time is the calendar time plus this. It never goes back, across terms and moves. */
+  default long getTimeOffsetMillis(int slot) {
+    return 0;
+  }
 
   /** For resend intervals and expiry of volatile state, which must not follow clock jumps. */
   long getMonotonicMillis();
 
-  /** Messages that expired before this time can no longer match a delayed subscription. */
+  /** Messages that expired before this calendar time can no longer match a delayed subscription. */
   long getPurgeWatermarkMillis();
 
   boolean ownsSlot(int slot);

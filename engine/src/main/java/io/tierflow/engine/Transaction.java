@@ -1,6 +1,7 @@
 package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.TimeOffset;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,27 @@ import org.jspecify.annotations.Nullable;
 public interface Transaction {
   int getSlot();
 
-  /** Partition time, constant within the transaction. */
+  /**
+   * Returns the slot's time, which measures durations. It is constant within the transaction and
+   * never goes back, but after a clock error it differs from the calendar and from other slots.
+   */
   long getTimeMillis();
 
   /** Returns the number of steps after which the engine yields, if the host chooses it. */
   default OptionalInt getWorkLimit() {
     return OptionalInt.empty();
+  }
+
+  /** Returns by how much {@link #getTimeMillis} is ahead of the calendar. */
+  default TimeOffset getTimeOffset() {
+    return TimeOffset.getDefaultInstance();
+  }
+
+  /**
+   * Returns the time for FEEL, dates and timestamps. It goes back if a clock error is corrected.
+   */
+  default long getCalendarMillis() {
+    return getTimeMillis() - getTimeOffset().getMillis();
   }
 
   /**

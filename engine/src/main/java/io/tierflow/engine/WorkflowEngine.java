@@ -6,6 +6,7 @@ import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.background.SignalBarrier;
+import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.background.SlotProbe;
 import io.tierflow.engine.element.Behaviors;
 import io.tierflow.engine.execution.EngineServices;
@@ -94,7 +95,10 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public void executeSlotCommand(ByteString payload, Transaction transaction) {
-    SlotCommand command = Records.parseRecord(SlotCommand.parser(), payload);
+    SlotCommand command =
+        SlotCommandTimes.shiftTimes(
+            Records.parseRecord(SlotCommand.parser(), payload),
+            transaction.getTimeOffset().getMillis());
     String mailboxKey = SlotCommands.getMailboxKey(command);
     if (mailboxKey.isEmpty() || tryLoadMailbox(transaction, mailboxKey)) {
       executeAction(transaction, execution -> new SlotCommands(execution).executeCommand(command));
@@ -156,6 +160,12 @@ public final class WorkflowEngine implements Engine {
   public void onRoutingChanged() {
     outboxes.forEach(Outbox::resendAll);
     services.signalBarrier().sendQueries();
+  }
+
+  @Override
+  public void onTimeOffsetsChanged() {
+    dueIndexes.forEach(DueIndex::onTimeOffsetsChanged);
+    outboxes.forEach(Outbox::recomputePurgeBound);
   }
 
   @Override

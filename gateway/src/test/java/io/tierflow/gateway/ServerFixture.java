@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
+import io.tierflow.runtime.WallClock;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
@@ -28,7 +29,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** A real server and core on loopback ports, in front of a fake cluster on the core's thread. */
-final class ServerFixture implements AutoCloseable, EventLoop, Network {
+final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop, Network {
+  private final WallClock wallClock = new WallClock(this);
   final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(1);
   final FakeCluster cluster = new FakeCluster(4, System::currentTimeMillis, this::sendToGateway);
   final LoopContext context =
@@ -135,8 +137,18 @@ final class ServerFixture implements AutoCloseable, EventLoop, Network {
   }
 
   @Override
-  public long getWallClockMillis() {
+  public long getSystemMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getSuspendedMillis() {
+    return 0;
+  }
+
+  @Override
+  public WallClock getWallClock() {
+    return wallClock;
   }
 
   @Override

@@ -210,6 +210,8 @@ public final class NodeCore implements Network.Listener {
             .setNodeId(context.nodeId())
             .setDiskNearlyFull(diskNearlyFull)
             .setWarmingUp(warmingUp)
+            .setWallClockMillis(context.loop().getWallClockMillis())
+            .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
             .setTraffic(trafficSource.get());
     StatusCollector.addStatuses(status, local.replicas(), local.engines());
     context.network().send(fromNodeId, Envelope.newBuilder().setNodeStatus(status).build());

@@ -80,7 +80,8 @@ final class StatusCollector {
           .addEnginesBuilder()
           .setPartitionId(engine.partitionId())
           .setTerm(engine.term())
-          .setSlotCount(engine.slotCount());
+          .setSlotCount(engine.slotCount())
+          .setTimeOffsetMillis(engine.timeOffsetMillis());
     }
   }
 

@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A running engine with its request intake, handoffs and reports, for one term. */
 final class ActivePartition {
@@ -42,6 +43,10 @@ final class ActivePartition {
   }
 
   void start() {
+    state.clock.setOffsetListener(() -> {
+      state.pipeline.requestHeaderWrite();
+      engine.onTimeOffsetsChanged();
+    });
     state.directory.getServingRanges().forEach(engine::onSlotsAcquired);
     onMetadataChanged();
     reportTrigger.requestRun();
@@ -59,7 +64,15 @@ final class ActivePartition {
         state.leader.getTerm(),
         state.directory.getServingSlotCount(),
         state.scheduler.getCommandCount(),
-        engine.estimateJobBacklog());
+        engine.estimateJobBacklog(),
+        findLargestTimeOffsetMillis());
+  }
+
+  private long findLargestTimeOffsetMillis() {
+    return state.directory.getServingRanges().stream()
+        .flatMapToInt(slots -> IntStream.range(slots.getStart(), slots.getEnd()))
+        .mapToLong(state.counters.timeOffsets::getOffsetMillis)
+        .reduce(0, (first, second) -> Math.abs(first) >= Math.abs(second) ? first : second);
   }
 
   void onMessage(int fromNodeId, Envelope envelope) {
@@ -153,7 +166,7 @@ final class ActivePartition {
       return;
     }
     long committedTimeMillis = state.pipeline.getProposedTimeMillis();
-    if (state.counters.timeMillis - committedTimeMillis >= IDLE_COMMIT_INTERVAL_MILLIS) {
+    if (Math.abs(state.counters.timeMillis - committedTimeMillis) >= IDLE_COMMIT_INTERVAL_MILLIS) {
       state.pipeline.requestHeaderWrite();
       committedTimeMillis = state.counters.timeMillis;
     }

@@ -144,6 +144,6 @@ final class CommitPipeline {
     long commitNanos = environment.context.loop().getMonotonicNanos() - proposalNanos;
     environment.congestion.recordCommit(commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
-    batchEffects.releaseEffects(environment, leader, counters.timeMillis);
+    batchEffects.releaseEffects(environment, leader, counters);
   }
 }

@@ -54,14 +54,16 @@ final class EffectBatch {
     return gatewayEffects.isEmpty() && slotCommands.isEmpty() && actions.isEmpty();
   }
 
-  void releaseEffects(PartitionEnvironment environment, LeaderHint leader, long timeMillis) {
+  void releaseEffects(
+      PartitionEnvironment environment, LeaderHint leader, PartitionCounters counters) {
     for (GatewayEffects effects : gatewayEffects) {
       effects
           .batch
           .setPartitionId(leader.getGroupId())
           .setGatewayIncarnation(effects.gateway.incarnation())
           .setLeader(leader)
-          .setPartitionTimeMillis(timeMillis);
+          .setPartitionTimeMillis(counters.timeMillis)
+          .addAllTimeOffsets(counters.timeOffsets.ranges());
       environment
           .context
           .network()

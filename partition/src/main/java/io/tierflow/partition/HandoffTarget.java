@@ -49,6 +49,7 @@ final class HandoffTarget {
                     : 0)
             .setFinished(isMoveClosed(chunk.getSlots(), attempt.getMoveEpoch()))
             .setDeploymentSequence(state.counters.deploymentSequence)
+            .setTimeMillis(state.counters.timeMillis)
             .setIsCongested(state.environment.congestion.isCongested())
             .build();
     Envelope envelope =
@@ -126,6 +127,7 @@ final class HandoffTarget {
     SlotRange slots = lastChunk.getSlots();
     long epoch = lastChunk.getAttempt().getMoveEpoch();
     state.counters.mergeHeader(lastChunk.getSourceHeader());
+    state.clock.acquireSlots(slots, lastChunk.getSourceHeader(), lastChunk.getSourceLagMillis());
     closeMove(slots, state.getPartitionId(), epoch);
     // Staged records bypass the overlay, so they can be read only after the store holds them.
     state.pipeline.runAfterApply(() -> {

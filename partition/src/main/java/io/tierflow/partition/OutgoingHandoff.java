@@ -182,7 +182,12 @@ final class OutgoingHandoff {
         appendChunk(HandoffChunk.newBuilder().setMutations(batch));
       } else if (stage == Stage.RELEASE_COMMITTED && stream.isSnapshotConsumed()) {
         stage = Stage.LAST_CHUNK_SENT;
-        appendChunk(HandoffChunk.newBuilder().setSourceHeader(state.counters.toHeader()));
+        long lagMillis =
+            lastAck == null ? 0 : state.clock.measureLagMillis(lastAck.getTimeMillis());
+        appendChunk(
+            HandoffChunk.newBuilder()
+                .setSourceHeader(state.counters.toHeader())
+                .setSourceLagMillis(lagMillis));
       } else {
         return;
       }

@@ -7,6 +7,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.TimeOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +54,12 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public long getTimeMillis() {
-    return counters.timeMillis;
+    return counters.timeMillis + getTimeOffset().getMillis();
+  }
+
+  @Override
+  public TimeOffset getTimeOffset() {
+    return counters.timeOffsets.getOffset(slot);
   }
 
   @Override

@@ -1,43 +1,76 @@
 package io.tierflow.partition;
 
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.WallClock;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Advances partition time. It follows the voters' agreed wall clock, and the leader's monotonic
- * clock while there is none, so that one wrong clock cannot fire timers or expire messages.
+ * Advances a partition's calendar time. It follows the voters' agreed wall clock, and the leader's
+ * monotonic clock while there is none, so that one wrong clock cannot fire timers or expire
+ * messages.
+ *
+ * <p>A slot's time is the calendar time plus the slot's offset. It never goes back and never stands
+ * still for long: when the calendar time must go back, or a slot comes from a partition with
+ * another calendar time, the offset takes the difference. See journal/clock-errors.md.
  */
 final class PartitionClock {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionClock.class);
   private static final long AGREEMENT_MILLIS = 1000;
+
+  /** Times that differ by at most this are the same time, as read from clocks that agree. */
+  private static final long TOLERANCE_MILLIS = 2 * AGREEMENT_MILLIS;
+
+  /** A delayed sample understates a voter's clock, but is no longer used after this time. */
+  private static final long SAMPLE_LIFETIME_MILLIS = 2500;
+
   private static final long MAX_START_DELAY_MILLIS = 200;
   private static final long WARNING_DELAY_MILLIS = 3000;
 
-  private final PartitionEnvironment environment;
   private final LeaderSession session;
+  private final WallClock wallClock;
   private final PartitionCounters counters;
   private final long creationMillis;
+  private Runnable offsetListener = () -> {};
   private long lastAdvanceMillis;
+
+  /** For how long the agreed clock has been behind the calendar time. */
+  private long aheadDurationMillis;
+
+  /** Until it is set, the calendar time lacks the time for which the partition had no leader. */
+  private boolean isSynchronized;
+
   private boolean warned;
 
-  PartitionClock(
-      PartitionEnvironment environment, LeaderSession session, PartitionCounters counters) {
-    this.environment = environment;
+  PartitionClock(LeaderSession session, WallClock wallClock, PartitionCounters counters) {
     this.session = session;
+    this.wallClock = wallClock;
     this.counters = counters;
-    this.creationMillis = environment.getMonotonicMillis();
+    this.creationMillis = wallClock.getUptimeMillis();
     this.lastAdvanceMillis = creationMillis;
+  }
+
+  /** {@code listener} runs after each change of an offset, and outside any transaction. */
+  void setOffsetListener(Runnable listener) {
+    offsetListener = listener;
   }
 
   /**
    * Returns false while the stored time may be far behind and a sample of the voters' clocks is
    * imminent. A message accepted before that correction would lose part of its TTL. The first time
-   * never comes from a single clock: partition time cannot go back, so an error would be permanent.
+   * of a slot never comes from a single clock.
+   *
+   * @param lowerBoundMillis a time that has passed, for a new partition without slots
    */
-  boolean tryStart(boolean ownsSlots) {
-    long wallClockMillis = environment.context.loop().getWallClockMillis();
-    long waitedMillis = environment.getMonotonicMillis() - creationMillis;
+  boolean tryStart(boolean ownsSlots, long lowerBoundMillis) {
+    long waitedMillis = wallClock.getUptimeMillis() - creationMillis;
     if (session.getAgreedWallClockMillis().isEmpty()) {
       if (counters.timeMillis == 0) {
         if (ownsSlots) {
@@ -45,14 +78,125 @@ final class PartitionClock {
           return false;
         }
         // A lower bound suffices, because every slot that arrives brings its source's time.
-        counters.timeMillis = Math.max(1, environment.metadata.getPurgeWatermarkMillis());
-      } else if (Math.abs(wallClockMillis - counters.timeMillis) > AGREEMENT_MILLIS
+        counters.timeMillis = Math.max(1, lowerBoundMillis);
+      } else if (!agreesWithOwnClock(counters.timeMillis)
           && waitedMillis < MAX_START_DELAY_MILLIS) {
         return false;
       }
     }
     advanceTime();
     return true;
+  }
+
+  void advanceTime() {
+    long nowMillis = wallClock.getUptimeMillis();
+    long elapsedMillis = nowMillis - lastAdvanceMillis;
+    lastAdvanceMillis = nowMillis;
+    long expectedMillis = counters.timeMillis + elapsedMillis;
+    OptionalLong agreed = session.getAgreedWallClockMillis();
+    long agreedMillis = agreed.orElse(expectedMillis);
+    if (agreedMillis < counters.timeMillis - TOLERANCE_MILLIS) {
+      counters.timeMillis = expectedMillis;
+      if (agreesWithOwnClock(agreedMillis) || aheadDurationMillis > SAMPLE_LIFETIME_MILLIS) {
+        moveCalendarBack(agreedMillis);
+      }
+      aheadDurationMillis += Math.min(elapsedMillis, AGREEMENT_MILLIS);
+    } else {
+      aheadDurationMillis = 0;
+      moveCalendarForward(agreedMillis, agreedMillis - expectedMillis);
+    }
+    isSynchronized |= agreed.isPresent();
+  }
+
+  /**
+   * Returns by how much this partition is certainly behind one whose calendar time was {@code
+   * otherMillis} a moment ago, or 0.
+   */
+  long measureLagMillis(long otherMillis) {
+    advanceTime();
+    long lagMillis = otherMillis - counters.timeMillis;
+    return isSynchronized && lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
+  }
+
+  /**
+   * Continues the time of {@code slots}, without changing that of the other slots.
+   *
+   * @param sourceLagMillis the source's {@link #measureLagMillis}. Its header alone cannot show a
+   *     lag, because the header may have been delayed.
+   */
+  void acquireSlots(SlotRange slots, PartitionHeader source, long sourceLagMillis) {
+    advanceTime();
+    long leadMillis = source.getTimeMillis() - counters.timeMillis;
+    boolean isSourceAhead = isSynchronized && leadMillis > TOLERANCE_MILLIS;
+    if (!isSourceAhead) {
+      moveCalendarForward(source.getTimeMillis(), leadMillis);
+    }
+    long differenceMillis =
+        isSourceAhead ? leadMillis : Math.clamp(leadMillis, -sourceLagMillis, 0);
+    TimeOffsets sourceOffsets = new TimeOffsets(source.getTimeOffsetsList());
+    TimeOffsets offsets = counters.timeOffsets;
+    if (differenceMillis != 0 || !sourceOffsets.equals(offsets)) {
+      setOffsets(slot ->
+          Slots.containsSlot(slots, slot)
+              ? addToOffset(sourceOffsets.getOffset(slot), differenceMillis)
+              : offsets.getOffset(slot));
+    }
+  }
+
+  private void moveCalendarBack(long agreedMillis) {
+    long stepMillis = counters.timeMillis - agreedMillis;
+    LOG.warn(
+        "Partition {} was {} ms ahead of its voters' clocks. Dates follow the clocks again, and durations continue",
+        session.getGroupId(),
+        stepMillis);
+    counters.timeMillis = agreedMillis;
+    TimeOffsets offsets = counters.timeOffsets;
+    setOffsets(slot -> addToOffset(offsets.getOffset(slot), stepMillis));
+  }
+
+  /**
+   * A step forward returns from an earlier step back, so the slots that did not go back do not go
+   * forward. The first step of a term may be downtime instead, unless it covers a whole offset.
+   */
+  private void moveCalendarForward(long timeMillis, long stepMillis) {
+    counters.timeMillis = Math.max(counters.timeMillis, timeMillis);
+    TimeOffsets offsets = counters.timeOffsets;
+    if (stepMillis <= TOLERANCE_MILLIS || offsets.equals(TimeOffsets.NONE)) {
+      return;
+    }
+    setOffsets(slot -> {
+      TimeOffset offset = offsets.getOffset(slot);
+      boolean isReturn = isSynchronized || offset.getMillis() <= stepMillis + TOLERANCE_MILLIS;
+      return isReturn
+          ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
+          : offset;
+    });
+  }
+
+  private TimeOffset addToOffset(TimeOffset offset, long changeMillis) {
+    TimeOffset.Builder changed = offset.toBuilder().setMillis(offset.getMillis() + changeMillis);
+    return (changeMillis > 0 ? changed.setCorrectedAtMillis(counters.timeMillis) : changed).build();
+  }
+
+  /** Also removes the offsets that only the skew of correct clocks leaves. No time goes back. */
+  private void setOffsets(IntFunction<TimeOffset> offsetOfSlot) {
+    TimeOffsets exact = TimeOffsets.computeOffsets(offsetOfSlot);
+    long residueMillis =
+        exact.ranges().stream()
+            .mapToLong(range -> range.getOffset().getMillis())
+            .filter(millis -> millis <= AGREEMENT_MILLIS)
+            .reduce(0, Math::max);
+    counters.timeMillis += residueMillis;
+    counters.timeOffsets =
+        TimeOffsets.computeOffsets(slot ->
+            Math.abs(exact.getOffsetMillis(slot)) <= AGREEMENT_MILLIS
+                ? TimeOffset.getDefaultInstance()
+                : exact.getOffset(slot));
+    offsetListener.run();
+  }
+
+  private boolean agreesWithOwnClock(long timeMillis) {
+    return Math.abs(wallClock.getMillis() - timeMillis) <= AGREEMENT_MILLIS;
   }
 
   private void warnOfDisagreement(long waitedMillis) {
@@ -63,14 +207,5 @@ final class PartitionClock {
           session.getGroupId(),
           AGREEMENT_MILLIS);
     }
-  }
-
-  void advanceTime() {
-    long nowMillis = environment.getMonotonicMillis();
-    long elapsedMillis = nowMillis - lastAdvanceMillis;
-    lastAdvanceMillis = nowMillis;
-    long candidateMillis =
-        session.getAgreedWallClockMillis().orElse(counters.timeMillis + elapsedMillis);
-    counters.timeMillis = Math.max(counters.timeMillis, candidateMillis);
   }
 }

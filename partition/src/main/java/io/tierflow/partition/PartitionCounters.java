@@ -3,6 +3,7 @@ package io.tierflow.partition;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.PartitionHeader;
 
 /** The values of the partition header, including the effects of uncommitted transactions. */
@@ -12,23 +13,28 @@ final class PartitionCounters {
 
   long nextKeyCounter = Keys.FIRST_COUNTER;
 
-  /** Never decreases. */
+  /** Calendar time. Only {@link PartitionClock} changes it and the offsets. */
   long timeMillis;
+
+  TimeOffsets timeOffsets = TimeOffsets.NONE;
 
   long deploymentSequence;
 
-  /**
-   * Merges the key counter and the time, but not the deployments, of a stored or foreign header.
-   */
+  void loadTime(PartitionHeader stored) {
+    timeMillis = stored.getTimeMillis();
+    timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
+  }
+
+  /** Merges what may only grow, except the deployments, from a stored or foreign header. */
   void mergeHeader(PartitionHeader header) {
     nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
-    timeMillis = Math.max(timeMillis, header.getTimeMillis());
   }
 
   PartitionHeader toHeader() {
     return PartitionHeader.newBuilder()
         .setNextKeyCounter(nextKeyCounter)
         .setTimeMillis(timeMillis)
+        .addAllTimeOffsets(timeOffsets.ranges())
         .setDeploymentSequence(deploymentSequence)
         .build();
   }

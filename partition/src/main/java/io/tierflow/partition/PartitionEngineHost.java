@@ -44,13 +44,20 @@ final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public long getTimeOffsetMillis(int slot) {
+    return state.counters.timeOffsets.getOffsetMillis(slot);
+  }
+
+  @Override
   public long getMonotonicMillis() {
     return state.environment.getMonotonicMillis();
   }
 
   @Override
   public long getPurgeWatermarkMillis() {
-    return state.environment.metadata.getPurgeWatermarkMillis();
+    // A watermark in the future dates from a clock error, and the next one will be lower.
+    long watermarkMillis = state.environment.metadata.getPurgeWatermarkMillis();
+    return watermarkMillis > getTimeMillis() ? 0 : watermarkMillis;
   }
 
   @Override

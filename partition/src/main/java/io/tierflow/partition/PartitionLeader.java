@@ -62,7 +62,10 @@ final class PartitionLeader implements LeaderSession.Listener {
     if (state == null) {
       state = createState(storedRecords.get(0), storedRecords.get(1));
     }
-    if (state == null || !state.clock.tryStart(state.directory.getServingSlotCount() > 0)) {
+    if (state == null
+        || !state.clock.tryStart(
+            state.directory.getServingSlotCount() > 0,
+            environment.metadata.getPurgeWatermarkMillis())) {
       return;
     }
     if (storedRecords.get(1) == null) {

@@ -38,8 +38,9 @@ final class PartitionState {
             .build();
     counters = new PartitionCounters();
     counters.mergeHeader(header);
+    counters.loadTime(header);
     counters.deploymentSequence = header.getDeploymentSequence();
-    clock = new PartitionClock(environment, session, counters);
+    clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
     directory = new SlotDirectory(session.getGroupId(), slots);
     overlay = new StateOverlay(session.getStore(), environment.recordLoader);
     pipeline = new CommitPipeline(environment, session, counters, leader);

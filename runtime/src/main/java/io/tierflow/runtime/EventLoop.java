@@ -14,8 +14,13 @@ public interface EventLoop {
   /** Never decreases, is not negative, and is comparable only within this process. */
   long getMonotonicNanos();
 
+  /** Returns the clock that all loops of this process share. */
+  WallClock getWallClock();
+
   /** May be wrong by any amount, and may jump in either direction. */
-  long getWallClockMillis();
+  default long getWallClockMillis() {
+    return getWallClock().getMillis();
+  }
 
   /** A scheduled task. */
   interface Timer {

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.WakeUpPacer;
+import io.tierflow.runtime.WallClock;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One thread that runs tasks, timers and sockets. It requires Linux, for epoll. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
+  private static final WallClock WALL_CLOCK = new WallClock(new SystemClocks());
 
   /** How long tasks may run before the sockets are flushed and polled again. */
   private static final long TASK_QUANTUM_NANOS = 1_000_000;
@@ -59,8 +61,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return System.currentTimeMillis();
+  public WallClock getWallClock() {
+    return WALL_CLOCK;
   }
 
   public boolean isCurrentThread() {

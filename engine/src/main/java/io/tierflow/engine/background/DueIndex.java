@@ -72,7 +72,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   /** The cursors that have entries and no scan or task in progress. */
   private final NavigableSet<SlotCursor> idleCursors =
       new TreeSet<>(
-          Comparator.<SlotCursor>comparingLong(cursor -> cursor.nextDueMillis)
+          Comparator.<SlotCursor>comparingLong(SlotCursor::getNextDueCalendarMillis)
               .thenComparingInt(cursor -> cursor.slot));
 
   /** The earliest due time per slot among the entries whose task failed. */
@@ -105,8 +105,16 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     boolean isBusy = true;
     int taskCount;
 
-    SlotCursor(int slot) {
+    /** The slot's time offset. It must not change while the cursor is in {@code idleCursors}. */
+    long timeOffsetMillis;
+
+    SlotCursor(int slot, long timeOffsetMillis) {
       this.slot = slot;
+      this.timeOffsetMillis = timeOffsetMillis;
+    }
+
+    long getNextDueCalendarMillis() {
+      return SlotCommandTimes.shiftTime(nextDueMillis, -timeOffsetMillis);
     }
 
     /** Raises {@link #nextDueMillis} if no known entry is due, and otherwise forgets the keys. */
@@ -215,6 +223,17 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     }
   }
 
+  public void onTimeOffsetsChanged() {
+    List<SlotCursor> idle = List.copyOf(idleCursors);
+    idleCursors.clear();
+    for (SlotCursor cursor : cursors) {
+      if (cursor != null) {
+        cursor.timeOffsetMillis = host.getTimeOffsetMillis(cursor.slot);
+      }
+    }
+    idleCursors.addAll(idle);
+  }
+
   public void onTick() {
     if (!failedDueMillis.isEmpty() && host.getMonotonicMillis() >= nextRetryMillis) {
       nextRetryMillis = host.getMonotonicMillis() + RETRY_INTERVAL_MILLIS;
@@ -227,7 +246,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   /** Returns null if the slot is not owned. */
   private @Nullable SlotCursor findCursor(int slot) {
     if (cursors[slot] == null && unprobedSlots.get(slot)) {
-      cursors[slot] = new SlotCursor(slot);
+      cursors[slot] = new SlotCursor(slot, host.getTimeOffsetMillis(slot));
     }
     return cursors[slot];
   }
@@ -254,7 +273,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       cursor.knownKeys = null;
     }
     if (dueMillis >= cursor.gapStartMillis && dueMillis < cursor.gapEndMillis) {
-      if (dueMillis - host.getTimeMillis() < NEAR_FUTURE_MILLIS) {
+      if (dueMillis - cursor.timeOffsetMillis - host.getTimeMillis() < NEAR_FUTURE_MILLIS) {
         cursor.gapStartMillis = dueMillis + 1;
       } else {
         cursor.gapEndMillis = dueMillis;
@@ -280,9 +299,9 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         settings.delayMillis() == 0 ? MAX_SLOTS_PER_SCAN : MAX_SLOTS_PER_DELAYED_SCAN;
     while (batch.size() < maxSlotCount
         && !idleCursors.isEmpty()
-        && idleCursors.first().nextDueMillis <= nowMillis - settings.delayMillis()) {
+        && idleCursors.first().getNextDueCalendarMillis() <= nowMillis - settings.delayMillis()) {
       SlotCursor cursor = idleCursors.removeFirst();
-      if (cursor.tryPostponeScan(nowMillis)) {
+      if (cursor.tryPostponeScan(nowMillis + cursor.timeOffsetMillis)) {
         makeIdle(cursor);
       } else {
         batch.add(cursor);
@@ -295,7 +314,10 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         batch.stream().anyMatch(cursor -> cursor.resumeKey != null)
             ? Math.clamp(MAX_OUTSTANDING_TASKS / batch.size(), MIN_PAGE_SIZE, MAX_PAGE_SIZE)
             : MIN_PAGE_SIZE;
-    List<SlotScan> scans = batch.stream().map(cursor -> new SlotScan(cursor, nowMillis)).toList();
+    List<SlotScan> scans =
+        batch.stream()
+            .map(cursor -> new SlotScan(cursor, nowMillis + cursor.timeOffsetMillis))
+            .toList();
     isScanning = true;
     host.scanRanges(
         scans.stream().map(scan -> scan.range).toList(),

@@ -99,7 +99,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     transaction.put(key, record.toByteString());
     transaction.runAfterSuccess(() -> {
       trackEntry(key, record);
-      sendEntry(record);
+      sendEntry(key, record);
     });
   }
 
@@ -109,7 +109,10 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     transaction.runAfterSuccess(() -> untrackEntry(key));
   }
 
-  /** Returns the least purge bound of all entries, or 0 while a slot's entries are unknown. */
+  /**
+   * Returns the least purge bound of all entries as a calendar time, or 0 while a slot's entries
+   * are unknown.
+   */
   public long getPurgeBoundMillis() {
     return unprobedSlots.isEmpty() ? purgeBoundMillis : 0;
   }
@@ -163,11 +166,17 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     scanSlots();
     resendDueEntries();
     if (isBoundStale) {
-      isBoundStale = false;
-      purgeBoundMillis = NO_BOUND;
-      trackedEntries.values().forEach(entry -> lowerBound(entry.purgeBoundMillis));
-      unscannedSlots.values().forEach(slot -> lowerBound(slot.purgeBoundMillis));
+      recomputePurgeBound();
     }
+  }
+
+  public void recomputePurgeBound() {
+    isBoundStale = false;
+    purgeBoundMillis = NO_BOUND;
+    trackedEntries.forEach(
+        (key, entry) -> decreasePurgeBound(getSlot(key), entry.purgeBoundMillis));
+    unscannedSlots.forEach(
+        (slot, unscanned) -> decreasePurgeBound(slot, unscanned.purgeBoundMillis));
   }
 
   private void trackEntry(ByteString key, OutboxRecord record) {
@@ -178,7 +187,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
       if (isSignalOpen(record)) {
         signalOpenSequences.put(key, nextSignalOpenSequence++);
       }
-      lowerBound(getPurgeBoundMillis(record));
+      decreasePurgeBound(getSlot(key), getPurgeBoundMillis(record));
     } else {
       markUnscanned(getSlot(key), getPurgeBoundMillis(record));
     }
@@ -195,7 +204,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
         unscannedSlots.computeIfAbsent(slot, _ -> new UnscannedSlot(slot, kind));
     unscanned.needsAnotherPass = isKnown;
     unscanned.purgeBoundMillis = Math.min(unscanned.purgeBoundMillis, boundMillis);
-    lowerBound(boundMillis);
+    decreasePurgeBound(slot, boundMillis);
   }
 
   private void resendDueEntries() {
@@ -222,7 +231,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
       if (record == null) {
         untrackEntry(key);
       } else {
-        sendEntry(record);
+        sendEntry(key, record);
       }
     });
   }
@@ -272,12 +281,16 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     }
   }
 
-  private void sendEntry(OutboxRecord record) {
-    host.sendSlotCommand(record.getTargetSlot(), record.getCommand().toByteString());
+  private void sendEntry(ByteString key, OutboxRecord record) {
+    SlotCommand command =
+        SlotCommandTimes.shiftTimes(record.getCommand(), -host.getTimeOffsetMillis(getSlot(key)));
+    host.sendSlotCommand(record.getTargetSlot(), command.toByteString());
   }
 
-  private void lowerBound(long boundMillis) {
-    purgeBoundMillis = Math.min(purgeBoundMillis, boundMillis);
+  private void decreasePurgeBound(int slot, long slotTimeMillis) {
+    long calendarMillis =
+        SlotCommandTimes.shiftTime(slotTimeMillis, -host.getTimeOffsetMillis(slot));
+    purgeBoundMillis = Math.min(purgeBoundMillis, calendarMillis);
   }
 
   private static long getPurgeBoundMillis(OutboxRecord record) {

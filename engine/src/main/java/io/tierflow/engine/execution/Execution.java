@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.WorkflowState;
@@ -38,6 +39,15 @@ public final class Execution {
 
   public long getTimeMillis() {
     return getTransaction().getTimeMillis();
+  }
+
+  public long getCalendarMillis() {
+    return getTransaction().getCalendarMillis();
+  }
+
+  /** Converts a calendar time to the slot's time. */
+  long toSlotTime(long calendarMillis) {
+    return SlotCommandTimes.shiftTime(calendarMillis, getTransaction().getTimeOffset().getMillis());
   }
 
   public Interpreter getInterpreter() {
@@ -100,7 +110,9 @@ public final class Execution {
   }
 
   void sendSlotCommand(int slot, SlotCommand.Builder command) {
-    ByteString payload = command.build().toByteString();
+    ByteString payload =
+        SlotCommandTimes.shiftTimes(command.build(), -getTransaction().getTimeOffset().getMillis())
+            .toByteString();
     getTransaction().runAfterSuccess(() -> services.host().sendSlotCommand(slot, payload));
   }
 }

@@ -86,7 +86,9 @@ final class Retention {
       return 0;
     }
     EngineServices services = execution.getServices();
-    long boundMillis = Math.min(execution.getTimeMillis(), services.outbox().getPurgeBoundMillis());
-    return Math.min(boundMillis, services.host().getPurgeWatermarkMillis());
+    long boundMillis =
+        Math.min(
+            services.outbox().getPurgeBoundMillis(), services.host().getPurgeWatermarkMillis());
+    return Math.min(execution.getTimeMillis(), execution.toSlotTime(boundMillis));
   }
 }

@@ -153,7 +153,8 @@ public final class Signals {
    * throw time until it is acknowledged, so a signal far below the watermark is a late duplicate.
    */
   private boolean isPublished(ThrownSignal signal) {
-    if (getRetainedUntilMillis(signal) < execution.getServices().host().getPurgeWatermarkMillis()) {
+    if (getRetainedUntilMillis(signal)
+        < execution.toSlotTime(execution.getServices().host().getPurgeWatermarkMillis())) {
       return true;
     }
     BufferedMessage record = createLogEntry(signal, ByteString.EMPTY);

@@ -147,8 +147,11 @@ final class PartitionChannel {
     demand = newDemand;
   }
 
-  /** Sends what is due, and stamps first attempts with {@code partitionTimeMillis}. */
-  void flushRequests(long nowNanos, long partitionTimeMillis) {
+  /**
+   * Sends what is due, and stamps first attempts with their slot's time, or {@code fallbackMillis}
+   * if it is unknown.
+   */
+  void flushRequests(long nowNanos, long fallbackMillis) {
     if (!link.isServing()) {
       link.probeReplicas();
       return;
@@ -171,7 +174,9 @@ final class PartitionChannel {
         batch = link.createBatch();
         batchBytes = 0;
       }
-      batch.addRequests(call.startAttempt(partitionTimeMillis));
+      batch.addRequests(
+          call.startAttempt(
+              clock.hasSample() ? clock.getSlotMillis(call.getSlot(), nowNanos) : fallbackMillis));
       batchBytes += call.sizeBytes;
     }
     if (batch.getRequestsCount() > 0 || batch.hasJobDemand()) {

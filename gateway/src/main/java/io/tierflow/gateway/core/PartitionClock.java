@@ -3,10 +3,14 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.TimeOffsetRange;
+import java.util.List;
+
 /**
- * Estimates partition time from the samples in responses and the monotonic clock. A delayed
- * response understates the time, so the estimate uses the largest offset of the last two sample
- * windows.
+ * Estimates the time of a partition's slots from the samples in responses and the monotonic clock.
+ * A delayed response understates the time, so the estimate uses the largest offset of the last two
+ * sample windows.
  */
 final class PartitionClock {
   private static final long WINDOW_NANOS = SECONDS.toNanos(1);
@@ -16,7 +20,15 @@ final class PartitionClock {
   private long previousOffsetMillis = NO_OFFSET;
   private long windowEndNanos;
 
-  void addSample(long partitionTimeMillis, long nowNanos) {
+  private TimeOffsets slotOffsets = TimeOffsets.NONE;
+
+  void addSample(long partitionTimeMillis, List<TimeOffsetRange> offsetRanges, long nowNanos) {
+    if (!offsetRanges.equals(slotOffsets.ranges())) {
+      // The calendar time may have gone back.
+      slotOffsets = new TimeOffsets(offsetRanges);
+      currentOffsetMillis = NO_OFFSET;
+      previousOffsetMillis = NO_OFFSET;
+    }
     if (nowNanos >= windowEndNanos) {
       previousOffsetMillis = currentOffsetMillis;
       currentOffsetMillis = NO_OFFSET;
@@ -31,6 +43,11 @@ final class PartitionClock {
   }
 
   /** Requires a sample. */
+  long getSlotMillis(int slot, long nowNanos) {
+    return getMillis(nowNanos) + slotOffsets.getOffsetMillis(slot);
+  }
+
+  /** Returns the calendar time. Requires a sample. */
   long getMillis(long nowNanos) {
     return Math.max(currentOffsetMillis, previousOffsetMillis) + NANOSECONDS.toMillis(nowNanos);
   }

@@ -158,8 +158,7 @@ final class RequestRouter {
             ? latestClock.getMillis(nowNanos)
             : context.node.loop().getWallClockMillis();
     for (PartitionChannel channel : channels.values()) {
-      channel.flushRequests(
-          nowNanos, channel.clock.hasSample() ? channel.clock.getMillis(nowNanos) : fallbackMillis);
+      channel.flushRequests(nowNanos, fallbackMillis);
       if (channel.link.isAwaitingAnswer()) {
         tickTimer.runWithin(TICK_NANOS);
       }
@@ -208,7 +207,7 @@ final class RequestRouter {
     PartitionChannel channel = getChannel(batch.getPartitionId());
     long nowNanos = context.getNanos();
     if (batch.getPartitionTimeMillis() != 0) {
-      channel.clock.addSample(batch.getPartitionTimeMillis(), nowNanos);
+      channel.clock.addSample(batch.getPartitionTimeMillis(), batch.getTimeOffsetsList(), nowNanos);
       latestClock = channel.clock;
     }
     boolean isEngineAnswer = batch.getPartitionTimeMillis() != 0 || batch.getResponsesCount() > 0;

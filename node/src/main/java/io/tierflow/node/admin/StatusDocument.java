@@ -74,6 +74,7 @@ public final class StatusDocument {
           .put("target", move.getTargetPartitionId())
           .put("phase", move.getPhase().name());
     }
+    ClockProblems.findProblems(view.getNodesList()).forEach(problems::add);
     root.set("operations", renderOperations());
     root.set("problems", problems);
     return root;
@@ -135,6 +136,7 @@ public final class StatusDocument {
       for (NodeStatus.Engine engine : status.getEnginesList()) {
         if (engine.getPartitionId() == group.getGroupId()) {
           engines.addObject().put("node", status.getNodeId()).put("term", engine.getTerm());
+          json.put("timeOffsetMillis", engine.getTimeOffsetMillis());
         }
       }
     }

@@ -1,7 +1,9 @@
 package io.tierflow.runtime.testing;
 
+import io.tierflow.runtime.WallClock;
+
 /** The clocks of one machine. They are correct until a test skews them. */
-public final class SimulatedClock {
+public final class SimulatedClock implements WallClock.Source {
   /** The true wall-clock time at the start of a run: 2030-01-01T00:00:00Z. */
   public static final long START_MILLIS = 1_893_456_000_000L;
 
@@ -10,9 +12,12 @@ public final class SimulatedClock {
   private long elapsedAtRateChangeNanos;
   private double rate = 1;
   private long wallOffsetMillis;
+  private long errorMillis;
+  private final WallClock processClock;
 
   public SimulatedClock(Scheduler scheduler) {
     this.scheduler = scheduler;
+    processClock = new WallClock(this);
   }
 
   public static long getTrueWallClockMillis(Scheduler scheduler) {
@@ -26,16 +31,47 @@ public final class SimulatedClock {
     this.rate = rate;
   }
 
-  /** Steps the wall clock so that it is {@code skewMillis} ahead of the true time. */
+  /** Steps the system clock, and makes the process follow at once, as if the step had lasted. */
   public void setSkewMillis(long skewMillis) {
-    wallOffsetMillis += getTrueWallClockMillis(scheduler) + skewMillis - getWallClockMillis();
+    errorMillis = 0;
+    wallOffsetMillis += getTrueWallClockMillis(scheduler) + skewMillis - getSystemMillis();
+    trustSystemClock();
   }
 
-  public long getWallClockMillis() {
+  /**
+   * Adds an error that only the running process sees. It replaces the last, and a start ends it.
+   */
+  public void stepSystemClock(long newErrorMillis) {
+    errorMillis = newErrorMillis;
+  }
+
+  void trustSystemClock() {
+    errorMillis = 0;
+    processClock.trustSystemClock();
+  }
+
+  WallClock getProcessClock() {
+    return processClock;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return getElapsedNanos();
+  }
+
+  /** A leap of the true time is a suspension of all machines. */
+  @Override
+  public long getSuspendedMillis() {
+    return scheduler.getWallClockLeapMillis();
+  }
+
+  @Override
+  public long getSystemMillis() {
     return START_MILLIS
         + scheduler.getWallClockLeapMillis()
         + getElapsedNanos() / 1_000_000
-        + wallOffsetMillis;
+        + wallOffsetMillis
+        + errorMillis;
   }
 
   long getElapsedNanos() {

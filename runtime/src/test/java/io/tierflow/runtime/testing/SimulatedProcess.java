@@ -3,6 +3,7 @@ package io.tierflow.runtime.testing;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
+import io.tierflow.runtime.WallClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class SimulatedProcess {
     this.scheduler = scheduler;
     this.nodeId = nodeId;
     this.clock = clock;
+    clock.trustSystemClock();
     monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 40) - clock.getElapsedNanos();
     pauseGate = new Gate(scheduler);
     diskGate = new Gate(scheduler);
@@ -228,8 +230,8 @@ public final class SimulatedProcess {
     }
 
     @Override
-    public long getWallClockMillis() {
-      return clock.getWallClockMillis();
+    public WallClock getWallClock() {
+      return clock.getProcessClock();
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
@@ -96,10 +97,17 @@ public final class SlotTransferInvariant implements ClusterObserver {
             owned.getEpoch() >= assignment.getEpoch()
                 || !Slots.containsSlot(owned.getSlots(), assignment.getSlots().getStart())
                 || (header.getNextKeyCounter() >= earlier.getNextKeyCounter()
-                    && header.getTimeMillis() >= earlier.getTimeMillis()
+                    && getSlotTimeMillis(header, assignment)
+                        >= getSlotTimeMillis(earlier, assignment)
                     && header.getDeploymentSequence() >= earlier.getDeploymentSequence()),
             "a slot's key counter, time and deployments never go back",
             () -> earlier + " became " + header));
+  }
+
+  private static long getSlotTimeMillis(PartitionHeader header, SlotAssignment assignment) {
+    return header.getTimeMillis()
+        + new TimeOffsets(header.getTimeOffsetsList())
+            .getOffsetMillis(assignment.getSlots().getStart());
   }
 
   private static <T> T parseRecord(Parser<T> parser, ByteString bytes) {

@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.WallClock;
 import io.tierflow.storage.DiskFileStore;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -88,7 +89,7 @@ final class LogBenchmark implements EventLoop {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return getMonotonicNanos();
+  public WallClock getWallClock() {
+    throw new UnsupportedOperationException("The log reads no wall clock");
   }
 }

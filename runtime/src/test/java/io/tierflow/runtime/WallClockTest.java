@@ -1,0 +1,97 @@
+package io.tierflow.runtime;
+
+import static io.tierflow.runtime.WallClock.STEP_DELAY_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WallClockTest implements WallClock.Source {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private long trueMillis = 1_900_000_000_000L;
+  private long errorMillis;
+  private long suspendedMillis;
+  private final WallClock clock = new WallClock(this);
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, -3_000, HOUR_MILLIS, -HOUR_MILLIS})
+  void followsAStepOnlyOnceItHasLasted(long stepMillis) {
+    advanceTime(HOUR_MILLIS);
+    errorMillis = stepMillis;
+    advanceTime(STEP_DELAY_MILLIS - 1);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis);
+    assertThat(clock.getIgnoredStepMillis()).isEqualTo(stepMillis);
+
+    advanceTime(1);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis + stepMillis);
+    assertThat(clock.getIgnoredStepMillis()).isZero();
+  }
+
+  @Test
+  void briefStepsDoNotAddUp() {
+    for (int stepCount = 0; stepCount < 5; stepCount++) {
+      errorMillis = HOUR_MILLIS;
+      advanceTime(STEP_DELAY_MILLIS / 2);
+      assertThat(clock.getMillis()).isEqualTo(trueMillis);
+      errorMillis = 0;
+      advanceTime(10);
+    }
+    assertThat(clock.getIgnoredStepMillis()).isZero();
+  }
+
+  @Test
+  void followsAStepBackOnceItHasOutlastedTheSettingAtTheStart() {
+    advanceTime(20_000);
+    errorMillis = -HOUR_MILLIS;
+    advanceTime(19_000);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis);
+    advanceTime(1_000);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis - HOUR_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {HOUR_MILLIS, -HOUR_MILLIS})
+  void followsTheCorrectionOfALastingErrorAtOnce(long stepMillis) {
+    advanceTime(HOUR_MILLIS);
+    errorMillis = stepMillis;
+    advanceTime(HOUR_MILLIS);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis + stepMillis);
+    errorMillis = 0;
+    assertThat(clock.getMillis()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void followsSmallAdjustmentsAndSuspensionsAtOnce() {
+    errorMillis = 900;
+    assertThat(clock.getMillis()).isEqualTo(trueMillis + 900);
+
+    long uptimeMillis = clock.getUptimeMillis();
+    trueMillis += HOUR_MILLIS;
+    suspendedMillis += HOUR_MILLIS;
+    assertThat(clock.getMillis()).isEqualTo(trueMillis + 900);
+    assertThat(clock.getUptimeMillis()).isEqualTo(uptimeMillis + HOUR_MILLIS);
+  }
+
+  @Override
+  public long getSystemMillis() {
+    return trueMillis + errorMillis;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return (trueMillis - suspendedMillis) * 1_000_000;
+  }
+
+  @Override
+  public long getSuspendedMillis() {
+    return suspendedMillis;
+  }
+
+  /** Reads the clock first, as a node's heartbeats do all the time. */
+  private void advanceTime(long millis) {
+    clock.getMillis();
+    trueMillis += millis;
+  }
+}
