@@ -43,6 +43,15 @@ public record RaftSettings(
     return new RaftSettings(50, 450, 15, 5_000, 64 << 20, 1 << 20, false);
   }
 
+  /** Converts a duration to heartbeat intervals, the unit of all failure timeouts. */
+  public long toTicks(long durationMillis) {
+    return Math.ceilDiv(durationMillis, heartbeatIntervalMillis);
+  }
+
+  public long getElectionTicks() {
+    return toTicks(electionTimeoutMillis);
+  }
+
   public RaftSettings withTimeouts(long heartbeatIntervalMillis, long electionTimeoutMillis) {
     return copyWith(copy -> {
       copy.heartbeatIntervalMillis = heartbeatIntervalMillis;

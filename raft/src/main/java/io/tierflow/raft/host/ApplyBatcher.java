@@ -15,7 +15,7 @@ final class ApplyBatcher {
   private final BlockingExecutor stateWriter;
   private final Ticker ticker;
   private final long intervalNanos;
-  private final List<StateApplier> appliers = new ArrayList<>();
+  private final List<Participant> appliers = new ArrayList<>();
   private EventLoop.@Nullable Timer timer;
   private long earliestStartNanos;
   private boolean urgent;
@@ -24,6 +24,14 @@ final class ApplyBatcher {
 
   /** {@code work} runs on the state writer, and then {@code continuation} on the loop. */
   record Write(Runnable work, Runnable continuation) {}
+
+  /** A replica with entries to apply. */
+  interface Participant {
+    /**
+     * Adds the next write to {@code writes}, if its entries are in memory. No write is in progress.
+     */
+    void prepareWrite(List<Write> writes);
+  }
 
   ApplyBatcher(LoopContext context, RaftSettings settings, Ticker ticker) {
     this.loop = context.loop();
@@ -35,7 +43,7 @@ final class ApplyBatcher {
   /**
    * Includes {@code applier} in the next batch, which skips its pacing delay if {@code isUrgent}.
    */
-  void addApplier(StateApplier applier, boolean isUrgent) {
+  void addApplier(Participant applier, boolean isUrgent) {
     if (!appliers.contains(applier)) {
       appliers.add(applier);
     }

@@ -4,10 +4,12 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
+import io.tierflow.raft.policy.PreferredLeaderThrottle;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
+import io.tierflow.raft.snapshot.SnapshotServices;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.StateStorage;
-import java.util.concurrent.TimeUnit;
 
 /** What the replicas of one event loop share. */
 final class HostServices {
@@ -26,7 +28,7 @@ final class HostServices {
   final HeartbeatOutbox heartbeatOutbox;
   final PeerClocks peerClocks;
   final PreferredLeaderThrottle preferredLeaderThrottle = new PreferredLeaderThrottle();
-  private long nextSnapshotChunkNanos;
+  final SnapshotServices snapshotServices;
   private boolean handingOver;
 
   HostServices(
@@ -46,28 +48,26 @@ final class HostServices {
     applyBatcher = new ApplyBatcher(context, settings, ticker);
     heartbeatOutbox = new HeartbeatOutbox(context);
     peerClocks = new PeerClocks(context);
+    snapshotServices =
+        new SnapshotServices(
+            context,
+            settings,
+            stateStorage,
+            new SnapshotRateLimiter(settings.snapshotBytesPerSecond()));
   }
 
   void sendMessage(RaftMessage.Builder message) {
+    if (message.hasVoteResponse()) {
+      message.getVoteResponseBuilder().setWallClockMillis(context.loop().getWallClockMillis());
+    }
     context
         .network()
         .send(message.getReceiver().getNodeId(), Envelope.newBuilder().setRaft(message).build());
   }
 
-  /**
-   * Charges {@code byteCount} to the snapshot rate limit, and returns the delay of the next chunk.
-   */
-  long reserveSnapshotBytes(int byteCount) {
-    long nowNanos = context.loop().getMonotonicNanos();
-    nextSnapshotChunkNanos =
-        Math.max(nextSnapshotChunkNanos, nowNanos)
-            + TimeUnit.SECONDS.toNanos(byteCount) / settings.snapshotBytesPerSecond();
-    return nextSnapshotChunkNanos - nowNanos;
-  }
-
   /** Whether the leaders of this host should move. */
   boolean isStorageStalled() {
-    return isStoragePendingFor(ticker.getElectionTicks());
+    return isStoragePendingFor(settings.getElectionTicks());
   }
 
   /**
@@ -75,7 +75,7 @@ final class HostServices {
    * {@link #isStorageStalled}, so leaders stay when a shared disk stalls all replicas at once.
    */
   boolean canLead() {
-    return !handingOver && !isStoragePendingFor(ticker.getElectionTicks() / 2 + 1);
+    return !handingOver && !isStoragePendingFor(settings.getElectionTicks() / 2 + 1);
   }
 
   private boolean isStoragePendingFor(long ticks) {

@@ -8,6 +8,7 @@ import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
+import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
@@ -28,7 +29,7 @@ public final class ReplicaHost {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int HANDOVER_ELECTION_TIMEOUTS = 3;
 
-  /** A successor works off one group's backlog and index scans before it receives the next. */
+  /** A successor processes one group's backlog and index scans before it receives the next. */
   private static final long HANDOVER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   private static final long MAX_HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -64,7 +65,7 @@ public final class ReplicaHost {
     host.ticker.start(() -> {
       List<Replica> replicas = getReplicas();
       replicas.forEach(Replica::onTick);
-      host.preferredLeaderThrottle.onTick(replicas);
+      host.preferredLeaderThrottle.onTick(replicas.stream().map(Replica::getCore).toList());
       host.heartbeatOutbox.sendHeartbeats();
     });
   }
@@ -111,7 +112,7 @@ public final class ReplicaHost {
 
   /** Followers of a leader on {@code nodeId} start a pre-vote without waiting for their timeout. */
   public void onConnectionReset(int nodeId) {
-    getReplicas().forEach(replica -> replica.onConnectionReset(nodeId));
+    getReplicas().forEach(replica -> replica.deliverInput(core -> core.onConnectionReset(nodeId)));
   }
 
   /**
@@ -123,7 +124,7 @@ public final class ReplicaHost {
 
   /** Returns the open replicas in the order of their group ids. */
   public List<ReplicaStatus> getStatuses() {
-    return getReplicas().stream().map(Replica::getStatus).toList();
+    return getReplicas().stream().map(replica -> replica.getCore().getStatus()).toList();
   }
 
   /**
@@ -143,17 +144,12 @@ public final class ReplicaHost {
     host.beginHandover();
     EventLoop loop = host.context.loop();
 
-    List<Replica> leaders =
-        getReplicas().stream()
-            .filter(
-                replica -> replica.getRole() == Role.LEADER || replica.getRole() == Role.CANDIDATE)
-            .filter(replica -> Configurations.getAllVoters(replica.getConfiguration()).size() > 1)
-            .toList();
+    List<Replica> leaders = getReplicas().stream().filter(ReplicaHost::needsHandover).toList();
     long intervalNanos =
         Math.min(HANDOVER_INTERVAL_NANOS, MAX_HANDOVER_NANOS / Math.max(1, leaders.size()));
     long delayNanos = 0;
     for (Replica leader : leaders) {
-      loop.schedule(delayNanos, leader::handOverLeadership);
+      loop.schedule(delayNanos, () -> leader.deliverInput(RaftCore::handOverLeadership));
       delayNanos += intervalNanos;
     }
     long deadlineNanos =
@@ -175,9 +171,16 @@ public final class ReplicaHost {
     }
   }
 
+  private static boolean needsHandover(Replica replica) {
+    ReplicaStatus status = replica.getCore().getStatus();
+    return (status.role() == Role.LEADER || status.role() == Role.CANDIDATE)
+        && status.voters().size() > 1;
+  }
+
   private static boolean hasHandedOver(Replica replica) {
-    return replica.isClosed()
-        || (replica.getRole() == Role.FOLLOWER && replica.getLeaderId() != null);
+    ReplicaStatus status = replica.getCore().getStatus();
+    return replica.getCore().isClosed()
+        || (status.role() != Role.LEADER && status.leaderNodeId() != ReplicaStatus.NO_LEADER);
   }
 
   private ReplicaLifecycle getLifecycle(int groupId) {

@@ -10,7 +10,11 @@ import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.core.Configurations;
+import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.raft.store.StoreQueue;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -74,7 +78,7 @@ final class ReplicaLifecycle {
 
   void confirmDisk() {
     if (replica != null) {
-      replica.admission.confirmDisk();
+      replica.deliverInput(RaftCore::confirmDisk);
     } else {
       diskConfirmed = busy;
     }
@@ -87,7 +91,7 @@ final class ReplicaLifecycle {
   private void onFlushRequested() {
     flushRequested = replica == null;
     if (replica != null) {
-      replica.applier.requestFlush();
+      replica.requestStoreFlush();
     }
   }
 
@@ -110,13 +114,13 @@ final class ReplicaLifecycle {
                   && !current.getRetired())
           .findFirst()
           .ifPresent(id -> createReplica(id, current.getInitial()));
-    } else if (isRemoved(replica.id, current)) {
+    } else if (isRemoved(replica.getCore().getId(), current)) {
       deleteReplica(
           replica,
           Configurations.fromAssignment(current.getCommitted()),
-          current.getRetired() ? RETIRED_EPOCH : replica.id.getEpoch());
+          current.getRetired() ? RETIRED_EPOCH : replica.getCore().getId().getEpoch());
     } else {
-      replica.onGroupChanged(current);
+      replica.deliverInput(core -> core.onGroupChanged(current));
     }
   }
 
@@ -171,13 +175,14 @@ final class ReplicaLifecycle {
         successor.getEpoch());
     replica = null;
     busy = true;
-    removed.close("the replica was removed");
+    removed.deliverInput(core -> core.close("the replica was removed"));
     HardState tombstone =
         HardState.newBuilder()
-            .setTerm(removed.getTerm())
+            .setTerm(removed.getCore().getTerm())
             .setRemovedEpoch(removedEpoch)
             .setSuccessor(
-                Configurations.selectNewer(successor, removed.admission.getNewestCommitted()))
+                Configurations.selectNewer(
+                    successor, removed.getCore().getNewestCommittedConfiguration()))
             .build();
     log.saveHardState(tombstone);
     host.logSession.syncLogs(() -> resetStorage(tombstone, null, this::finishTransition));
@@ -223,8 +228,8 @@ final class ReplicaLifecycle {
             onFlushRequested();
           }
           finishTransition();
-          if (!newReplica.isClosed()) {
-            newReplica.start();
+          if (!newReplica.getCore().isClosed()) {
+            newReplica.deliverInput(RaftCore::start);
           }
         });
   }
@@ -249,7 +254,7 @@ final class ReplicaLifecycle {
       // A replica that is still opening must not be reported as nonexistent.
       return;
     }
-    boolean exists = replica != null && replica.id.equals(message.getReceiver());
+    boolean exists = replica != null && replica.getCore().getId().equals(message.getReceiver());
     if (message.hasAdmissionQuery()) {
       answerQuery(message, exists);
     } else if (replica != null && message.getAdmissionAnswer().getRetired()) {
@@ -269,17 +274,17 @@ final class ReplicaLifecycle {
   private void deleteIfSuperseded(Replica local, RaftMessage message) {
     Configuration settled = message.getHeartbeat().getSettled();
     if (!isOnThisDisk(message.getReceiver())
-        || local.id.getEpoch() >= message.getReceiver().getEpoch()
-        || Configurations.isVoter(settled, local.id)) {
+        || local.getCore().getId().getEpoch() >= message.getReceiver().getEpoch()
+        || Configurations.isVoter(settled, local.getCore().getId())) {
       return;
     }
-    if (message.getTerm() >= local.getTerm()) {
-      deleteReplica(local, settled, local.id.getEpoch());
+    if (message.getTerm() >= local.getCore().getTerm()) {
+      deleteReplica(local, settled, local.getCore().getId().getEpoch());
     } else {
       // The leader of a later term may be promoting the local replica.
       host.sendMessage(
           createReply(message)
-              .setTerm(local.getTerm())
+              .setTerm(local.getCore().getTerm())
               .setFollowerStatus(FollowerStatus.getDefaultInstance()));
     }
   }
@@ -289,9 +294,9 @@ final class ReplicaLifecycle {
     AdmissionAnswer.Builder answer =
         replica == null
             ? AdmissionAnswer.newBuilder().setCommitted(getHardState().getSuccessor())
-            : replica.admission.createAnswer();
+            : replica.getCore().createAdmissionAnswer();
     if (replica != null && exists) {
-      replica.onAdmissionQuery(query);
+      replica.deliverInput(core -> core.onAdmissionQuery(query));
     } else {
       answer.clearLastIndex().clearLastTerm();
     }

@@ -2,18 +2,27 @@ package io.tierflow.raft.host;
 
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.raft.core.RaftCore;
+import io.tierflow.raft.core.ReplicaLog;
+import io.tierflow.raft.spi.GroupLog;
+import io.tierflow.raft.store.StoreQueue;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Applies a replica's committed entries to its store, and permits the compaction of the log below
  * what the store has flushed. Only synced entries are applied, so the store is never ahead of the
  * log except after a snapshot.
  */
-final class StateApplier {
+final class StateApplier implements ApplyBatcher.Participant {
   private static final int MAX_WRITE_BYTES = 4 << 20;
 
-  private final Replica replica;
+  private final RaftCore replica;
+  private final GroupLog groupLog;
+  private final ApplyBatcher batcher;
+  private final LongConsumer onApplied;
   private final ReplicaLog log;
   private final StoreQueue storeQueue;
   private KeyValueStore store;
@@ -29,13 +38,20 @@ final class StateApplier {
   private long requestedFlushIndex;
   private long compactableIndex;
 
+  /** {@code onApplied} receives the applied index after each write. */
   StateApplier(
-      Replica replica,
+      RaftCore replica,
+      GroupLog groupLog,
+      ApplyBatcher batcher,
+      LongConsumer onApplied,
       ReplicaLog log,
       StoreQueue storeQueue,
       KeyValueStore store,
       RaftAppliedState applied) {
     this.replica = replica;
+    this.groupLog = groupLog;
+    this.batcher = batcher;
+    this.onApplied = onApplied;
     this.log = log;
     this.storeQueue = storeQueue;
     this.store = store;
@@ -57,7 +73,7 @@ final class StateApplier {
 
   private void requestApply(boolean isUrgent) {
     if (getAppliedIndex() < getApplicableIndex()) {
-      replica.host.applyBatcher.addApplier(this, isUrgent);
+      batcher.addApplier(this, isUrgent);
     }
   }
 
@@ -65,17 +81,15 @@ final class StateApplier {
     return Math.min(log.getCommitIndex(), log.getDurableIndex());
   }
 
-  /**
-   * Adds the next write to {@code writes}, if its entries are in memory. No write is in progress.
-   */
-  void prepareWrite(List<ApplyBatcher.Write> writes) {
+  @Override
+  public void prepareWrite(List<ApplyBatcher.Write> writes) {
     long toIndex = getApplicableIndex();
     if (replica.isClosed() || suspended || reading || getAppliedIndex() >= toIndex) {
       return;
     }
     List<LogEntry> entries =
         loadedEntries.isEmpty()
-            ? log.getCache().getEntries(getAppliedIndex() + 1, toIndex, MAX_WRITE_BYTES)
+            ? log.getCachedEntries(getAppliedIndex() + 1, toIndex, MAX_WRITE_BYTES)
             : loadedEntries;
     loadedEntries = List.of();
     if (entries.isEmpty()) {
@@ -114,7 +128,7 @@ final class StateApplier {
           "%s: entry %d was compacted before it was applied".formatted(replica, fromIndex));
     }
     reading = true;
-    log.readEntries(
+    groupLog.readEntries(
         fromIndex,
         MAX_WRITE_BYTES,
         entries -> {
@@ -131,8 +145,7 @@ final class StateApplier {
       return;
     }
     applied = state;
-    log.getCache().evictEntries(state.getIndex(), replica.host.settings.entryCacheBytes());
-    replica.onApplied();
+    onApplied.accept(state.getIndex());
     // A backlog larger than one write is not paced.
     requestApply(state.getIndex() < requestedIndex || replica.isAwaitingSession());
   }
@@ -140,7 +153,7 @@ final class StateApplier {
   /** Stops applying, and runs {@code onIdle} when no write is in progress. */
   void suspendWrites(Runnable onIdle) {
     suspended = true;
-    replica.host.applyBatcher.runAfterCurrentBatch(onIdle);
+    batcher.runAfterCurrentBatch(onIdle);
   }
 
   void resumeWrites() {
@@ -202,7 +215,7 @@ final class StateApplier {
     }
     if (Math.min(flushedIndex, retainedIndex) > compactableIndex) {
       compactableIndex = Math.min(flushedIndex, retainedIndex);
-      log.permitCompaction(compactableIndex);
+      groupLog.setFlushedIndex(compactableIndex);
     }
   }
 }

@@ -15,7 +15,15 @@ final class SyncBatcher {
   private final LogStorage.Session session;
   private final Ticker ticker;
   private final Deque<Long> pendingSyncStartTicks = new ArrayDeque<>();
-  private List<Replica> replicas = new ArrayList<>();
+  private List<Participant> replicas = new ArrayList<>();
+
+  /** A replica with output to send or to sync. */
+  interface Participant {
+    /**
+     * Sends new entries. If the log needs a sync, adds its continuation to {@code continuations}.
+     */
+    void flushOutput(List<Runnable> continuations);
+  }
 
   SyncBatcher(EventLoop loop, LogStorage.Session session, Ticker ticker) {
     this.loop = loop;
@@ -23,8 +31,8 @@ final class SyncBatcher {
     this.ticker = ticker;
   }
 
-  /** Calls {@link Replica#flushOutput} after the tasks that are queued now. */
-  void addReplica(Replica replica) {
+  /** Calls {@link Participant#flushOutput} after the tasks that are queued now. */
+  void addReplica(Participant replica) {
     if (replicas.isEmpty()) {
       loop.execute(this::flushReplicas);
     }
@@ -39,10 +47,10 @@ final class SyncBatcher {
   }
 
   private void flushReplicas() {
-    List<Replica> batch = replicas;
+    List<Participant> batch = replicas;
     replicas = new ArrayList<>();
     List<Runnable> continuations = new ArrayList<>();
-    for (Replica replica : batch) {
+    for (Participant replica : batch) {
       replica.flushOutput(continuations);
     }
     if (continuations.isEmpty()) {

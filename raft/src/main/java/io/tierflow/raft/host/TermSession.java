@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
-import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
-import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.core.Configurations;
+import io.tierflow.raft.core.Leadership;
+import io.tierflow.raft.core.RaftCore;
+import io.tierflow.raft.core.ReplicaLog;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,20 +17,20 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine's view of a {@link Leader}. It keeps its last positions after it has ended. */
+/** The state machine's view of a {@link Leadership}. */
 final class TermSession implements LeaderSession {
-  private final Leader leader;
-  private final Replica replica;
-  private final long term;
+  private final int groupId;
+  private final Leadership leader;
+  private final RaftCore core;
+  private final ReplicaLog log;
+  private final HostServices host;
+  private final Runnable requestFlush;
   private final KeyValueStore store;
 
   /** Ordered by round and by index. */
   private final Deque<Confirmation> confirmations = new ArrayDeque<>();
 
   private LeaderSession.@Nullable Listener listener;
-
-  /** Set at the end: later commits belong to another leader and may have replaced the proposals. */
-  private @Nullable ReplicaStatus finalStatus;
 
   /** The configuration that {@link #voterNodeIds} was computed from. */
   private @Nullable Configuration cachedConfiguration;
@@ -37,19 +39,29 @@ final class TermSession implements LeaderSession {
 
   private record Confirmation(long round, long index, Runnable callback) {}
 
-  TermSession(Leader leader) {
+  TermSession(
+      int groupId,
+      Leadership leader,
+      RaftCore core,
+      ReplicaLog log,
+      KeyValueStore store,
+      HostServices host,
+      Runnable requestFlush) {
+    this.groupId = groupId;
     this.leader = leader;
-    replica = leader.replica;
-    term = replica.getTerm();
-    store = replica.applier.getStore();
+    this.core = core;
+    this.log = log;
+    this.store = store;
+    this.host = host;
+    this.requestFlush = requestFlush;
   }
 
   void beginSession() {
-    listener = replica.host.observer.onSessionStarted(this);
+    listener = host.observer.onSessionStarted(this);
   }
 
   void endSession(String reason) {
-    finalStatus = replica.getStatus();
+
     confirmations.clear();
     requireNonNull(listener).onSessionEnded(reason);
   }
@@ -74,12 +86,12 @@ final class TermSession implements LeaderSession {
 
   @Override
   public int getGroupId() {
-    return replica.groupId;
+    return groupId;
   }
 
   @Override
   public long getTerm() {
-    return term;
+    return leader.getTerm();
   }
 
   @Override
@@ -89,47 +101,46 @@ final class TermSession implements LeaderSession {
 
   @Override
   public boolean isAcceptingProposals() {
-    return finalStatus == null && leader.isAcceptingProposals();
+    return leader.isAcceptingProposals();
   }
 
   @Override
   public long proposeEntry(MutationBatch batch) {
-    if (finalStatus != null) {
-      return finalStatus.lastIndex() + 1;
-    }
-    return leader.appendEntry(LogEntry.newBuilder().setMutations(batch.toByteString()));
+    long index = leader.proposeMutations(batch.toByteString());
+    requestFlush.run();
+    return index;
   }
 
   @Override
   public void confirmLeadership(Runnable callback) {
-    if (finalStatus == null) {
-      confirmations.addLast(
-          new Confirmation(leader.startRound(), replica.log.getLastIndex(), callback));
+    if (!leader.hasEnded()) {
+      confirmations.addLast(new Confirmation(leader.startRound(), leader.getLastIndex(), callback));
+      requestFlush.run();
     }
   }
 
   @Override
   public long getCommitIndex() {
-    return finalStatus == null ? replica.log.getCommitIndex() : finalStatus.commitIndex();
+    return leader.getCommitIndex();
   }
 
   @Override
   public long getAppliedIndex() {
-    return finalStatus == null ? replica.applier.getAppliedIndex() : finalStatus.appliedIndex();
+    return leader.getAppliedIndex();
   }
 
   @Override
   public Assignment getCommittedAssignment() {
-    return Configurations.toSettledAssignment(replica.log.getConfigurations().getCommitted());
+    return Configurations.toSettledAssignment(log.getCommittedConfiguration());
   }
 
   @Override
   public OptionalLong getAgreedWallClockMillis() {
-    Configuration configuration = replica.getConfiguration();
+    Configuration configuration = core.getConfiguration();
     if (!configuration.equals(cachedConfiguration)) {
       cachedConfiguration = configuration;
       voterNodeIds = Configurations.getNodeIds(Configurations.getAllVoters(configuration));
     }
-    return replica.host.peerClocks.getAgreedMillis(voterNodeIds);
+    return host.peerClocks.getAgreedMillis(voterNodeIds);
   }
 }

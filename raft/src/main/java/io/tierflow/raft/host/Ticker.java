@@ -32,16 +32,8 @@ final class Ticker {
     return tickCount;
   }
 
-  long toTicks(long durationMillis) {
-    return Math.ceilDiv(durationMillis, settings.heartbeatIntervalMillis());
-  }
-
-  long getElectionTicks() {
-    return toTicks(settings.electionTimeoutMillis());
-  }
-
   /** Returns true in one tick per {@code periodMillis}. */
   boolean isPeriodDue(long periodMillis) {
-    return tickCount % toTicks(periodMillis) == 0;
+    return tickCount % settings.toTicks(periodMillis) == 0;
   }
 }

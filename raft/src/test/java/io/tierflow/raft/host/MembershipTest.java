@@ -3,6 +3,7 @@ package io.tierflow.raft.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.raft.core.Configurations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

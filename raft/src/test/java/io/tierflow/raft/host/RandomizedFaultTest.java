@@ -3,6 +3,7 @@ package io.tierflow.raft.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.testing.InMemoryLogStorage;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedProcess;

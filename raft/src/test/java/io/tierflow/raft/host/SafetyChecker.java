@@ -3,6 +3,7 @@ package io.tierflow.raft.host;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftMessage.Append;
+import io.tierflow.raft.core.LogPosition;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.HashMap;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.testing.Latency;
 import java.util.ArrayList;

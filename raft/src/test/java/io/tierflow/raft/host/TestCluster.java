@@ -6,6 +6,7 @@ import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.core.Configurations;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.raft.testing.InMemoryLogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;

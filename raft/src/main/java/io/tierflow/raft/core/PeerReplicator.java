@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LogEntry;
@@ -26,8 +26,8 @@ final class PeerReplicator {
 
   final ReplicaId id;
   final PeerHealth health;
-  private final Leader leader;
-  private final Replica replica;
+  private final ReplicaState replica;
+  private final TermCounters counters;
   private final ReplicaLog log;
 
   /** The appends that the peer has not reported as durable. */
@@ -42,13 +42,13 @@ final class PeerReplicator {
    */
   private boolean probing;
 
-  private @Nullable SnapshotSender snapshotSender;
-  private boolean reading;
+  /** A snapshot is being sent, whose transfer id is {@link #attempt}. */
+  private boolean sendingSnapshot;
+
+  private Effect.@Nullable ReadEntries pendingRead;
   private long sentRound;
   private long ticksWithoutProgress;
   private long retentionStartBytes;
-
-  private boolean closed;
 
   /** 0 until the first message. The fields below describe this incarnation only. */
   private long incarnation;
@@ -57,25 +57,25 @@ final class PeerReplicator {
   private boolean incarnationConfirmed = true;
 
   private boolean admitted;
-  private long verifiedIndex;
+  private long matchIndex;
   private long durableIndex;
   private long acknowledgedRound;
 
   private record InFlightAppend(long lastIndex, long sizeBytes) {}
 
-  PeerReplicator(Leader leader, ReplicaId id) {
-    this.leader = leader;
+  PeerReplicator(ReplicaState replica, TermCounters counters, ReplicaId id) {
+    this.replica = replica;
+    this.counters = counters;
     this.id = id;
-    replica = leader.replica;
     log = replica.log;
-    health = new PeerHealth(replica.host.ticker.getElectionTicks(), log.getCommitIndex());
+    health = new PeerHealth(replica.settings.getElectionTicks(), log.getCommitIndex());
     nextIndex = log.getLastIndex() + 1;
-    attempt = leader.createAttempt();
+    attempt = counters.createAttempt();
     retentionStartBytes = log.getAppendedBytes();
   }
 
   void close() {
-    closed = true;
+
     stopSnapshot();
   }
 
@@ -104,21 +104,21 @@ final class PeerReplicator {
         : Long.MAX_VALUE;
   }
 
-  void onTick() {
+  void onTick(boolean isConfigurationSettled) {
     health.onTick(log.getCommitIndex());
-    replica.host.heartbeatOutbox.addMessage(createHeartbeat(true));
+    replica.output.addEffect(
+        new Effect.QueueHeartbeat(createHeartbeat(true, isConfigurationSettled)));
     if (health.isCaughtUp()) {
       retentionStartBytes = log.getAppendedBytes();
     }
-    if (snapshotSender != null) {
-      if (!snapshotSender.onTick()) {
-        startProbing(nextIndex - 1);
-      }
-    } else if (probing) {
+    if (sendingSnapshot) {
+      return;
+    }
+    if (probing) {
       if (health.isResponsive()) {
         sendProbe();
       }
-    } else if (verifiedIndex >= nextIndex - 1) {
+    } else if (matchIndex >= nextIndex - 1) {
       ticksWithoutProgress = 0;
       sendEntries();
     } else if (++ticksWithoutProgress >= RETRANSMISSION_TICKS) {
@@ -128,34 +128,37 @@ final class PeerReplicator {
 
   void onConnectionReset() {
     health.invalidateStatus();
-    if (snapshotSender == null) {
+    if (!sendingSnapshot) {
       startProbing(nextIndex - 1);
     }
   }
 
   /** Sends the new entries, or else a heartbeat if a quorum round has started. */
-  void flushOutput() {
+  void flushOutput(boolean isConfigurationSettled) {
     sendEntries();
-    if (sentRound < leader.getRound() && admitted && health.isResponsive() && !probing) {
-      replica.host.sendMessage(createHeartbeat(false));
+    if (sentRound < counters.getRound() && admitted && health.isResponsive() && !probing) {
+      replica.output.sendMessage(createHeartbeat(false, isConfigurationSettled));
     }
   }
 
-  private RaftMessage.Builder createHeartbeat(boolean periodic) {
-    sentRound = leader.getRound();
+  private RaftMessage.Builder createHeartbeat(boolean periodic, boolean isConfigurationSettled) {
+    sentRound = counters.getRound();
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setCommitIndex(log.getCommitIndex())
             .setRound(sentRound)
             .setPeriodic(periodic);
-    if (!health.isResponsive() && leader.isConfigurationSettled()) {
+    if (!health.isResponsive() && isConfigurationSettled) {
       heartbeat.setSettled(replica.getConfiguration());
     }
     return replica.createMessage(id).setHeartbeat(heartbeat);
   }
 
   private void sendEntries() {
-    while (nextIndex <= log.getLastIndex() && !probing && !reading && hasWindowCapacity()) {
+    while (nextIndex <= log.getLastIndex()
+        && !probing
+        && pendingRead == null
+        && hasWindowCapacity()) {
       if (nextIndex <= log.getBaseIndex()) {
         startProbing(log.getBaseIndex());
         return;
@@ -163,7 +166,8 @@ final class PeerReplicator {
       List<LogEntry> entries =
           log.getCache().getEntries(nextIndex, Long.MAX_VALUE, Limits.BATCH_BYTES);
       if (entries.isEmpty()) {
-        readEntries();
+        pendingRead = new Effect.ReadEntries(id, replica.getTerm(), nextIndex);
+        replica.output.addEffect(pendingRead);
         return;
       }
       sendAppend(entries);
@@ -176,27 +180,23 @@ final class PeerReplicator {
         && !health.isBacklogged();
   }
 
-  private void readEntries() {
-    long fromIndex = nextIndex;
-    reading = true;
-    log.readEntries(
-        fromIndex,
-        Limits.BATCH_BYTES,
-        entries -> {
-          reading = false;
-          if (closed || entries.isEmpty()) {
-            return;
-          }
-          if (!probing && nextIndex == fromIndex && fromIndex > log.getBaseIndex()) {
-            sendAppend(entries);
-          }
-          sendEntries();
-        });
+  void onEntriesRead(Effect.ReadEntries request, List<LogEntry> entries) {
+    if (!request.equals(pendingRead)) {
+      return;
+    }
+    pendingRead = null;
+    if (entries.isEmpty()) {
+      return;
+    }
+    if (!probing && nextIndex == request.fromIndex() && nextIndex > log.getBaseIndex()) {
+      sendAppend(entries);
+    }
+    sendEntries();
   }
 
   private void sendAppend(List<LogEntry> entries) {
-    sentRound = leader.getRound();
-    replica.host.sendMessage(
+    sentRound = counters.getRound();
+    replica.output.sendMessage(
         replica
             .createMessage(id)
             .setAppend(
@@ -222,7 +222,7 @@ final class PeerReplicator {
   private void startProbing(long previousIndex) {
     stopSnapshot();
     probing = true;
-    attempt = leader.createAttempt();
+    attempt = counters.createAttempt();
     nextIndex = Math.min(previousIndex, log.getLastIndex()) + 1;
     window.clear();
     windowBytes = 0;
@@ -235,17 +235,23 @@ final class PeerReplicator {
   }
 
   private void startSnapshot() {
-    attempt = leader.createAttempt();
-    nextIndex = replica.applier.getAppliedIndex() + 1;
+    attempt = counters.createAttempt();
+    nextIndex = log.getAppliedIndex() + 1;
     retentionStartBytes = log.getAppendedBytes();
-    snapshotSender = new SnapshotSender(replica, id, attempt);
-    snapshotSender.start();
+    sendingSnapshot = true;
+    replica.output.addEffect(new Effect.SendSnapshot(id, attempt));
   }
 
   private void stopSnapshot() {
-    if (snapshotSender != null) {
-      snapshotSender.close();
-      snapshotSender = null;
+    if (sendingSnapshot) {
+      sendingSnapshot = false;
+      replica.output.addEffect(new Effect.CancelSnapshot(attempt));
+    }
+  }
+
+  void onSnapshotFailed(long transferId) {
+    if (sendingSnapshot && transferId == attempt) {
+      startProbing(nextIndex - 1);
     }
   }
 
@@ -258,8 +264,6 @@ final class PeerReplicator {
       onIncarnationChanged(message.getIncarnation());
     } else if (message.hasFollowerStatus()) {
       onStatus(message.getFollowerStatus());
-    } else if (message.hasSnapshotAck() && snapshotSender != null) {
-      snapshotSender.onAck(message.getSnapshotAck());
     }
   }
 
@@ -267,7 +271,7 @@ final class PeerReplicator {
     incarnation = newIncarnation;
     incarnationConfirmed = false;
     admitted = false;
-    verifiedIndex = 0;
+    matchIndex = 0;
     durableIndex = 0;
     acknowledgedRound = 0;
     health.invalidateStatus();
@@ -282,9 +286,9 @@ final class PeerReplicator {
       return;
     }
     recordProgress(status);
-    if (snapshotSender != null) {
-      if (snapshotSender.isCoveredBy(verifiedIndex)) {
-        startProbing(verifiedIndex);
+    if (sendingSnapshot) {
+      if (matchIndex >= nextIndex - 1) {
+        startProbing(matchIndex);
       }
     } else if (isCurrentAttempt && status.hasProbeIndex()) {
       if (probing && nextIndex - 1 <= log.getBaseIndex()) {
@@ -295,19 +299,19 @@ final class PeerReplicator {
     } else if (probing && isCurrentAttempt) {
       probing = false;
       ticksWithoutProgress = 0;
-      nextIndex = verifiedIndex + 1;
+      nextIndex = matchIndex + 1;
     }
     sendEntries();
   }
 
   private void recordProgress(FollowerStatus status) {
-    if (status.getVerifiedIndex() > log.getLastIndex()) {
+    if (status.getMatchIndex() > log.getLastIndex()) {
       throw new IllegalStateException(
-          "%s: node %d verified index %d, but lastIndex is %d"
-              .formatted(replica, id.getNodeId(), status.getVerifiedIndex(), log.getLastIndex()));
+          "%s: node %d reports matchIndex %d, but lastIndex is %d"
+              .formatted(replica, id.getNodeId(), status.getMatchIndex(), log.getLastIndex()));
     }
-    if (status.getVerifiedIndex() > verifiedIndex) {
-      verifiedIndex = status.getVerifiedIndex();
+    if (status.getMatchIndex() > matchIndex) {
+      matchIndex = status.getMatchIndex();
       ticksWithoutProgress = 0;
     }
     admitted |= status.getAdmitted();

@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

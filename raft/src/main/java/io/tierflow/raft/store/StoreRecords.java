@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -19,22 +19,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of what the replica driver reads from and writes to a key-value store. */
-final class StoreRecords {
+public final class StoreRecords {
   private static final ByteString APPLIED_STATE_KEY =
       StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE);
 
   /** 0xFFFF is not a namespace. */
-  static final KeyRange ALL_KEYS = new KeyRange(ByteString.EMPTY, StorageKeys.getPrefix(0xFFFF));
+  public static final KeyRange ALL_KEYS =
+      new KeyRange(ByteString.EMPTY, StorageKeys.getPrefix(0xFFFF));
 
   private StoreRecords() {}
 
   /** Blocks. An empty store is at index 0. */
-  static RaftAppliedState readAppliedState(KeyValueReader store) {
+  public static RaftAppliedState readAppliedState(KeyValueReader store) {
     return parseAppliedState(store.get(APPLIED_STATE_KEY));
   }
 
   /** Blocks. Returns an applied index that survives a crash. */
-  static long readFlushedIndex(KeyValueStore store) {
+  public static long readFlushedIndex(KeyValueStore store) {
     return parseAppliedState(store.getFlushed(APPLIED_STATE_KEY)).getIndex();
   }
 
@@ -49,7 +50,8 @@ final class StoreRecords {
   }
 
   /** Blocks. Writes the mutations of {@code entries} and {@code state} atomically. */
-  static void writeEntries(KeyValueStore store, List<LogEntry> entries, RaftAppliedState state) {
+  public static void writeEntries(
+      KeyValueStore store, List<LogEntry> entries, RaftAppliedState state) {
     List<MutationBatch> batches = new ArrayList<>(entries.size() + 1);
     for (LogEntry entry : entries) {
       if (entry.hasMutations()) {
@@ -60,7 +62,7 @@ final class StoreRecords {
     store.write(batches);
   }
 
-  static MutationBatch createPutBatch(List<KeyValue> records) {
+  public static MutationBatch createPutBatch(List<KeyValue> records) {
     MutationBatch.Builder batch = MutationBatch.newBuilder();
     for (KeyValue record : records) {
       batch.addMutations(Mutation.newBuilder().setKey(record.key()).setValue(record.value()));
@@ -69,7 +71,7 @@ final class StoreRecords {
   }
 
   /** The keys and values of the result are views of {@code bytes}. */
-  static MutationBatch parseBatch(ByteString bytes) {
+  public static MutationBatch parseBatch(ByteString bytes) {
     CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);
     try {

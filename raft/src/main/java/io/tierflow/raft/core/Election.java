@@ -1,15 +1,17 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.VoteRequest;
 import io.tierflow.protocol.schema.RaftMessage.VoteResponse;
 import io.tierflow.protocol.schema.ReplicaId;
-import io.tierflow.raft.api.Role;
-import io.tierflow.runtime.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
+import io.tierflow.raft.core.RoleState.Campaign;
+import io.tierflow.raft.core.RoleState.Candidate;
+import io.tierflow.raft.core.RoleState.Follower;
+import io.tierflow.raft.core.RoleState.PreCandidate;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,31 +24,28 @@ final class Election {
   private static final long RANK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long FAST_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long SLOW_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long COLD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
   /** The ticks of two nodes are not aligned, so the other follower may time out this much later. */
   private static final int STICKINESS_MARGIN_TICKS = 2;
 
-  private final Replica replica;
+  private final ReplicaState replica;
+  private final RoleMachine roles;
+  private final VoterRecovery recovery;
+  private final RandomGenerator random;
   private final ReplicaLog log;
-  private final EventLoop loop;
   private final long timeoutNanos;
 
   /**
-   * The voters that granted the current pre-vote or vote. The own vote counts once it is synced.
+   * The timer starts or repeats a campaign. It is off while the replica leads or follows a leader.
    */
-  private final List<ReplicaId> grantingVoters = new ArrayList<>();
-
-  /**
-   * Starts or repeats a campaign. Null while the replica leads or waits for the election timeout.
-   */
-  private EventLoop.@Nullable Timer timer;
+  private boolean timerRunning;
 
   private String campaignReason = "no leader is known";
   private long ticksSinceLeaderContact;
   private long fastRetryEndNanos;
-  private long preVoteStartNanos;
+
   private long candidacyEndNanos;
   private long deferralEndNanos;
   private long nextYieldNanos;
@@ -54,11 +53,20 @@ final class Election {
   private long electionCount;
   private int unsyncedVoteCount;
 
-  Election(Replica replica, ReplicaLog log, HostServices host) {
+  Election(
+      ReplicaState replica, RoleMachine roles, VoterRecovery recovery, RandomGenerator random) {
     this.replica = replica;
-    this.log = log;
-    this.loop = host.context.loop();
-    this.timeoutNanos = TimeUnit.MILLISECONDS.toNanos(host.settings.electionTimeoutMillis());
+    this.roles = roles;
+    this.recovery = recovery;
+    this.random = random;
+    log = replica.log;
+    timeoutNanos = TimeUnit.MILLISECONDS.toNanos(replica.settings.electionTimeoutMillis());
+  }
+
+  boolean canCampaign() {
+    return replica.conditions.canLead()
+        && replica.isVoter()
+        && recovery.permitsVote(replica.getTerm() + 1, log.getLastPosition());
   }
 
   long getElectionCount() {
@@ -67,12 +75,12 @@ final class Election {
 
   /** Call only while the replica does not lead. */
   void onTick() {
-    if (++ticksSinceLeaderContact < replica.host.ticker.getElectionTicks() || timer != null) {
+    if (++ticksSinceLeaderContact < replica.settings.getElectionTicks() || timerRunning) {
       return;
     }
-    if (replica.getLeaderId() != null) {
+    if (roles.getLeaderId() != null) {
       suspectLeader("no leader message arrived within the election timeout");
-    } else if (replica.canCampaign()) {
+    } else if (canCampaign()) {
       scheduleCampaign(getRankDelayNanos());
     }
   }
@@ -88,27 +96,27 @@ final class Election {
   /** Abandons any campaign until a full election timeout has passed. */
   void restartTimeout() {
     ticksSinceLeaderContact = 0;
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
+    if (timerRunning) {
+      timerRunning = false;
+      replica.output.addEffect(Effect.Signal.CANCEL_TIMER);
     }
   }
 
   /** Drops stickiness and campaigns in rank order. Requires the follower role. */
   void suspectLeader(String reason) {
-    if (replica.getLeaderId() != null) {
+    if (roles.getLeaderId() != null) {
       LOG.info("{} suspects the leader of term {}: {}", replica, replica.getTerm(), reason);
     }
     campaignReason = reason;
-    fastRetryEndNanos = loop.getMonotonicNanos() + timeoutNanos / 2;
+    fastRetryEndNanos = replica.conditions.getMonotonicNanos() + timeoutNanos / 2;
     scheduleCampaign(getRankDelayNanos());
-    replica.becomeFollower(reason);
+    roles.becomeFollower(reason);
   }
 
   /** After a start, the other voters leave one election timeout to the first in rank. */
   void campaignIfFirstInRank() {
-    if (replica.getRole() == Role.FOLLOWER
-        && replica.getLeaderId() == null
+    if (roles.getRole() instanceof Follower
+        && roles.getLeaderId() == null
         && getRank(replica.id) == 0) {
       suspectLeader("no leader is known");
     }
@@ -118,61 +126,59 @@ final class Election {
     return Configurations.getAllVoters(replica.getConfiguration()).indexOf(voter);
   }
 
-  /** The suspected leader does not count as a voter of better rank. A cold node ranks last. */
+  /** The suspected leader does not count as a voter of better rank. */
   private long getRankDelayNanos() {
-    return (replica.host.preferredLeaderThrottle.isCold() ? COLD_DELAY_NANOS : 0)
+    return replica.conditions.getCampaignDelayNanos()
         + RANK_DELAY_NANOS
             * Configurations.getAllVoters(replica.getConfiguration()).stream()
                 .takeWhile(voter -> !voter.equals(replica.id))
-                .filter(voter -> !voter.equals(replica.getLeaderId()))
+                .filter(voter -> !voter.equals(roles.getLeaderId()))
                 .count();
   }
 
   private void scheduleCampaign(long delayNanos) {
-    if (timer != null) {
-      timer.cancel();
-    }
-    timer = loop.schedule(delayNanos, this::continueCampaign);
+    timerRunning = true;
+    replica.output.addEffect(new Effect.StartTimer(delayNanos));
   }
 
-  private void continueCampaign() {
-    timer = null;
-    long nowNanos = loop.getMonotonicNanos();
-    if (replica.getRole() == Role.CANDIDATE && nowNanos < candidacyEndNanos) {
-      requestVotes();
-    } else if (!replica.canCampaign()) {
-      replica.becomeFollower("it cannot campaign");
+  void continueCampaign() {
+    timerRunning = false;
+    long nowNanos = replica.conditions.getMonotonicNanos();
+    if (roles.getRole() instanceof Candidate candidate && nowNanos < candidacyEndNanos) {
+      requestVotes(candidate);
+    } else if (!canCampaign()) {
+      roles.becomeFollower("it cannot campaign");
     } else {
-      if (replica.getRole() != Role.PRE_CANDIDATE) {
-        preVoteStartNanos = nowNanos;
-        grantingVoters.clear();
-        replica.becomeCandidate(Role.PRE_CANDIDATE);
+      if (!(roles.getRole() instanceof PreCandidate)) {
+        roles.transitionTo(new PreCandidate(nowNanos, new HashSet<>()), campaignReason);
+        // A session can start only once the store holds all committed entries.
+        replica.output.addEffect(Effect.Signal.APPLY_ENTRIES);
       }
-      requestVotes();
-      addGrantingVoter(replica.id);
+      Campaign campaign = (Campaign) roles.getRole();
+      requestVotes(campaign);
+      addGrantingVoter(campaign, replica.id);
     }
   }
 
-  private void requestVotes() {
+  private void requestVotes(Campaign campaign) {
     LogPosition position = log.getLastPosition();
     VoteRequest request =
         VoteRequest.newBuilder()
-            .setPreVote(replica.getRole() == Role.PRE_CANDIDATE)
+            .setPreVote(campaign instanceof PreCandidate)
             .setLastIndex(position.index())
             .setLastTerm(position.term())
             .setConfiguration(replica.getConfiguration())
             .build();
     for (ReplicaId voter : Configurations.getAllVoters(replica.getConfiguration())) {
-      if (!voter.equals(replica.id) && !grantingVoters.contains(voter)) {
-        replica.host.sendMessage(replica.createMessage(voter).setVoteRequest(request));
+      if (!voter.equals(replica.id) && !campaign.grantingVoters().contains(voter)) {
+        replica.output.sendMessage(replica.createMessage(voter).setVoteRequest(request));
       }
     }
-    boolean isFast = request.getPreVote() && loop.getMonotonicNanos() < fastRetryEndNanos;
+    boolean isFast =
+        request.getPreVote() && replica.conditions.getMonotonicNanos() < fastRetryEndNanos;
     // The jitter only ends a repeated collision of candidates that cannot reach each other.
     scheduleCampaign(
-        isFast
-            ? FAST_RETRY_NANOS
-            : SLOW_RETRY_NANOS + replica.host.context.random().nextLong(RANK_DELAY_NANOS));
+        isFast ? FAST_RETRY_NANOS : SLOW_RETRY_NANOS + random.nextLong(RANK_DELAY_NANOS));
   }
 
   /**
@@ -180,52 +186,50 @@ final class Election {
    * sync.
    */
   void startElection(String reason) {
-    long term = replica.getTerm() + 1;
-    LOG.info("{} starts an election for term {}: {}", replica, term, reason);
-    replica.adoptTerm(term, reason);
-    replica.becomeCandidate(Role.CANDIDATE);
+    replica.enterTerm(replica.getTerm() + 1);
+    Candidate candidate = new Candidate(replica.getTerm(), new HashSet<>());
+    roles.transitionTo(candidate, reason);
+    replica.output.addEffect(Effect.Signal.APPLY_ENTRIES);
     electionCount++;
     // The backoff lets an election finish on disks whose syncs take longer than the timeout.
     candidacyEndNanos =
-        loop.getMonotonicNanos()
+        replica.conditions.getMonotonicNanos()
             + ((timeoutNanos / 2) << Math.min(consecutiveElectionCount++, MAX_BACKOFF_EXPONENT));
-    grantingVoters.clear();
     log.saveVote(replica.id);
-    replica.runAfterSync(() -> {
-      if (replica.getTerm() == term && replica.getRole() == Role.CANDIDATE) {
-        addGrantingVoter(replica.id);
+    replica.output.runAfterSync(() -> {
+      if (candidate.equals(roles.getRole())) {
+        addGrantingVoter(candidate, replica.id);
       }
     });
-    requestVotes();
+    requestVotes(candidate);
   }
 
-  private void addGrantingVoter(ReplicaId voter) {
-    if (!grantingVoters.contains(voter)) {
-      grantingVoters.add(voter);
-    }
-    if (!grantingVoters.contains(replica.id)
-        || !Configurations.hasQuorum(replica.getConfiguration(), grantingVoters::contains)) {
+  private void addGrantingVoter(Campaign campaign, ReplicaId voter) {
+    Set<ReplicaId> voters = campaign.grantingVoters();
+    voters.add(voter);
+    if (!voters.contains(replica.id)
+        || !Configurations.hasQuorum(replica.getConfiguration(), voters::contains)) {
       return;
     }
-    if (replica.getRole() == Role.CANDIDATE) {
-      replica.becomeLeader();
-    } else if (replica.canCampaign()) {
+    if (campaign instanceof Candidate) {
+      roles.transitionTo(new Leader(replica), "a quorum voted for it");
+      onLeaderContact();
+    } else if (canCampaign()) {
       startElection(campaignReason);
     }
   }
 
   void onVoteResponse(ReplicaId voter, VoteResponse response) {
-    replica.host.peerClocks.recordSample(voter.getNodeId(), response.getWallClockMillis());
-    Role expectedRole = response.getPreVote() ? Role.PRE_CANDIDATE : Role.CANDIDATE;
     // An earlier incarnation may have campaigned in this term with a term record that it then lost.
-    if (replica.getRole() != expectedRole
+    if (!(roles.getRole() instanceof Campaign campaign)
+        || response.getPreVote() != (campaign instanceof PreCandidate)
         || response.getRequestTerm() != replica.getTerm()
         || response.getCandidateIncarnation() != replica.incarnation) {
       return;
     }
     if (response.getGranted()) {
-      addGrantingVoter(voter);
-    } else if (expectedRole == Role.CANDIDATE && consecutiveElectionCount == 1) {
+      addGrantingVoter(campaign, voter);
+    } else if (campaign instanceof Candidate && consecutiveElectionCount == 1) {
       // Probably a split vote: the next pre-vote follows at the next retry.
       candidacyEndNanos = 0;
     }
@@ -234,7 +238,7 @@ final class Election {
   /** For a real vote, the replica has already adopted a higher term of {@code message}. */
   void onVoteRequest(RaftMessage message) {
     VoteRequest request = message.getVoteRequest();
-    replica.admission.recordConfiguration(request.getConfiguration());
+
     LogPosition position = new LogPosition(request.getLastTerm(), request.getLastIndex());
     if (message.getTerm() < replica.getTerm() || hasLiveLeader()) {
       sendVoteResponse(message, false);
@@ -243,7 +247,7 @@ final class Election {
       campaignWithLongerLog(request.getPreVote());
     } else if (request.getPreVote()) {
       sendVoteResponse(message, decidePreVote(message, position));
-    } else if (replica.admission.permitsVote(message.getTerm(), position)
+    } else if (recovery.permitsVote(message.getTerm(), position)
         && isVoteAvailable(message.getSender())) {
       grantVote(message);
     } else {
@@ -253,13 +257,13 @@ final class Election {
 
   /** A repeated request causes no further sync. */
   private void grantVote(RaftMessage request) {
-    replica.becomeFollower("it voted");
+    roles.becomeFollower("it voted");
     restartTimeout();
-    deferralEndNanos = loop.getMonotonicNanos() + SLOW_RETRY_NANOS;
+    deferralEndNanos = replica.conditions.getMonotonicNanos() + SLOW_RETRY_NANOS;
     if (!log.getHardState().hasVote()) {
       log.saveVote(request.getSender());
       unsyncedVoteCount++;
-      replica.runAfterSync(() -> {
+      replica.output.runAfterSync(() -> {
         unsyncedVoteCount--;
         sendVoteResponse(request, true);
       });
@@ -273,16 +277,15 @@ final class Election {
   }
 
   private boolean hasLiveLeader() {
-    return replica.getLeaderId() != null
-        && ticksSinceLeaderContact
-            < replica.host.ticker.getElectionTicks() - STICKINESS_MARGIN_TICKS;
+    return roles.getLeaderId() != null
+        && ticksSinceLeaderContact < replica.settings.getElectionTicks() - STICKINESS_MARGIN_TICKS;
   }
 
   /** The candidate cannot get this vote, so the rank delay would only prolong the outage. */
   private void campaignWithLongerLog(boolean isPreVote) {
-    if (replica.getRole() == Role.FOLLOWER
-        && loop.getMonotonicNanos() >= deferralEndNanos
-        && replica.canCampaign()) {
+    if (roles.getRole() instanceof Follower
+        && replica.conditions.getMonotonicNanos() >= deferralEndNanos
+        && canCampaign()) {
       suspectLeader("a candidate has a shorter log");
       // A real candidate may still win with the other votes.
       deferCampaign(isPreVote ? 0 : 2 * RANK_DELAY_NANOS);
@@ -294,30 +297,30 @@ final class Election {
    * Both reactions are limited in time, since the favored one may be unable to reach a quorum.
    */
   private boolean decidePreVote(RaftMessage message, LogPosition position) {
-    long nowNanos = loop.getMonotonicNanos();
+    long nowNanos = replica.conditions.getMonotonicNanos();
     boolean winsTie =
-        replica.getRole() == Role.PRE_CANDIDATE
-            && nowNanos - preVoteStartNanos < timeoutNanos / 2
+        roles.getRole() instanceof PreCandidate preCandidate
+            && nowNanos - preCandidate.startNanos() < timeoutNanos / 2
             && position.equals(log.getLastPosition())
             && getRank(replica.id) < getRank(message.getSender());
-    if (winsTie || !replica.admission.permitsVote(message.getTerm() + 1, position)) {
+    if (winsTie || !recovery.permitsVote(message.getTerm() + 1, position)) {
       return false;
     }
-    if (nowNanos >= nextYieldNanos && replica.getRole() != Role.CANDIDATE) {
+    if (nowNanos >= nextYieldNanos && !(roles.getRole() instanceof Candidate)) {
       nextYieldNanos = nowNanos + timeoutNanos;
-      replica.becomeFollower("it granted a pre-vote");
+      roles.becomeFollower("it granted a pre-vote");
       deferCampaign(SLOW_RETRY_NANOS + getRankDelayNanos());
     }
     return true;
   }
 
   private void deferCampaign(long delayNanos) {
-    deferralEndNanos = loop.getMonotonicNanos() + delayNanos;
+    deferralEndNanos = replica.conditions.getMonotonicNanos() + delayNanos;
     scheduleCampaign(delayNanos);
   }
 
   private void sendVoteResponse(RaftMessage request, boolean granted) {
-    replica.host.sendMessage(
+    replica.output.sendMessage(
         replica
             .createMessage(request.getSender())
             .setVoteResponse(
@@ -325,7 +328,6 @@ final class Election {
                     .setPreVote(request.getVoteRequest().getPreVote())
                     .setGranted(granted)
                     .setRequestTerm(request.getTerm())
-                    .setCandidateIncarnation(request.getIncarnation())
-                    .setWallClockMillis(loop.getWallClockMillis())));
+                    .setCandidateIncarnation(request.getIncarnation())));
   }
 }

@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
@@ -29,7 +29,8 @@ final class VoterRecovery {
   private static final long FIRST_WARNING_MILLIS = 2_000;
   private static final long WARNING_INTERVAL_MILLIS = 30_000;
 
-  private final Replica replica;
+  private final ReplicaState replica;
+  private final RoleMachine roles;
   private final ReplicaLog log;
 
   /**
@@ -47,9 +48,10 @@ final class VoterRecovery {
   /** An earlier incarnation may have voted in any term up to this one. */
   private long highestForbiddenTerm;
 
-  VoterRecovery(Replica replica, ReplicaLog log, boolean admitted) {
+  VoterRecovery(ReplicaState replica, RoleMachine roles, boolean admitted) {
     this.replica = replica;
-    this.log = log;
+    this.roles = roles;
+    this.log = replica.log;
     this.admitted = admitted;
     reportedCommitted = log.getHardState().getSuccessor();
   }
@@ -87,7 +89,7 @@ final class VoterRecovery {
     if (!admitted) {
       return Configurations.getNodeIds(getAwaitedVoters());
     }
-    return replica.getLeaderId() == null
+    return roles.getLeaderId() == null
         ? Configurations.getNodeIds(getVotersAheadOf(log.getLastPosition()))
         : List.of();
   }
@@ -129,7 +131,7 @@ final class VoterRecovery {
       logLongWait();
     } else if (!isBehindAnswers(log.getLastPosition())) {
       answers.clear();
-    } else if (replica.getLeaderId() == null) {
+    } else if (roles.getLeaderId() == null) {
       // The best reported log may have lost an unsynced tail, which no candidate would then have.
       answers.keySet().forEach(this::sendQuery);
       logLongWait();
@@ -144,7 +146,7 @@ final class VoterRecovery {
   }
 
   private void sendQuery(ReplicaId voter) {
-    replica.host.sendMessage(
+    replica.output.sendMessage(
         replica
             .createMessage(voter)
             .setAdmissionQuery(AdmissionQuery.newBuilder().setRound(round)));
@@ -152,10 +154,10 @@ final class VoterRecovery {
 
   private void logLongWait() {
     List<Integer> nodeIds = getAwaitedNodeIds();
-    Ticker ticker = replica.host.ticker;
+
     if (!nodeIds.isEmpty()
-        && ++waitingTicks % ticker.toTicks(WARNING_INTERVAL_MILLIS)
-            == ticker.toTicks(FIRST_WARNING_MILLIS)) {
+        && ++waitingTicks % replica.settings.toTicks(WARNING_INTERVAL_MILLIS)
+            == replica.settings.toTicks(FIRST_WARNING_MILLIS)) {
       LOG.warn(
           "{} awaits admission by nodes {}. If they cannot return"
               + " and this node's disk was not restored from a copy, run `tierflow node confirm-disk` for node {}",
@@ -242,6 +244,5 @@ final class VoterRecovery {
     highestForbiddenTerm = replica.getTerm();
     reportedUncommitted.clear();
     LOG.info("{} is admitted in term {}: {}", replica, highestForbiddenTerm, reason);
-    replica.election.campaignIfFirstInRank();
   }
 }

@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.store;
 
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.LoopContext;
@@ -11,17 +11,17 @@ import java.util.function.Supplier;
  * Runs the slow operations on one group's stores in the background, one at a time. Each starts
  * after the continuation of its predecessor. The callers bound the number that they submit.
  */
-final class StoreQueue {
+public final class StoreQueue {
   private final BlockingExecutor executor;
 
   /** The first one is in progress. */
   private final Deque<Runnable> operations = new ArrayDeque<>();
 
-  StoreQueue(LoopContext context) {
+  public StoreQueue(LoopContext context) {
     executor = context.bindExecutor(context.backgroundPool());
   }
 
-  <T> void submitWork(Supplier<T> work, Consumer<T> continuation) {
+  public <T> void submitWork(Supplier<T> work, Consumer<T> continuation) {
     operations.addLast(() ->
         executor.submit(
             work,
@@ -37,7 +37,7 @@ final class StoreQueue {
     }
   }
 
-  void run(Runnable work, Runnable continuation) {
+  public void run(Runnable work, Runnable continuation) {
     submitWork(
         () -> {
           work.run();

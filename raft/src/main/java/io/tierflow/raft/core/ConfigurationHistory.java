@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.LogEntry;

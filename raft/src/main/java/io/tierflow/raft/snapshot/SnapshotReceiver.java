@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,6 +6,8 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.store.StoreQueue;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +19,12 @@ import org.slf4j.LoggerFactory;
  * atomic step: a restart before it discards the staging store, and a restart after it resets the
  * log.
  */
-final class SnapshotReceiver {
+public final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
 
-  private final Replica replica;
+  private final SnapshotServices services;
+  private final SnapshotEndpoint replica;
+  private final int groupId;
   private final StoreQueue storeQueue;
   private @Nullable Transfer transfer;
 
@@ -41,23 +45,26 @@ final class SnapshotReceiver {
     private long idleTicks;
   }
 
-  SnapshotReceiver(Replica replica, StoreQueue storeQueue) {
+  public SnapshotReceiver(
+      SnapshotServices services, SnapshotEndpoint replica, int groupId, StoreQueue storeQueue) {
+    this.services = services;
+    this.groupId = groupId;
     this.replica = replica;
     this.storeQueue = storeQueue;
   }
 
-  boolean isInstalling() {
+  public boolean isInstalling() {
     return installing;
   }
 
-  void onTermChanged() {
+  public void onTermChanged() {
     lastTransferId = 0;
     cancelTransfer();
   }
 
-  void onTick() {
+  public void onTick() {
     if (transfer != null
-        && ++transfer.idleTicks > replica.host.ticker.toTicks(2 * SnapshotSender.TIMEOUT_MILLIS)) {
+        && ++transfer.idleTicks > services.settings().toTicks(2 * SnapshotSender.TIMEOUT_MILLIS)) {
       cancelTransfer();
     }
   }
@@ -71,11 +78,11 @@ final class SnapshotReceiver {
   }
 
   private KeyValueStore createStagingStore() {
-    return replica.host.stateStorage.createStagingStore(replica.groupId);
+    return services.stateStorage().createStagingStore(groupId);
   }
 
-  void onChunk(ReplicaId leader, SnapshotChunk chunk) {
-    if (installing || chunk.getState().getIndex() <= replica.log.getCommitIndex()) {
+  public void onChunk(ReplicaId leader, SnapshotChunk chunk) {
+    if (installing || chunk.getState().getIndex() <= replica.getLog().getCommitIndex()) {
       return;
     }
     if (chunk.getTransferId() > lastTransferId && chunk.getSequence() == 0) {
@@ -95,8 +102,7 @@ final class SnapshotReceiver {
       transfer = null;
       installing = true;
       // The term must be durable before the store holds entries that were committed in it.
-      replica.runAfterSync(
-          () -> replica.applier.suspendWrites(() -> promoteStagingStore(chunk.getState())));
+      replica.suspendWrites(() -> promoteStagingStore(chunk.getState()));
     } else {
       current.receivedChunkCount++;
       storeQueue.run(
@@ -111,9 +117,10 @@ final class SnapshotReceiver {
   }
 
   private void sendAck(ReplicaId leader, Transfer acknowledged) {
-    if (acknowledged.equals(transfer) && !replica.isClosed()) {
-      replica.host.sendMessage(
+    if (acknowledged.equals(transfer) && !replica.getCore().isClosed()) {
+      replica.sendMessage(
           replica
+              .getCore()
               .createMessage(leader)
               .setSnapshotAck(
                   SnapshotAck.newBuilder()
@@ -123,19 +130,16 @@ final class SnapshotReceiver {
   }
 
   private void promoteStagingStore(RaftAppliedState state) {
-    if (replica.isClosed() || replica.applier.getAppliedIndex() >= state.getIndex()) {
+    if (replica.getCore().isClosed() || replica.getLog().getAppliedIndex() >= state.getIndex()) {
       finishInstallation();
       return;
     }
     storeQueue.submitWork(
-        () -> replica.host.stateStorage.promoteStagingStore(replica.groupId),
+        () -> services.stateStorage().promoteStagingStore(groupId),
         store -> {
-          if (!replica.isClosed()) {
-            LOG.info("{} installed a snapshot at index {}", replica, state.getIndex());
-            replica.applier.replaceStore(store, state);
-            replica.log.alignWithStore(state);
-            replica.admission.recordConfiguration(state.getConfiguration());
-            replica.requestOutput();
+          if (!replica.getCore().isClosed()) {
+            LOG.info("{} installed a snapshot at index {}", replica.getCore(), state.getIndex());
+            replica.replaceStore(store, state);
           }
           finishInstallation();
         });
@@ -143,6 +147,6 @@ final class SnapshotReceiver {
 
   private void finishInstallation() {
     installing = false;
-    replica.applier.resumeWrites();
+    replica.resumeWrites();
   }
 }

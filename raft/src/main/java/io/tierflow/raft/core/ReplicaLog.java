@@ -1,14 +1,14 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.spi.GroupLog;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * A replica's log and hard state, with their durable and committed positions.
@@ -16,13 +16,14 @@ import java.util.function.Consumer;
  * <p>Invariant: base index &le; applied index &le; min(commit index, durable index) &le; last
  * index.
  */
-final class ReplicaLog {
+public final class ReplicaLog {
   private final GroupLog log;
   private final EntryCache cache = new EntryCache();
   private final ConfigurationHistory configurations = new ConfigurationHistory();
   private HardState hardState;
   private long commitIndex;
   private long durableIndex;
+  private long appliedIndex;
   private long appendedBytes;
   private boolean syncRequired;
 
@@ -30,7 +31,7 @@ final class ReplicaLog {
   private long truncationCount;
 
   /** Continues from {@code applied}, the position of the store. The log's content is durable. */
-  ReplicaLog(GroupLog log, RaftAppliedState applied) {
+  public ReplicaLog(GroupLog log, RaftAppliedState applied) {
     this.log = log;
     hardState = requireNonNull(log.getHardState());
     durableIndex = log.getLastIndex();
@@ -58,6 +59,7 @@ final class ReplicaLog {
       durableIndex = index;
       syncRequired = true;
     }
+    appliedIndex = index;
     durableIndex = Math.max(durableIndex, index);
     commitIndex = Math.max(commitIndex, index);
     configurations.restoreHistory(applied, log.getConfigurationEntries());
@@ -76,7 +78,6 @@ final class ReplicaLog {
     saveHardState(hardState.toBuilder().setVote(candidate));
   }
 
-  /** Lets a restart apply the committed entries before it receives a leader message. */
   void saveCommitIndex() {
     if (hardState.getCommitIndex() != commitIndex) {
       saveHardState(hardState.toBuilder());
@@ -97,11 +98,11 @@ final class ReplicaLog {
     return cache;
   }
 
-  long getBaseIndex() {
+  public long getBaseIndex() {
     return log.getBaseIndex();
   }
 
-  long getLastIndex() {
+  public long getLastIndex() {
     return log.getLastIndex();
   }
 
@@ -113,12 +114,30 @@ final class ReplicaLog {
     return log.getTerm(index);
   }
 
-  long getCommitIndex() {
+  public long getCommitIndex() {
     return commitIndex;
   }
 
-  long getDurableIndex() {
+  public long getDurableIndex() {
     return durableIndex;
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  void advanceAppliedIndex(long index, long maxCacheBytes) {
+    appliedIndex = index;
+    cache.evictEntries(index, maxCacheBytes);
+  }
+
+  /** See {@link EntryCache#getEntries}. */
+  public List<LogEntry> getCachedEntries(long fromIndex, long toIndex, int maxBytes) {
+    return cache.getEntries(fromIndex, toIndex, maxBytes);
+  }
+
+  public Configuration getCommittedConfiguration() {
+    return configurations.getCommitted();
   }
 
   /** Returns the size of all entries that were appended since this log was opened. */
@@ -152,15 +171,6 @@ final class ReplicaLog {
     commitIndex = index;
     configurations.onCommitted(index);
     return true;
-  }
-
-  /** Reads from disk. See {@link GroupLog#readEntries}. */
-  void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
-    log.readEntries(fromIndex, maxBytes, callback);
-  }
-
-  void permitCompaction(long index) {
-    log.setFlushedIndex(index);
   }
 
   boolean isSyncRequired() {

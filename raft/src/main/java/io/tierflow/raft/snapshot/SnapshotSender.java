@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * Streams a snapshot of the leader's store to one peer, in key order. A window bounds the chunks in
  * memory, and the host's rate limit delays each read.
  */
-final class SnapshotSender {
+public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int CHUNK_RECORDS = 8_192;
@@ -30,8 +31,8 @@ final class SnapshotSender {
   private static final long RETRANSMISSION_MILLIS = 500;
   static final long TIMEOUT_MILLIS = 30_000;
 
-  private final Replica replica;
-  private final HostServices host;
+  private final SnapshotEndpoint replica;
+  private final SnapshotServices services;
   private final ReplicaId receiver;
   private final long transferId;
   private final KeyValueStore.Snapshot snapshot;
@@ -54,21 +55,26 @@ final class SnapshotSender {
 
   private record Scan(ByteString records, @Nullable KeyRange remainingKeys) {}
 
-  SnapshotSender(Replica replica, ReplicaId receiver, long transferId) {
+  public SnapshotSender(
+      SnapshotServices services,
+      SnapshotEndpoint replica,
+      KeyValueStore store,
+      ReplicaId receiver,
+      long transferId) {
     this.replica = replica;
     this.receiver = receiver;
     this.transferId = transferId;
-    host = replica.host;
-    snapshot = replica.applier.getStore().createSnapshot();
-    reader = host.context.bindExecutor(host.context.backgroundPool());
+    this.services = services;
+    snapshot = store.createSnapshot();
+    reader = services.context().bindExecutor(services.context().backgroundPool());
   }
 
-  void start() {
+  public void start() {
     LOG.info(
         "{} sends a snapshot to node {}, whose log ends below base index {}",
-        replica,
+        replica.getCore(),
         receiver.getNodeId(),
-        replica.log.getBaseIndex());
+        replica.getLog().getBaseIndex());
     reader.submit(
         () -> StoreRecords.readAppliedState(snapshot),
         appliedState -> {
@@ -77,30 +83,23 @@ final class SnapshotSender {
         });
   }
 
-  void close() {
+  public void close() {
     closed = true;
     snapshot.close();
   }
 
-  /**
-   * Whether a peer whose log is verified up to {@code verifiedIndex} does not need the snapshot.
-   */
-  boolean isCoveredBy(long verifiedIndex) {
-    return state != null && verifiedIndex >= state.getIndex();
-  }
-
   /** Returns false if the transfer has timed out. */
-  boolean onTick() {
+  public boolean onTick() {
     if (window.isEmpty() && remainingKeys != null) {
       return true;
     }
-    if (++ticksWithoutProgress % host.ticker.toTicks(RETRANSMISSION_MILLIS) == 0) {
+    if (++ticksWithoutProgress % services.settings().toTicks(RETRANSMISSION_MILLIS) == 0) {
       window.forEach(this::sendChunk);
     }
-    return ticksWithoutProgress < host.ticker.toTicks(TIMEOUT_MILLIS);
+    return ticksWithoutProgress < services.settings().toTicks(TIMEOUT_MILLIS);
   }
 
-  void onAck(SnapshotAck ack) {
+  public void onAck(SnapshotAck ack) {
     while (ack.getTransferId() == transferId
         && !window.isEmpty()
         && window.getFirst().getSequence() < ack.getWrittenChunkCount()) {
@@ -139,10 +138,13 @@ final class SnapshotSender {
             .setRecords(scan.records())
             .build());
     sendChunk(window.getLast());
-    host.context
+    services
+        .context()
         .loop()
         .schedule(
-            host.reserveSnapshotBytes(scan.records().size()),
+            services
+                .rateLimiter()
+                .reserveBytes(scan.records().size(), services.context().loop().getMonotonicNanos()),
             () -> {
               reading = false;
               readNextChunk();
@@ -150,6 +152,6 @@ final class SnapshotSender {
   }
 
   private void sendChunk(SnapshotChunk chunk) {
-    host.sendMessage(replica.createMessage(receiver).setSnapshotChunk(chunk));
+    replica.sendMessage(replica.getCore().createMessage(receiver).setSnapshotChunk(chunk));
   }
 }

@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.RaftMessage.TimeoutNow;
@@ -16,19 +16,18 @@ final class LeadershipTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfer.class);
   private static final int MAX_BACKOFF_EXPONENT = 6;
 
-  private final Leader leader;
-  private final Replica replica;
-  private final Ticker ticker;
+  private final ReplicaState replica;
+  private final Peers peers;
   private @Nullable PeerReplicator successor;
+
   private long deadlineTick;
   private long nextStartTick;
   private int failureCount;
   private boolean electionRequested;
 
-  LeadershipTransfer(Leader leader, Replica replica) {
-    this.leader = leader;
+  LeadershipTransfer(ReplicaState replica, Peers peers) {
     this.replica = replica;
-    this.ticker = replica.host.ticker;
+    this.peers = peers;
   }
 
   boolean isActive() {
@@ -36,10 +35,13 @@ final class LeadershipTransfer {
   }
 
   boolean isOverdue() {
-    return successor != null && ticker.getTickCount() >= deadlineTick;
+    return successor != null && replica.tickCount >= deadlineTick;
   }
 
-  void onTick() {
+  /** Returns whether it has cancelled a transfer. */
+  boolean onTick() {
+
+    electionRequested = false;
     if (successor != null && (isOverdue() || !successor.health.acceptsLeadership())) {
       LOG.info(
           "{} cancels the transfer to node {}, which did not take over",
@@ -47,32 +49,32 @@ final class LeadershipTransfer {
           successor.id.getNodeId());
       successor = null;
       nextStartTick =
-          ticker.getTickCount()
-              + (ticker.getElectionTicks() << Math.min(++failureCount, MAX_BACKOFF_EXPONENT));
-      leader.notifyProgress();
+          replica.tickCount
+              + (replica.settings.getElectionTicks()
+                  << Math.min(++failureCount, MAX_BACKOFF_EXPONENT));
+      return true;
     }
-    electionRequested = false;
-    startIfRequired();
-    advanceTransfer();
+    return false;
   }
 
-  void startIfRequired() {
+  /** Returns whether it has started a transfer. */
+  boolean startIfRequired(boolean isConfigurationSettled) {
     if (isActive()) {
-      return;
+      return false;
     }
-    if (replica.isHandoverDue()) {
+    if (replica.handoverDue) {
       startTransfer("the node is shutting down", _ -> true);
-    } else if (ticker.getTickCount() < nextStartTick) {
-      return;
-    } else if (replica.host.isStorageStalled()) {
+    } else if (replica.tickCount < nextStartTick) {
+      return false;
+    } else if (replica.conditions.isStorageStalled()) {
       startTransfer("the local log or state writer has stalled", _ -> true);
-    } else if (!leader.isConfigurationSettled()) {
-      return;
+    } else if (!isConfigurationSettled) {
+      return false;
     } else if (!replica.getConfiguration().getVotersList().contains(replica.id)) {
       startTransfer("this replica is being removed", peer -> peer.health.isCaughtUp());
     } else {
       long requiredTicks =
-          Math.max(1, ticker.toTicks(replica.host.settings.preferredLeaderDelayMillis()));
+          Math.max(1, replica.settings.toTicks(replica.settings.preferredLeaderDelayMillis()));
       startTransfer(
           "it is the preferred leader",
           peer ->
@@ -80,6 +82,7 @@ final class LeadershipTransfer {
                   && !peer.health.defersPreferredLeadership()
                   && peer.health.getHealthyTicks() >= requiredTicks);
     }
+    return isActive();
   }
 
   private boolean isPreferred(PeerReplicator peer) {
@@ -88,7 +91,7 @@ final class LeadershipTransfer {
 
   /** Choosing by rank spreads the groups of a stopping node over its peers. */
   private int getTargetRank(PeerReplicator peer) {
-    Assignment target = replica.getTarget();
+    Assignment target = replica.target;
     int rank = target.getReplicasList().indexOf(peer.id);
     return rank >= 0 && target.getEpoch() >= replica.getConfiguration().getEpoch()
         ? rank
@@ -98,7 +101,7 @@ final class LeadershipTransfer {
   /** Does nothing unless some voter that accepts the leadership satisfies {@code isEligible}. */
   private void startTransfer(String reason, Predicate<PeerReplicator> isEligible) {
     successor =
-        leader.getPeers().stream()
+        peers.getAll().stream()
             .filter(peer ->
                 peer.health.acceptsLeadership()
                     && replica.getConfiguration().getVotersList().contains(peer.id))
@@ -115,25 +118,23 @@ final class LeadershipTransfer {
           replica.getTerm(),
           successor.id.getNodeId(),
           reason);
-      deadlineTick = ticker.getTickCount() + ticker.getElectionTicks();
+      deadlineTick = replica.tickCount + replica.settings.getElectionTicks();
       electionRequested = false;
-      leader.notifyProgress();
-      advanceTransfer();
     }
   }
 
   /**
    * Waits for the commit of all proposals if it can, so that their callers get a definite answer.
    */
-  void advanceTransfer() {
+  void requestElectionIfReady() {
     long lastIndex = replica.log.getLastIndex();
     if (successor == null || electionRequested || successor.getCountedIndex() < lastIndex) {
       return;
     }
     long commitIndex = replica.log.getCommitIndex();
-    if (commitIndex == lastIndex || replica.host.isStorageStalled()) {
+    if (commitIndex == lastIndex || replica.conditions.isStorageStalled()) {
       electionRequested = true;
-      replica.host.sendMessage(
+      replica.output.sendMessage(
           replica
               .createMessage(successor.id)
               .setTimeoutNow(TimeoutNow.newBuilder().setCommitIndex(commitIndex)));

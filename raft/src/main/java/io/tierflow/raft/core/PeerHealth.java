@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 
@@ -8,10 +8,10 @@ final class PeerHealth {
   private static final int DEAD_ELECTION_TIMEOUTS = 20;
 
   private final long electionTicks;
-  private long silentTicks;
+  private long ticksSinceResponse;
 
   /** Ticks since the last response as an admitted replica, or since the start of the term. */
-  private long uncountedTicks;
+  private long ticksSinceVoterResponse;
 
   /** A catch-up round ends when the peer has applied the commit index of the round's start. */
   private long roundEndIndex;
@@ -28,9 +28,9 @@ final class PeerHealth {
 
   void onStatus(FollowerStatus newStatus) {
     status = newStatus;
-    silentTicks = 0;
+    ticksSinceResponse = 0;
     if (status.getAdmitted()) {
-      uncountedTicks = 0;
+      ticksSinceVoterResponse = 0;
     }
   }
 
@@ -43,12 +43,12 @@ final class PeerHealth {
 
   /** A promoted learner has one election timeout to report its admission. */
   void onPromoted() {
-    uncountedTicks = 0;
+    ticksSinceVoterResponse = 0;
   }
 
   void onTick(long commitIndex) {
-    silentTicks++;
-    uncountedTicks++;
+    ticksSinceResponse++;
+    ticksSinceVoterResponse++;
     roundTicks++;
     if (status.getAppliedIndex() >= Math.max(1, roundEndIndex)) {
       lastRoundTicks = roundTicks;
@@ -59,16 +59,16 @@ final class PeerHealth {
   }
 
   boolean isPresumedDead() {
-    return silentTicks > DEAD_ELECTION_TIMEOUTS * electionTicks;
+    return ticksSinceResponse > DEAD_ELECTION_TIMEOUTS * electionTicks;
   }
 
   boolean isResponsive() {
-    return silentTicks <= RESPONSIVE_TICKS;
+    return ticksSinceResponse <= RESPONSIVE_TICKS;
   }
 
   /** Whether the peer counts toward the quorum that a leader needs to keep its role. */
   boolean isInContact() {
-    return uncountedTicks < electionTicks;
+    return ticksSinceVoterResponse < electionTicks;
   }
 
   boolean isCaughtUp() {

@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftMessage.Append;
@@ -6,34 +6,33 @@ import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.RaftMessage.Heartbeat;
 import io.tierflow.protocol.schema.ReplicaId;
 
-/** Accepts the entries and the commit index of the current term's leader, and reports progress. */
-final class Follower {
+/** Accepts the entries and the commit index of one term's leader, and reports progress. */
+final class LogReceiver {
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
   private static final long MAX_BACKLOG_ENTRIES = 16_384;
 
-  private final Replica replica;
+  final long term;
+  private final ReplicaState replica;
+  private final VoterRecovery recovery;
+  private final Election election;
   private final ReplicaLog log;
 
   /**
    * The log equals the leader's up to this index. The follower tracks it itself, because the
    * leader's view may predate a rollback of this disk.
    */
-  private long verifiedIndex;
+  private long matchIndex;
 
   private long leaderCommitIndex;
   private long round;
   private long reportedDurableIndex;
 
-  Follower(Replica replica, ReplicaLog log) {
+  LogReceiver(ReplicaState replica, VoterRecovery recovery, Election election) {
     this.replica = replica;
-    this.log = log;
-  }
-
-  void onTermChanged() {
-    verifiedIndex = 0;
-    leaderCommitIndex = 0;
-    round = 0;
-    reportedDurableIndex = 0;
+    this.recovery = recovery;
+    this.election = election;
+    term = replica.getTerm();
+    log = replica.log;
   }
 
   void onAppend(ReplicaId leader, Append append) {
@@ -55,14 +54,14 @@ final class Follower {
         log.appendEntry(entry);
         appended = true;
         if (entry.hasConfiguration()) {
-          replica.admission.recordConfiguration(entry.getConfiguration());
+          recovery.recordConfiguration(entry.getConfiguration());
         }
       }
     }
-    verifiedIndex = Math.max(verifiedIndex, previousIndex + append.getEntriesCount());
+    matchIndex = Math.max(matchIndex, previousIndex + append.getEntriesCount());
     updateCommitIndex(append.getCommitIndex());
     if (appended) {
-      replica.requestOutput();
+      replica.output.requestFlush();
     } else {
       sendStatus(leader, createStatus().setAttempt(append.getAttempt()));
     }
@@ -78,8 +77,9 @@ final class Follower {
     round = Math.max(round, heartbeat.getRound());
     updateCommitIndex(heartbeat.getCommitIndex());
     if (heartbeat.getPeriodic()) {
-      replica.host.heartbeatOutbox.addMessage(
-          replica.createMessage(leader).setFollowerStatus(createStatus()));
+      replica.output.addEffect(
+          new Effect.QueueHeartbeat(
+              replica.createMessage(leader).setFollowerStatus(createStatus())));
     } else {
       sendStatus(leader, createStatus());
     }
@@ -87,48 +87,44 @@ final class Follower {
 
   void updateCommitIndex(long commitIndex) {
     leaderCommitIndex = Math.max(leaderCommitIndex, commitIndex);
-    if (log.advanceCommitIndex(Math.min(leaderCommitIndex, verifiedIndex))) {
-      replica.applier.requestApply();
+    if (log.advanceCommitIndex(Math.min(leaderCommitIndex, matchIndex))) {
+      replica.output.addEffect(Effect.Signal.APPLY_ENTRIES);
     }
   }
 
-  /** Acknowledges the verified entries that became durable since the last acknowledgement. */
-  void acknowledgeDurableEntries() {
-    ReplicaId leader = replica.getLeaderId();
-    long durableIndex = Math.min(getVerifiedIndex(), log.getDurableIndex());
-    if (leader != null && durableIndex > reportedDurableIndex) {
+  /** Acknowledges the matching entries that became durable since the last acknowledgement. */
+  void acknowledgeDurableEntries(ReplicaId leader) {
+    long durableIndex = Math.min(getMatchIndex(), log.getDurableIndex());
+    if (durableIndex > reportedDurableIndex) {
       reportedDurableIndex = durableIndex;
       sendStatus(leader, createStatus());
     }
   }
 
-  private long getVerifiedIndex() {
-    return Math.max(verifiedIndex, log.getCommitIndex());
+  private long getMatchIndex() {
+    return Math.max(matchIndex, log.getCommitIndex());
   }
 
   private void sendStatus(ReplicaId leader, FollowerStatus.Builder status) {
-    replica.host.sendMessage(replica.createMessage(leader).setFollowerStatus(status));
+    replica.output.sendMessage(replica.createMessage(leader).setFollowerStatus(status));
   }
 
   private FollowerStatus.Builder createStatus() {
     return FollowerStatus.newBuilder()
-        .setVerifiedIndex(getVerifiedIndex())
-        .setDurableIndex(Math.min(getVerifiedIndex(), log.getDurableIndex()))
-        .setAppliedIndex(replica.applier.getAppliedIndex())
+        .setMatchIndex(getMatchIndex())
+        .setDurableIndex(Math.min(getMatchIndex(), log.getDurableIndex()))
+        .setAppliedIndex(log.getAppliedIndex())
         .setRound(round)
-        .setAdmitted(replica.admission.isAdmitted())
-        .setAcceptsLeadership(replica.canCampaign())
-        .setDefersPreferredLeadership(!replica.host.preferredLeaderThrottle.isSelected(replica))
+        .setAdmitted(recovery.isAdmitted())
+        .setAcceptsLeadership(election.canCampaign())
+        .setDefersPreferredLeadership(!replica.conditions.acceptsPreferredLeadership())
         .setBacklogged(isBacklogged());
   }
 
   /** Synced but uncommitted entries are no backlog: only further entries can commit them. */
   private boolean isBacklogged() {
     long entryCount =
-        log.getCommitIndex()
-            - replica.applier.getAppliedIndex()
-            + log.getLastIndex()
-            - log.getDurableIndex();
+        log.getCommitIndex() - log.getAppliedIndex() + log.getLastIndex() - log.getDurableIndex();
     return entryCount > MAX_BACKLOG_ENTRIES
         || (entryCount > 0 && replica.exceedsUnappliedBytes(MAX_BACKLOG_BYTES));
   }

@@ -1,12 +1,12 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
-import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,12 +18,12 @@ import org.slf4j.LoggerFactory;
 final class MembershipChange {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChange.class);
 
-  private final Leader leader;
-  private final Replica replica;
+  private final ReplicaState replica;
+  private final Peers peers;
 
-  MembershipChange(Leader leader, Replica replica) {
-    this.leader = leader;
+  MembershipChange(ReplicaState replica, Peers peers) {
     this.replica = replica;
+    this.peers = peers;
   }
 
   /** Returns the replicas of a target that is not reached yet and that are not voters. */
@@ -32,26 +32,30 @@ final class MembershipChange {
     if (!isTargetPending(current)) {
       return List.of();
     }
-    return replica.getTarget().getReplicasList().stream()
+    return replica.target.getReplicasList().stream()
         .filter(member -> !Configurations.isVoter(current, member))
         .toList();
   }
 
-  /** Changes start one at a time, and only after a commit in the leader's own term. */
-  void advanceChange() {
-    if (!leader.isConfigurationSettled() || leader.transfer.isActive()) {
-      return;
-    }
+  /**
+   * Returns the configuration that the leader must append now, if any. Requires that the current
+   * one is committed, and that the leader has committed an entry of its own term.
+   */
+  Optional<Configuration> proposeNextConfiguration() {
+    Optional<Configuration> next = findNextConfiguration().map(Configuration.Builder::build);
+    next.ifPresent(this::logConfiguration);
+    return next;
+  }
+
+  private Optional<Configuration.Builder> findNextConfiguration() {
     Configuration current = replica.getConfiguration();
-    Assignment target = replica.getTarget();
     if (Configurations.isJoint(current)) {
       // An outgoing leader transfers the leadership instead, so a leader is always a voter.
-      if (current.getVotersList().contains(replica.id)) {
-        appendConfiguration(current.toBuilder().clearOutgoingVoters().clearOutgoingEpoch());
-      }
-    } else if (isTargetPending(current)) {
-      approachTarget(current, target);
+      return current.getVotersList().contains(replica.id)
+          ? Optional.of(current.toBuilder().clearOutgoingVoters().clearOutgoingEpoch())
+          : Optional.empty();
     }
+    return isTargetPending(current) ? findStepToTarget(current, replica.target) : Optional.empty();
   }
 
   /**
@@ -59,23 +63,23 @@ final class MembershipChange {
    * Promotion admits a learner, which is safe only for an identity that has never voted.
    */
   private boolean isTargetPending(Configuration current) {
-    Assignment target = replica.getTarget();
+    Assignment target = replica.target;
     return target.getEpoch() > current.getEpoch()
         && target.getReplicasList().stream()
             .allMatch(member ->
                 member.getEpoch() > current.getEpoch() || Configurations.isVoter(current, member));
   }
 
-  private void approachTarget(Configuration current, Assignment target) {
+  private Optional<Configuration.Builder> findStepToTarget(
+      Configuration current, Assignment target) {
     List<ReplicaId> learners = getLearners();
     List<ReplicaId> readyLearners = learners.stream().filter(this::isCaughtUp).toList();
     if (readyLearners.size() == learners.size()) {
-      beginChange(
+      return beginChange(
           Configuration.newBuilder()
               .setEpoch(target.getEpoch())
               .addAllVoters(target.getReplicasList()),
           learners);
-      return;
     }
     // If a replica was removed and added again before its removal committed, its disk cannot hold
     // the learner while the old identity votes. An intermediate step removes one such voter.
@@ -96,50 +100,51 @@ final class MembershipChange {
               !voter.equals(blockingVoters.getFirst())
                   && (!isPresumedDead(voter) || target.getReplicasList().contains(voter)))
           .forEach(next::addVoters);
-      beginChange(next.addAllVoters(readyLearners), readyLearners);
+      return beginChange(next.addAllVoters(readyLearners), readyLearners);
     }
+    return Optional.empty();
   }
 
   private boolean isCaughtUp(ReplicaId member) {
-    PeerReplicator peer = leader.findPeer(member);
+    PeerReplicator peer = peers.findPeer(member);
     return peer == null ? member.equals(replica.id) : peer.health.isCaughtUp();
   }
 
   private boolean isPresumedDead(ReplicaId member) {
-    PeerReplicator peer = leader.findPeer(member);
+    PeerReplicator peer = peers.findPeer(member);
     return peer != null && peer.health.isPresumedDead();
   }
 
-  private void beginChange(Configuration.Builder next, List<ReplicaId> promotedLearners) {
+  private Optional<Configuration.Builder> beginChange(
+      Configuration.Builder next, List<ReplicaId> promotedLearners) {
     // The entry takes effect when it is appended, and would stop all commits without this quorum.
     boolean hasLiveQuorum =
         Configurations.hasQuorum(
             next.build(),
             voter -> {
-              PeerReplicator peer = leader.findPeer(voter);
+              PeerReplicator peer = peers.findPeer(voter);
               return isCaughtUp(voter)
                   && (peer == null || peer.isAdmitted() || promotedLearners.contains(voter));
             });
     if (!hasLiveQuorum) {
-      return;
+      return Optional.empty();
     }
     for (ReplicaId learner : promotedLearners) {
-      PeerReplicator peer = requireNonNull(leader.findPeer(learner));
+      PeerReplicator peer = requireNonNull(peers.findPeer(learner));
       next.addPromotedIncarnations(peer.getIncarnation());
       peer.health.onPromoted();
     }
     Configuration current = replica.getConfiguration();
-    appendConfiguration(
+    return Optional.of(
         next.addAllOutgoingVoters(current.getVotersList()).setOutgoingEpoch(current.getEpoch()));
   }
 
-  private void appendConfiguration(Configuration.Builder configuration) {
+  private void logConfiguration(Configuration configuration) {
     LOG.info(
         "{} appends the configuration of epoch {}: voters on nodes {}, outgoing voters on nodes {}",
         replica,
         configuration.getEpoch(),
         Configurations.getNodeIds(configuration.getVotersList()),
         Configurations.getNodeIds(configuration.getOutgoingVotersList()));
-    leader.appendEntry(LogEntry.newBuilder().setConfiguration(configuration));
   }
 }

@@ -1,4 +1,4 @@
-package io.tierflow.raft.host;
+package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
@@ -10,10 +10,10 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Quorum arithmetic and queries on simple and joint configurations. */
-final class Configurations {
+public final class Configurations {
   private Configurations() {}
 
-  static Configuration fromAssignment(Assignment assignment) {
+  public static Configuration fromAssignment(Assignment assignment) {
     return Configuration.newBuilder()
         .setEpoch(assignment.getEpoch())
         .addAllVoters(assignment.getReplicasList())
@@ -21,7 +21,7 @@ final class Configurations {
   }
 
   /** Returns the outgoing voters of a joint configuration, and otherwise its voters. */
-  static Assignment toSettledAssignment(Configuration configuration) {
+  public static Assignment toSettledAssignment(Configuration configuration) {
     boolean joint = isJoint(configuration);
     return Assignment.newBuilder()
         .setEpoch(joint ? configuration.getOutgoingEpoch() : configuration.getEpoch())
@@ -44,17 +44,17 @@ final class Configurations {
         : isJoint(other) && !isJoint(configuration);
   }
 
-  static Configuration selectNewer(Configuration first, Configuration second) {
+  public static Configuration selectNewer(Configuration first, Configuration second) {
     return isNewer(second, first) ? second : first;
   }
 
-  static boolean isVoter(Configuration configuration, ReplicaId replica) {
+  public static boolean isVoter(Configuration configuration, ReplicaId replica) {
     return configuration.getVotersList().contains(replica)
         || configuration.getOutgoingVotersList().contains(replica);
   }
 
   /** Returns the voters of both sets in rank order, the outgoing ones last. */
-  static List<ReplicaId> getAllVoters(Configuration configuration) {
+  public static List<ReplicaId> getAllVoters(Configuration configuration) {
     if (!isJoint(configuration)) {
       return configuration.getVotersList();
     }
@@ -88,7 +88,7 @@ final class Configurations {
     return values[(values.length - 1) / 2];
   }
 
-  static List<Integer> getNodeIds(List<ReplicaId> replicas) {
+  public static List<Integer> getNodeIds(List<ReplicaId> replicas) {
     return replicas.stream().map(ReplicaId::getNodeId).distinct().toList();
   }
 }

@@ -1,0 +1,366 @@
+package io.tierflow.raft.core;
+
+import io.tierflow.protocol.schema.Configuration;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.LogEntry;
+import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
+import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
+import io.tierflow.raft.core.RoleState.Candidate;
+import io.tierflow.raft.core.RoleState.Closed;
+import io.tierflow.raft.core.RoleState.Follower;
+import io.tierflow.raft.core.RoleState.PreCandidate;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a Raft group. After each input the driver takes all effects with {@link
+ * #pollEffect}, and calls {@link #flushOutput} soon if {@link #isFlushRequested}. The core writes
+ * only to the log's buffer; it learns that a write is durable from {@link #onSynced}.
+ */
+public final class RaftCore {
+  private final ReplicaState replica;
+  private final ReplicaLog log;
+  private final Output output;
+  private final RoleMachine roles;
+  private final VoterRecovery recovery;
+  private final Election election;
+
+  /** Belongs to the newest term in which a leader's message arrived. */
+  private LogReceiver logReceiver;
+
+  /** A sync of the log that the driver performs, and then passes to {@link #onSynced}. */
+  public static final class PendingSync {
+    private final Runnable advanceDurableIndex;
+    private final List<Runnable> continuations;
+
+    private PendingSync(Runnable advanceDurableIndex, List<Runnable> continuations) {
+      this.advanceDurableIndex = advanceDurableIndex;
+      this.continuations = continuations;
+    }
+  }
+
+  /** {@code admitted} asserts that {@code log} holds all that this replica has ever synced. */
+  public RaftCore(
+      int groupId,
+      ReplicaLog log,
+      RaftSettings settings,
+      LocalConditions conditions,
+      RandomGenerator random,
+      boolean admitted) {
+    this.log = log;
+    replica = new ReplicaState(groupId, random.nextLong() | 1, settings, conditions, log);
+    output = replica.output;
+    roles = new RoleMachine(replica);
+    recovery = new VoterRecovery(replica, roles, admitted);
+    election = new Election(replica, roles, recovery, random);
+    logReceiver = new LogReceiver(replica, recovery, election);
+  }
+
+  /** Returns the oldest effect that the driver has not taken, or null. */
+  public @Nullable Effect pollEffect() {
+    return output.pollEffect();
+  }
+
+  public boolean isFlushRequested() {
+    return output.isFlushRequested();
+  }
+
+  public void start() {
+    output.requestFlush();
+    output.addEffect(Effect.Signal.APPLY_ENTRIES);
+    recovery.queryAwaitedVoters();
+    election.campaignIfFirstInRank();
+  }
+
+  public void close(String reason) {
+    roles.transitionTo(new Closed(), reason);
+    election.restartTimeout();
+  }
+
+  public boolean isClosed() {
+    return roles.getRole() instanceof Closed;
+  }
+
+  public ReplicaId getId() {
+    return replica.id;
+  }
+
+  public long getTerm() {
+    return replica.getTerm();
+  }
+
+  public Configuration getConfiguration() {
+    return replica.getConfiguration();
+  }
+
+  /** Includes the configurations that other replicas or the metadata have reported as committed. */
+  public Configuration getNewestCommittedConfiguration() {
+    return recovery.getNewestCommitted();
+  }
+
+  /** Returns a message without a body, from this replica in its current term. */
+  public RaftMessage.Builder createMessage(ReplicaId receiver) {
+    return replica.createMessage(receiver);
+  }
+
+  /** Whether a delay in applying entries would delay the start of a leader session. */
+  public boolean isAwaitingSession() {
+    return switch (roles.getRole()) {
+      case Leader leader -> !leader.hasSession();
+      case PreCandidate _, Candidate _ -> true;
+      case Follower _, Closed _ -> false;
+    };
+  }
+
+  /** Whether this replica is the preferred leader, follows another one, and could take over. */
+  public boolean isAwaitingPreferredLeadership() {
+    return roles.getRole() instanceof Follower follower
+        && follower.leaderId() != null
+        && replica.target.getReplicasList().indexOf(replica.id) == 0
+        && election.canCampaign();
+  }
+
+  /** Returns the index above which some peer that is catching up still needs the log. */
+  public long getRetainedIndex() {
+    return roles.getRole() instanceof Leader leader ? leader.getRetainedIndex() : Long.MAX_VALUE;
+  }
+
+  public ReplicaStatus getStatus() {
+    Role role =
+        switch (roles.getRole()) {
+          case Follower _, Closed _ -> Role.FOLLOWER;
+          case PreCandidate _ -> Role.PRE_CANDIDATE;
+          case Candidate _ -> Role.CANDIDATE;
+          case Leader _ -> Role.LEADER;
+        };
+    ReplicaId leaderId = roles.getLeaderId();
+    return new ReplicaStatus(
+        replica.groupId,
+        replica.isVoter() ? role : Role.LEARNER,
+        getTerm(),
+        leaderId == null ? ReplicaStatus.NO_LEADER : leaderId.getNodeId(),
+        log.getCommitIndex(),
+        log.getAppliedIndex(),
+        log.getLastIndex(),
+        Configurations.getAllVoters(getConfiguration()),
+        recovery.isAdmitted(),
+        recovery.getAwaitedNodeIds(),
+        election.getElectionCount());
+  }
+
+  public void onGroupChanged(Group group) {
+    recovery.recordCommittedConfiguration(Configurations.fromAssignment(group.getCommitted()));
+    if (group.getTarget().getEpoch() >= replica.target.getEpoch()) {
+      replica.target = group.getTarget();
+    }
+  }
+
+  public void onTick() {
+    replica.tickCount++;
+    advanceRecovery(recovery::onTick);
+    if (roles.getRole() instanceof Leader leader) {
+      leader.onTick().ifPresent(reason -> resignLeadership(leader, reason));
+    } else {
+      election.onTick();
+    }
+  }
+
+  public void onTimer() {
+    election.continueCampaign();
+  }
+
+  /** Lets a restart apply the committed entries before it receives a leader message. */
+  public void saveCommitIndex() {
+    log.saveCommitIndex();
+    output.requestFlush();
+  }
+
+  public void onConnectionReset(int nodeId) {
+    if (roles.getRole() instanceof Leader leader) {
+      leader.onConnectionReset(nodeId);
+    } else if (roles.getRole() instanceof Follower(ReplicaId leaderId)) {
+      // Without a leader, the follower is waiting for the candidate that it voted for.
+      ReplicaId awaited = leaderId != null ? leaderId : log.getHardState().getVote();
+      if (awaited.getNodeId() == nodeId && awaited.getDiskId() != 0) {
+        election.suspectLeader("the connection to node " + nodeId + " was reset");
+      }
+    }
+  }
+
+  /** Starts the transfer of the leadership without waiting for a tick. */
+  public void handOverLeadership() {
+    replica.handoverDue = true;
+    if (roles.getRole() instanceof Leader leader) {
+      leader.startTransferIfRequired();
+    }
+  }
+
+  /** An operator asserts that the disk is not an old copy. */
+  public void confirmDisk() {
+    advanceRecovery(recovery::confirmDisk);
+  }
+
+  /** The store holds the entries up to {@code index}. */
+  public void onApplied(long index) {
+    log.advanceAppliedIndex(index, replica.settings.entryCacheBytes());
+    if (roles.getRole() instanceof Leader leader) {
+      leader.onApplied();
+    }
+  }
+
+  /** The store was replaced by one that is durable at {@code state}. */
+  public void onSnapshotInstalled(RaftAppliedState state) {
+    log.alignWithStore(state);
+    advanceRecovery(() -> recovery.recordConfiguration(state.getConfiguration()));
+    output.requestFlush();
+  }
+
+  public void onSnapshotFailed(long transferId) {
+    if (roles.getRole() instanceof Leader leader) {
+      leader.onSnapshotFailed(transferId);
+    }
+  }
+
+  /** {@code entries} is empty if the first one was compacted or is not yet written. */
+  public void onEntriesRead(Effect.ReadEntries request, List<LogEntry> entries) {
+    if (roles.getRole() instanceof Leader leader) {
+      leader.onEntriesRead(request, entries);
+    }
+  }
+
+  /**
+   * {@code message} is addressed to this replica, and is not an admission query. The driver handles
+   * the body of a snapshot message afterwards, if the message belongs to the current term.
+   */
+  public void onMessage(RaftMessage message) {
+    if (message.getTerm() > getTerm() && !message.getVoteRequest().getPreVote()) {
+      adoptTerm(message);
+    }
+    ReplicaId sender = message.getSender();
+    switch (message.getBodyCase()) {
+      case VOTE_REQUEST -> {
+        advanceRecovery(
+            () -> recovery.recordConfiguration(message.getVoteRequest().getConfiguration()));
+        election.onVoteRequest(message);
+      }
+      case VOTE_RESPONSE -> election.onVoteResponse(sender, message.getVoteResponse());
+      case ADMISSION_ANSWER ->
+          advanceRecovery(() -> recovery.onAnswer(sender, message.getAdmissionAnswer()));
+      case APPEND, HEARTBEAT, SNAPSHOT_CHUNK, TIMEOUT_NOW -> onLeaderMessage(message);
+      case RESIGNATION -> {
+        if (message.getTerm() == getTerm() && sender.equals(roles.getLeaderId())) {
+          election.suspectLeader("the leader resigned");
+        }
+      }
+      case FOLLOWER_STATUS, SNAPSHOT_ACK -> {
+        if (roles.getRole() instanceof Leader leader && message.getTerm() == getTerm()) {
+          leader.onPeerMessage(message);
+        }
+      }
+      case ADMISSION_QUERY, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void adoptTerm(RaftMessage message) {
+    String reason =
+        "node %d is in term %d".formatted(message.getSender().getNodeId(), message.getTerm());
+    if (roles.getRole() instanceof Leader leader && message.hasFollowerStatus()) {
+      // The higher term may have no leader, and the other followers still trust this one.
+      resignLeadership(leader, reason);
+    } else {
+      roles.becomeFollower(reason);
+    }
+    replica.enterTerm(message.getTerm());
+  }
+
+  private void resignLeadership(Leader leader, String reason) {
+    leader.sendResignations();
+    roles.becomeFollower(reason);
+  }
+
+  private void onLeaderMessage(RaftMessage message) {
+    ReplicaId sender = message.getSender();
+    if (message.getTerm() < getTerm()) {
+      output.sendMessage(
+          createMessage(sender).setFollowerStatus(FollowerStatus.getDefaultInstance()));
+      return;
+    }
+    if (!sender.equals(roles.getLeaderId())) {
+      roles.transitionTo(new Follower(sender), "node " + sender.getNodeId() + " leads this term");
+    }
+    election.onLeaderContact();
+    if (logReceiver.term != getTerm()) {
+      logReceiver = new LogReceiver(replica, recovery, election);
+    }
+    if (message.hasAppend()) {
+      logReceiver.onAppend(sender, message.getAppend());
+    } else if (message.hasHeartbeat()) {
+      logReceiver.onHeartbeat(sender, message.getHeartbeat());
+    } else if (message.hasTimeoutNow() && election.canCampaign()) {
+      logReceiver.updateCommitIndex(message.getTimeoutNow().getCommitIndex());
+      election.startElection("node " + sender.getNodeId() + " transfers the leadership");
+    }
+  }
+
+  /** Returns this replica's state, without the fields that identify the query. */
+  public AdmissionAnswer.Builder createAdmissionAnswer() {
+    return recovery.createAnswer();
+  }
+
+  /** The sender of {@code query} has restarted, and may have lost entries that it acknowledged. */
+  public void onAdmissionQuery(RaftMessage query) {
+    if (roles.getRole() instanceof Leader leader) {
+      leader.onPeerMessage(query);
+    }
+  }
+
+  /** Runs {@code step}, and campaigns if it has admitted this replica. */
+  private void advanceRecovery(Runnable step) {
+    boolean wasAdmitted = recovery.isAdmitted();
+    step.run();
+    if (!wasAdmitted && recovery.isAdmitted()) {
+      election.campaignIfFirstInRank();
+    }
+  }
+
+  /** Sends the entries of one loop iteration together. Returns null if the log needs no sync. */
+  public @Nullable PendingSync flushOutput() {
+    List<Runnable> continuations = output.beginFlush();
+    if (roles.getRole() instanceof Leader leader) {
+      leader.flushOutput();
+    }
+    return isClosed() || (!log.isSyncRequired() && continuations.isEmpty())
+        ? null
+        : new PendingSync(log.beginSync(), continuations);
+  }
+
+  /** Call it in the order in which {@link #flushOutput} returned the syncs. */
+  public void onSynced(PendingSync sync) {
+    if (isClosed()) {
+      return;
+    }
+    sync.advanceDurableIndex.run();
+    sync.continuations.forEach(Runnable::run);
+    if (roles.getRole() instanceof Leader leader) {
+      leader.advanceCommitIndex();
+      return;
+    }
+    ReplicaId leaderId = roles.getLeaderId();
+    if (leaderId != null) {
+      logReceiver.acknowledgeDurableEntries(leaderId);
+    }
+    output.addEffect(Effect.Signal.APPLY_ENTRIES);
+  }
+
+  @Override
+  public String toString() {
+    return replica.toString();
+  }
+}

@@ -1,0 +1,81 @@
+package io.tierflow.raft.core;
+
+import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.Configuration;
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.RaftSettings;
+
+/**
+ * The state of a replica that does not depend on its role. It refers to no part of the protocol.
+ */
+final class ReplicaState {
+  final int groupId;
+  final ReplicaId id;
+
+  /** Distinguishes this run of the replica from all others. Never 0. */
+  final long incarnation;
+
+  final RaftSettings settings;
+  final LocalConditions conditions;
+  final ReplicaLog log;
+  final Output output = new Output();
+
+  long tickCount;
+  Assignment target = Assignment.getDefaultInstance();
+
+  /** The node is shutting down, so a local leader transfers its leadership. */
+  boolean handoverDue;
+
+  ReplicaState(
+      int groupId,
+      long incarnation,
+      RaftSettings settings,
+      LocalConditions conditions,
+      ReplicaLog log) {
+    this.groupId = groupId;
+    this.id = log.getHardState().getReplica();
+    this.incarnation = incarnation;
+    this.settings = settings;
+    this.conditions = conditions;
+    this.log = log;
+  }
+
+  long getTerm() {
+    return log.getHardState().getTerm();
+  }
+
+  /** Enters {@code term} without a vote. The caller changes the role. */
+  void enterTerm(long term) {
+    log.saveTerm(term);
+    output.requestFlush();
+    output.addEffect(Effect.Signal.DISCARD_SNAPSHOT);
+  }
+
+  Configuration getConfiguration() {
+    return log.getConfigurations().getLatest();
+  }
+
+  boolean isVoter() {
+    return Configurations.isVoter(getConfiguration(), id);
+  }
+
+  /** The cache exceeds its configured size only with entries that are not applied. */
+  boolean exceedsUnappliedBytes(long maxBytes) {
+    return log.getCache().getSizeBytes() > settings.entryCacheBytes() + maxBytes;
+  }
+
+  RaftMessage.Builder createMessage(ReplicaId receiver) {
+    return RaftMessage.newBuilder()
+        .setGroupId(groupId)
+        .setSender(id)
+        .setReceiver(receiver)
+        .setIncarnation(incarnation)
+        .setTerm(getTerm());
+  }
+
+  @Override
+  public String toString() {
+    return "Group " + groupId + " on node " + id.getNodeId();
+  }
+}

@@ -1,0 +1,20 @@
+package io.tierflow.raft.policy;
+
+import java.util.concurrent.TimeUnit;
+
+/** Paces the chunks of all snapshots that share it. */
+public final class SnapshotRateLimiter {
+  private final long bytesPerSecond;
+  private long nextChunkNanos;
+
+  public SnapshotRateLimiter(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Charges {@code byteCount} to the limit, and returns the delay of the caller's next chunk. */
+  public long reserveBytes(int byteCount, long nowNanos) {
+    nextChunkNanos =
+        Math.max(nextChunkNanos, nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    return nextChunkNanos - nowNanos;
+  }
+}
