@@ -54,6 +54,28 @@ final class NodeCommand {
   }
 
   @Command(
+      name = "move",
+      description =
+          "Records another cluster address for a member that is down. Start the node there afterwards.")
+  void moveNode(
+      @Option(names = "--id", paramLabel = "N", required = true, description = "The node's id.")
+          int nodeId,
+      @Option(
+              names = "--cluster-address",
+              paramLabel = "HOST:PORT",
+              required = true,
+              description = "The node's new advertised host and cluster port.")
+          String clusterAddress,
+      @Mixin ConnectionOptions connection) {
+    try (AdminClient client = connection.openClient()) {
+      client.submitOperation(
+          ControlRequest.newBuilder()
+              .setMoveNode(Operations.createAddNode(nodeId, clusterAddress).getAddNode()));
+    }
+    command.commandLine().getOut().println("Start node " + nodeId + " at " + clusterAddress);
+  }
+
+  @Command(
       name = "train",
       description =
           "Creates the JVM's AOT cache for this installation, which shortens each node's start. Repeat it after an upgrade.")

@@ -1,5 +1,6 @@
 package io.tierflow.cli;
 
+import java.security.Security;
 import io.tierflow.node.NodeProcess;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
@@ -55,6 +56,10 @@ final class NodeStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // A peer with a new IP address is accepted only once its name resolves to it. By default, the
+    // JVM caches an address for 30 s and a failure for 10 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     Map<Setting, String> flags = new EnumMap<>(Setting.class);
     for (Setting setting : Setting.values()) {
       String value = command.findOption("--" + setting.getKey()).getValue();

@@ -1,5 +1,8 @@
 package io.tierflow.control;
 
+import io.tierflow.control.state.Groups;
+import java.util.Set;
+import java.util.TreeSet;
 import io.tierflow.control.placement.Genesis;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.schema.ControlMessage;
@@ -21,10 +24,14 @@ import org.slf4j.LoggerFactory;
  * to its own current nonce, and changes that nonce when it answers a new nonce of the creator. So
  * after a node has told a wiped creator that there is no cluster, no delayed message can put it
  * into one.
+ *
+ * <p>The initial members may all be empty while a cluster of later members exists. That cluster
+ * probes its members that are down, and the creator leaves it {@code discoveryMillis} to do so.
  */
 final class ClusterBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBootstrap.class);
   private static final int MAX_PROBES_PER_TICK = 64;
+  private static final long DOWN_PROBE_INTERVAL_MILLIS = 300;
   private static final long WAIT_LOG_INTERVAL_MILLIS = 10_000;
 
   private final ControlChannel channel;
@@ -32,13 +39,18 @@ final class ClusterBootstrap {
   private final ControlSettings settings;
   private final Member localMember;
   private final List<Integer> initialNodeIds;
-  private final Deque<Integer> unansweredIds;
+  private final Deque<Integer> probedIds;
+  private final Set<Integer> unansweredIds;
   private final Map<Integer, Member> answerByNode = new TreeMap<>();
   private long nonce;
   private long answeredCreatorNonce;
   private boolean clusterExists;
   private String refusal = "";
   private long nextWaitLogMillis;
+  private long nextDownProbeMillis;
+
+  /** When the creator last learnt of a member, or had a reason to suspect an existing cluster. */
+  private long discoveryStartMillis;
 
   ClusterBootstrap(
       ControlChannel channel, MetadataCopy copy, ControlSettings settings, Member localMember) {
@@ -47,7 +59,8 @@ final class ClusterBootstrap {
     this.settings = settings;
     this.localMember = localMember;
     initialNodeIds = List.copyOf(settings.initialMembers().keySet());
-    unansweredIds = new ArrayDeque<>(initialNodeIds.subList(1, initialNodeIds.size()));
+    probedIds = new ArrayDeque<>(initialNodeIds.subList(1, initialNodeIds.size()));
+    unansweredIds = new TreeSet<>(probedIds);
     answerByNode.put(localMember.getNodeId(), localMember);
     nonce = channel.createNonce();
     if (initialNodeIds.contains(localMember.getNodeId())
@@ -66,11 +79,39 @@ final class ClusterBootstrap {
       sendProbe(channel.selectPeer());
       return;
     }
-    for (int count = Math.min(unansweredIds.size(), MAX_PROBES_PER_TICK); count > 0; count--) {
-      unansweredIds.add(unansweredIds.remove());
-      sendProbe(unansweredIds.getLast());
+    // Those that have answered too, because an existing cluster may have found them since.
+    for (int count = Math.min(probedIds.size(), MAX_PROBES_PER_TICK); count > 0; count--) {
+      probedIds.add(probedIds.remove());
+      sendProbe(probedIds.getLast());
     }
     createClusterIfAnswered();
+  }
+
+  void startDiscovery() {
+    discoveryStartMillis = channel.getNowMillis();
+  }
+
+  /** Call while the node has no metadata, for a message of a node that belongs to a cluster. */
+  void onClusterContact(int fromNodeId) {
+    startDiscovery();
+    sendProbe(fromNodeId);
+  }
+
+  /**
+   * A member that is down may know no current member: its disk may be empty, or all nodes that it
+   * knew may have been replaced. So the control replicas contact it.
+   */
+  void probeDownMembers() {
+    Metadata metadata = copy.getPublished();
+    if (channel.getNowMillis() < nextDownProbeMillis || metadata.getIndex() == 0) {
+      return;
+    }
+    nextDownProbeMillis = channel.getNowMillis() + DOWN_PROBE_INTERVAL_MILLIS;
+    if (Groups.isHostedBy(metadata.getGroups(Groups.CONTROL_GROUP_ID), localMember.getNodeId())) {
+      metadata.getMembersList().stream()
+          .filter(member -> member.getState() == Member.State.DOWN)
+          .forEach(member -> sendProbe(member.getNodeId()));
+    }
   }
 
   void sendProbe(int nodeId) {
@@ -106,6 +147,8 @@ final class ClusterBootstrap {
       if (reply.getRefusal().isEmpty()) {
         reply.setSnapshot(published.toBuilder().clearDeployments());
       }
+    } else if (channel.getClusterId() != 0 && probe.getMetadataIndex() > copy.getNewest().getIndex()) {
+      sendProbe(fromNodeId);
     }
     channel.sendMessage(
         fromNodeId,
@@ -126,6 +169,7 @@ final class ClusterBootstrap {
           "node %d is configured with other initial members than %s"
               .formatted(fromNodeId, initialNodeIds);
     } else if (isCreator() && unansweredIds.remove(fromNodeId)) {
+      startDiscovery();
       answerByNode.put(fromNodeId, reply.getMember());
       createClusterIfAnswered();
     }
@@ -138,7 +182,8 @@ final class ClusterBootstrap {
   }
 
   private void createClusterIfAnswered() {
-    if (unansweredIds.isEmpty()) {
+    if (unansweredIds.isEmpty()
+ && channel.getNowMillis() - discoveryStartMillis >= settings.discoveryMillis()) {
       Metadata genesis =
           Genesis.createMetadata(
               answerByNode.values(),
@@ -177,6 +222,8 @@ final class ClusterBootstrap {
       LOG.warn(
           "The local metadata is damaged; waiting for a copy from one of the nodes {}",
           initialNodeIds);
+    } else if (isCreator() && unansweredIds.isEmpty()) {
+      LOG.info("Creating a cluster, unless an existing one contacts this node first");
     } else if (isCreator()) {
       LOG.info("Waiting for the initial members {} to create the cluster", unansweredIds);
     } else {

@@ -59,13 +59,13 @@ final class ControlChannel {
   }
 
   void setMetadata(Metadata newest) {
-    if (getClusterId() == 0) {
-      context.network().setClusterId(newest.getClusterId());
-    }
     if (!newest.getMembersList().equals(metadata.getMembersList())) {
       newest
           .getMembersList()
           .forEach(member -> setPeerAddress(member.getNodeId(), member.getClusterAddress()));
+    }
+    if (getClusterId() == 0) {
+      context.network().setClusterId(newest.getClusterId());
     }
     metadata = newest;
   }

@@ -32,6 +32,7 @@ public final class ControlPlane {
   private final ControlChannel channel;
   private final MetadataCopy copy;
   private final ClusterBootstrap bootstrap;
+  private final AddressCheck addressCheck;
   private final HeartbeatSender heartbeats;
   private final CallClient calls;
   private @Nullable LeaderLifecycle lifecycle;
@@ -50,18 +51,30 @@ public final class ControlPlane {
     this.settings = settings;
     this.listener = listener;
     Member localMember =
-        settings.localMember().toBuilder().setNodeId(context.nodeId()).setDiskId(diskId).build();
+        settings.localMember().toBuilder().setNodeId(context.nodeId()).setDiskId(diskId).setMembersChecksum(AddressCheck.computeChecksum(settings.initialMembers())).build();
     channel = new ControlChannel(context, settings);
     copy = new MetadataCopy(channel, metadataFiles, this::onMetadataPublished);
     bootstrap = new ClusterBootstrap(channel, copy, settings, localMember);
+    addressCheck = new AddressCheck(channel, bootstrap, settings, localMember);
     heartbeats = new HeartbeatSender(channel, copy, localMember);
     calls = new CallClient(channel, copy, heartbeats);
   }
 
-  /** Publishes the stored metadata, which needs no other node, or creates or joins a cluster. */
-  public void start() {
+  /**
+   * Publishes the stored metadata, which needs no other node, or creates or joins a cluster.
+   *
+   * @param onReplicasAllowed runs once the files are loaded, unless they contradict the settings.
+   *     In that case the replicas must wait for the first published metadata.
+   */
+  public void start(Runnable onReplicasAllowed) {
     settings.initialMembers().forEach(channel::setPeerAddress);
-    copy.loadFiles(this::onTick);
+    copy.loadFiles(() -> {
+      bootstrap.startDiscovery();
+      if (channel.getClusterId() == 0 || addressCheck.checkMetadata(copy.getNewest())) {
+        onReplicasAllowed.run();
+      }
+      onTick();
+    });
   }
 
   public void onMessage(int fromNodeId, ControlMessage message) {
@@ -69,6 +82,9 @@ public final class ControlPlane {
       return;
     }
     long clusterId = channel.getClusterId();
+    if (clusterId == 0 && message.getClusterId() != 0 && !message.hasProbeReply()) {
+      bootstrap.onClusterContact(fromNodeId);
+    }
     if (message.hasProbe()
         && (clusterId == 0 || message.getClusterId() == 0 || message.getClusterId() == clusterId)) {
       bootstrap.onProbe(fromNodeId, message.getProbe());
@@ -145,15 +161,20 @@ public final class ControlPlane {
       return;
     }
     onLeaderHint(Groups.getLeader(copy.getNewest().getGroups(CONTROL_GROUP_ID)));
+    addressCheck.onTick();
+    heartbeats.setSuspended(addressCheck.hasConflict());
     if (heartbeats.onTick()) {
       bootstrap.sendProbe(channel.selectPeer());
     }
+    bootstrap.probeDownMembers();
     copy.onTick();
     calls.onTick();
   }
 
   private void onMetadataPublished(Metadata metadata) {
-    listener.accept(metadata);
+    if (addressCheck.checkMetadata(metadata)) {
+      listener.accept(metadata);
+    }
     calls.onMetadataPublished();
   }
 

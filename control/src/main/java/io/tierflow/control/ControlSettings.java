@@ -17,6 +17,7 @@ import java.util.TreeMap;
  * @param replacementDelayMillis how long a node is down before its replicas are rebuilt elsewhere
  * @param moveBytesPerSecond the rate limit of all slot moves that write to one node
  * @param hotPartitionDelayMillis how long a partition is overloaded before slots leave it
+ * @param discoveryMillis how long empty initial members wait to be contacted by an existing cluster
  */
 public record ControlSettings(
     Member localMember,
@@ -25,7 +26,8 @@ public record ControlSettings(
     int initialReplicationFactor,
     long replacementDelayMillis,
     long moveBytesPerSecond,
-    long hotPartitionDelayMillis) {
+    long hotPartitionDelayMillis,
+    long discoveryMillis) {
   public static final int MAX_PARTITION_COUNT = ResizeCoordinator.MAX_PARTITION_COUNT;
 
   public ControlSettings {
@@ -62,7 +64,8 @@ public record ControlSettings(
         Math.min(3, initialMembers.size()),
         300_000,
         48 << 20,
-        60_000);
+        60_000,
+        0);
   }
 
   public ControlSettings withZone(String zone) {
@@ -73,7 +76,8 @@ public record ControlSettings(
         initialReplicationFactor,
         replacementDelayMillis,
         moveBytesPerSecond,
-        hotPartitionDelayMillis);
+        hotPartitionDelayMillis,
+        discoveryMillis);
   }
 
   public ControlSettings withInitialPartitions(int partitionCount, int replicationFactor) {
@@ -84,7 +88,8 @@ public record ControlSettings(
         replicationFactor,
         replacementDelayMillis,
         moveBytesPerSecond,
-        hotPartitionDelayMillis);
+        hotPartitionDelayMillis,
+        discoveryMillis);
   }
 
   public ControlSettings withReplacementDelayMillis(long delayMillis) {
@@ -95,7 +100,8 @@ public record ControlSettings(
         initialReplicationFactor,
         delayMillis,
         moveBytesPerSecond,
-        hotPartitionDelayMillis);
+        hotPartitionDelayMillis,
+        discoveryMillis);
   }
 
   public ControlSettings withMoveBytesPerSecond(long bytesPerSecond) {
@@ -106,7 +112,8 @@ public record ControlSettings(
         initialReplicationFactor,
         replacementDelayMillis,
         bytesPerSecond,
-        hotPartitionDelayMillis);
+        hotPartitionDelayMillis,
+        discoveryMillis);
   }
 
   public ControlSettings withHotPartitionDelayMillis(long delayMillis) {
@@ -117,7 +124,20 @@ public record ControlSettings(
         initialReplicationFactor,
         replacementDelayMillis,
         moveBytesPerSecond,
-        delayMillis);
+        delayMillis,
+        discoveryMillis);
+  }
+
+  public ControlSettings withDiscoveryMillis(long millis) {
+    return new ControlSettings(
+        localMember,
+        initialMembers,
+        initialPartitionCount,
+        initialReplicationFactor,
+        replacementDelayMillis,
+        moveBytesPerSecond,
+        hotPartitionDelayMillis,
+        millis);
   }
 
   private static void requirePositive(String name, long value) {

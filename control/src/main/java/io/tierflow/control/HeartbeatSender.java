@@ -40,6 +40,7 @@ final class HeartbeatSender {
   private long purgeRound;
   private long sentMillis = -INTERVAL_MILLIS;
   private boolean awaitingAnswer;
+  private boolean isSuspended;
 
   HeartbeatSender(ControlChannel channel, MetadataCopy copy, Member localMember) {
     this.channel = channel;
@@ -52,6 +53,11 @@ final class HeartbeatSender {
 
   void requestHeartbeat() {
     trigger.requestRun();
+  }
+
+  /** A heartbeat would record the settings of a node that may not act as accepted. */
+  void setSuspended(boolean suspended) {
+    isSuspended = suspended;
   }
 
   void setDiskNearlyFull(boolean isNearlyFull) {
@@ -113,7 +119,7 @@ final class HeartbeatSender {
   }
 
   private void sendHeartbeat() {
-    if (channel.getClusterId() == 0) {
+    if (channel.getClusterId() == 0 || isSuspended) {
       return;
     }
     ControlMessage.Heartbeat.Builder heartbeat =

@@ -54,7 +54,8 @@ final class MemberMonitor {
   /** Returns whether the member's disk changed. */
   boolean onHeartbeat(int nodeId, ControlMessage.Heartbeat heartbeat) {
     Member member = state.findMember(nodeId);
-    if (member == null) {
+    if (member == null
+        || !AddressCheck.isAddressAllowed(member, heartbeat.getMember(), state.getMembers().size())) {
       return false;
     }
     Member reported =

@@ -56,6 +56,8 @@ final class RequestExecutor {
         case ADD_NODE ->
             Membership.addNode(
                 state, request.getAddNode().getNodeId(), request.getAddNode().getClusterAddress());
+        case MOVE_NODE ->
+ Membership.moveNode(state, request.getMoveNode().getNodeId(), request.getMoveNode().getClusterAddress());
         case DRAIN_NODE_ID ->
             Membership.evacuateNode(
                 state, statistics, request.getDrainNodeId(), Member.Intent.DRAIN);

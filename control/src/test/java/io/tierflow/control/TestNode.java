@@ -59,7 +59,7 @@ final class TestNode implements Network.Listener, ReplicaObserver {
     endpoint.setListener(this);
     process.runTask(() -> {
       host.start(_ -> true);
-      control.start();
+      control.start(() -> {});
     });
   }
 

@@ -77,8 +77,7 @@ public final class NodeCore implements Network.Listener {
   }
 
   public void start() {
-    context.loop().schedule(METADATA_TIMEOUT_NANOS, replicaLoops::start);
-    control.start();
+    control.start(() -> context.loop().schedule(METADATA_TIMEOUT_NANOS, replicaLoops::start));
   }
 
   public GatewayCore getGateway() {

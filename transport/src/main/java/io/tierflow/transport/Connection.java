@@ -1,5 +1,7 @@
 package io.tierflow.transport;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,26 +11,34 @@ import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** One socket. It is established once the peer's handshake has been accepted. */
+/** One socket. It is established once the peer's handshake is accepted and its process verified. */
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final long HANDSHAKE_TIMEOUT_NANOS = 5_000_000_000L;
 
   private final NettyNetwork network;
   private final Channel channel;
 
+  /** Null if this side accepted the connection. */
+  private final @Nullable Dial dial;
+
   /** The node that this side dialled, or ANY_NODE if it accepted the connection. */
   private final int expectedNodeId;
+
+  /** What was read before the verification stopped the reading. */
+  private final List<Envelope> heldEnvelopes = new ArrayList<>();
 
   private EventLoop.Timer handshakeTimer = () -> {};
   private boolean isSentinel;
   private @Nullable Peer peer;
   private @Nullable Handshake peerHandshake;
+  private @Nullable ProcessIdentity peerIdentity;
 
-  Connection(NettyNetwork network, Channel channel, int expectedNodeId, boolean isSentinel) {
-    this.isSentinel = isSentinel;
+  Connection(NettyNetwork network, Channel channel, @Nullable Dial dial) {
     this.network = network;
     this.channel = channel;
-    this.expectedNodeId = expectedNodeId;
+    this.dial = dial;
+    expectedNodeId = dial == null ? Handshake.ANY_NODE : dial.nodeId();
+    isSentinel = dial != null && dial.purpose() == Dial.Purpose.SENTINEL;
   }
 
   Channel getChannel() {
@@ -36,7 +46,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isOutbound() {
-    return expectedNodeId != Handshake.ANY_NODE;
+    return dial != null;
+  }
+
+  /** Whether it is established with a process that is no longer its node's process. */
+  boolean isStale() {
+    return peer != null
+        && peerIdentity != null
+        && !peer.process.isCurrent(peerIdentity.incarnation());
   }
 
   @Override
@@ -47,6 +64,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             .schedule(
                 HANDSHAKE_TIMEOUT_NANOS, () -> rejectConnection("no handshake within 5 seconds"));
     sendHandshake();
+    ByteBuf buffer = channel.alloc().ioBuffer();
+    network
+        .incarnations
+        .createIdentity(dial != null && dial.purpose() == Dial.Purpose.VERIFICATION)
+        .writeFrame(buffer);
+    writeFrames(buffer);
   }
 
   @Override
@@ -56,7 +79,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     if (message instanceof Handshake handshake) {
       network.getLoop().runTask(() -> receiveHandshake(handshake));
-    } else if (peer != null && !isSentinel) {
+    } else if (message instanceof ProcessIdentity identity) {
+      network.getLoop().runTask(() -> receiveIdentity(identity));
+    } else if (message instanceof Refusal refusal) {
+      receiveRefusal(refusal);
+    } else if (peer == null) {
+      holdEnvelope((Envelope) message);
+    } else if (!isSentinel) {
       network.deliverEnvelope(peer.getNodeId(), (Envelope) message);
     }
   }
@@ -136,26 +165,97 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void receiveHandshake(Handshake remote) {
     String mismatch =
         findMismatch(
-            network.createHandshake(peer == null ? expectedNodeId : peer.getNodeId()), remote);
+            network.createHandshake(peerHandshake == null ? expectedNodeId : peerHandshake.nodeId()), remote);
     if (mismatch != null) {
       rejectConnection(mismatch);
       return;
     }
     peerHandshake = remote;
-    if (peer == null) {
-      handshakeTimer.cancel();
-      peer = network.getPeer(remote.nodeId());
-      if (!isOutbound()) {
-        peer.setAddress(remote.address());
-        isSentinel = remote.isSentinel();
-      }
-      if (isSentinel) {
-        SocketOptions.enableKeepAlive(channel);
-        peer.sentinelLink.addConnection(this);
-      } else {
-        peer.addConnection(this);
-      }
+  }
+
+  private void receiveIdentity(ProcessIdentity identity) {
+    Handshake handshake = peerHandshake;
+    if (handshake == null || peerIdentity != null) {
+      rejectConnection("it repeated its identity frame");
+      return;
     }
+    peerIdentity = identity;
+    Peer candidate = network.getPeer(handshake.nodeId());
+    if (dial != null) {
+      if (candidate.process.acceptAnswer(dial, identity.incarnation())
+          && dial.purpose() != Dial.Purpose.VERIFICATION) {
+        establishConnection(candidate, identity);
+      } else {
+        closeChannel();
+      }
+    } else if (!identity.isVerification()) {
+      isSentinel = handshake.isSentinel();
+      verifyProcess(candidate, handshake.address(), identity);
+    }
+  }
+
+  /** Establishes an accepted connection if its process is the one at the node's address. */
+  private void verifyProcess(Peer candidate, PeerAddress claimed, ProcessIdentity identity) {
+    if (candidate.process.isCurrent(identity.incarnation())) {
+      establishConnection(candidate, identity);
+      return;
+    }
+    channel.config().setAutoRead(false);
+    PeerAddress required = candidate.process.getRequiredAddress(claimed);
+    network.openConnection(
+        candidate.getNodeId(),
+        required,
+        Dial.Purpose.VERIFICATION,
+        () -> {
+          if (channel.isActive() && candidate.process.isCurrent(identity.incarnation())) {
+            establishConnection(candidate, identity);
+            channel.config().setAutoRead(true);
+          } else if (channel.isActive()) {
+            refuseProcess(candidate.getNodeId(), claimed, required);
+          }
+        });
+  }
+
+  private void refuseProcess(int nodeId, PeerAddress claimed, PeerAddress required) {
+    String reason =
+        ("node %d has the cluster address %s, but the process that advertises %s does not answer"
+                + " there. Stop it if it is a copy; 'tierflow node move' changes a member's address")
+            .formatted(nodeId, required, claimed);
+    ByteBuf buffer = channel.alloc().ioBuffer();
+    new Refusal(reason).writeFrame(buffer);
+    writeFrames(buffer);
+    rejectConnection(reason);
+  }
+
+  private void receiveRefusal(Refusal refusal) {
+    if (peer != null) {
+      peer.onRefused();
+      network.logWarning("Node " + peer.getNodeId() + " refuses this process: " + refusal.reason());
+    }
+    closeChannel();
+  }
+
+  private void holdEnvelope(Envelope envelope) {
+    if (channel.config().isAutoRead()) {
+      rejectConnection("it sent a message without the identity of its process");
+    } else {
+      heldEnvelopes.add(envelope);
+    }
+  }
+
+  private void establishConnection(Peer verified, ProcessIdentity identity) {
+    network.mergeSuperseded(verified.getNodeId(), identity.supersededIncarnations());
+    handshakeTimer.cancel();
+    network.onEstablished(this);
+    peer = verified;
+    if (isSentinel) {
+      SocketOptions.enableKeepAlive(channel);
+      verified.sentinelLink.addConnection(this);
+    } else {
+      verified.addConnection(this);
+      heldEnvelopes.forEach(envelope -> network.deliverEnvelope(verified.getNodeId(), envelope));
+    }
+    heldEnvelopes.clear();
   }
 
   private static @Nullable String findMismatch(Handshake local, Handshake remote) {

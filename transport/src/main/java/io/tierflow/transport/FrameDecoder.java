@@ -11,7 +11,7 @@ import io.tierflow.protocol.schema.Envelope;
 import java.util.List;
 
 /**
- * Decodes a connection's bytes into a {@link Handshake} and then {@link Envelope}s. It holds only
+ * Decodes a connection's bytes into a {@link Handshake} and then the other frames. It holds only
  * bytes that have arrived: no length field causes an allocation.
  */
 final class FrameDecoder extends ByteToMessageDecoder {
@@ -45,6 +45,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
         output.add(Handshake.decodePayload(payload));
         handshakeReceived = true;
       }
+      case IDENTITY -> output.add(ProcessIdentity.decodePayload(payload));
+      case REFUSAL -> output.add(Refusal.decodePayload(payload));
       case ENVELOPE -> output.add(Envelope.parseFrom(payload.nioBuffer()));
       case FIRST_FRAGMENT -> fragments = ByteString.copyFrom(payload.nioBuffer());
       case FRAGMENT -> fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
@@ -62,6 +64,8 @@ final class FrameDecoder extends ByteToMessageDecoder {
     int maxBytes =
         switch (type) {
           case HANDSHAKE -> Handshake.MAX_BYTES;
+          case IDENTITY -> ProcessIdentity.MAX_BYTES;
+          case REFUSAL -> Refusal.MAX_BYTES;
           case ENVELOPE, FIRST_FRAGMENT -> FrameType.MAX_PAYLOAD_BYTES;
           case FRAGMENT, LAST_FRAGMENT ->
               Math.min(FrameType.MAX_PAYLOAD_BYTES, Limits.MAX_ENVELOPE_BYTES - fragments.size());

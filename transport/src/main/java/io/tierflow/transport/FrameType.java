@@ -13,7 +13,9 @@ enum FrameType {
   /** Discards the fragments of an envelope that the sender did not complete. */
   FIRST_FRAGMENT(3),
   FRAGMENT(4),
-  LAST_FRAGMENT(5);
+  LAST_FRAGMENT(5),
+  IDENTITY(6),
+  REFUSAL(7);
 
   static final int HEADER_BYTES = 4;
   static final int MAX_PAYLOAD_BYTES = 256 << 10;

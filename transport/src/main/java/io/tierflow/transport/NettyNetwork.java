@@ -1,5 +1,9 @@
 package io.tierflow.transport;
 
+import io.tierflow.runtime.FileDescriptors;
+import io.tierflow.runtime.IdentityConflictException;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -37,9 +41,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
 
   private static final int MAX_CONNECTION_COUNT = 4096;
-  private static final int MAX_WARNING_LENGTH = 300;
+  private static final int MAX_WARNING_LENGTH = 600;
   private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
 
+  final Incarnations incarnations = new Incarnations();
+  private final int maxUnverifiedCount = FileDescriptors.getMaxUnverifiedConnectionCount();
   private final NettyEventLoop loop;
   private final int localNodeId;
   private final @Nullable TlsContexts tls;
@@ -51,6 +57,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   // Confined to the loop.
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
+  private final SequencedSet<Connection> unverifiedInbound = new LinkedHashSet<>();
   private long clusterId;
   private long nextWarningNanos;
 
@@ -78,7 +85,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
-            .childHandler(createInitializer(Handshake.ANY_NODE, null, false))
+            .childHandler(createInitializer(null))
             .bind(host, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -143,7 +150,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void setPeerAddress(int nodeId, String address) {
     runOnLoop(() -> {
       try {
-        getPeer(nodeId).setAddress(PeerAddress.parseAddress(address));
+        getPeer(nodeId).process.setRecordedAddress(PeerAddress.parseAddress(address));
       } catch (IllegalArgumentException e) {
         logWarning("Ignoring the address of node " + nodeId + ": " + e.getMessage());
       }
@@ -155,6 +162,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     runOnLoop(() -> {
       if (clusterId != newClusterId) {
         clusterId = newClusterId;
+        List.copyOf(peers.values()).forEach(peer -> peer.process.discardIfAtOtherAddress());
         List.copyOf(connections).forEach(Connection::revalidateCluster);
       }
     });
@@ -192,6 +200,40 @@ public final class NettyNetwork implements Network, AutoCloseable {
         localNodeId, expectedNodeId, clusterId, Objects.requireNonNull(advertisedAddress));
   }
 
+  boolean hasClusterId() {
+    return clusterId != 0;
+  }
+
+  void onEstablished(Connection connection) {
+    unverifiedInbound.remove(connection);
+  }
+
+  /** Closes the established connections of processes that are no longer their node's process. */
+  void closeStaleConnections() {
+    connections.stream().filter(Connection::isStale).toList().forEach(Connection::closeChannel);
+  }
+
+  /**
+   * Takes over what the verified process of {@code fromNodeId} knows of superseded processes.
+   *
+   * @throws IdentityConflictException if this process is among them
+   */
+  void mergeSuperseded(int fromNodeId, List<Long> superseded) {
+    boolean isChanged = false;
+    for (long incarnation : superseded) {
+      isChanged |= incarnations.addSuperseded(incarnation);
+      if (incarnations.isLocalProcessSuperseded()) {
+        throw new IdentityConflictException(
+            ("Node %d reports that another process has replaced this one as node %d. The address %s"
+                    + " must lead to exactly one process")
+                .formatted(fromNodeId, localNodeId, advertisedAddress));
+      }
+    }
+    if (isChanged) {
+      closeStaleConnections();
+    }
+  }
+
   void deliverEnvelope(int fromNodeId, Envelope envelope) {
     Listener current = listener;
     if (current != null) {
@@ -216,11 +258,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   /** Runs {@code onClosed} on the loop when the attempt has failed or its connection has ended. */
-  void openConnection(int nodeId, PeerAddress address, boolean isSentinel, Runnable onClosed) {
+  void openConnection(int nodeId, PeerAddress address, Dial.Purpose purpose, Runnable onClosed) {
+    Dial dial = new Dial(nodeId, address, purpose, getPeer(nodeId).process.getVerificationCount());
     Runnable resolveAndConnect =
         () -> {
           InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connectChannel(nodeId, address, resolved, isSentinel, onClosed));
+          loop.execute(() -> connectChannel(dial, resolved, onClosed));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       resolveAndConnect.run();
@@ -230,17 +273,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
   }
 
-  private void connectChannel(
-      int nodeId,
-      PeerAddress address,
-      InetSocketAddress resolved,
-      boolean isSentinel,
-      Runnable onClosed) {
+  private void connectChannel(Dial dial, InetSocketAddress resolved, Runnable onClosed) {
     if (listener == null) {
       return;
     }
     if (resolved.isUnresolved()) {
-      logWarning("Cannot resolve the address " + address + " of node " + nodeId);
+      logWarning("Cannot resolve the address " + dial.address() + " of node " + dial.nodeId());
       onClosed.run();
       return;
     }
@@ -249,7 +287,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .group(loop.getIoEventLoop())
             .channel(NettyEventLoop.getChannelType())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(createInitializer(nodeId, address, isSentinel))
+            .handler(createInitializer(dial))
             .connect(resolved);
     connecting.addListener(_ -> {
       if (connecting.isSuccess()) {
@@ -260,27 +298,37 @@ public final class NettyNetwork implements Network, AutoCloseable {
     });
   }
 
-  private ChannelInitializer<Channel> createInitializer(
-      int expectedNodeId, @Nullable PeerAddress dialledAddress, boolean isSentinel) {
+  /** {@code dial} is null for accepted connections. */
+  private ChannelInitializer<Channel> createInitializer(@Nullable Dial dial) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         Connection connection =
-            new Connection(NettyNetwork.this, channel, expectedNodeId, isSentinel);
+            new Connection(NettyNetwork.this, channel, dial);
         if (listener == null
-            || (dialledAddress == null && connections.size() >= MAX_CONNECTION_COUNT)) {
+            || (dial == null && connections.size() >= MAX_CONNECTION_COUNT)) {
           connection.closeChannel();
           return;
         }
         connections.add(connection);
-        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        channel.closeFuture().addListener(_ -> {
+          connections.remove(connection);
+          unverifiedInbound.remove(connection);
+        });
+        if (dial == null) {
+          unverifiedInbound.add(connection);
+          // A node is verified within milliseconds, so the oldest is the least likely to be one.
+          if (unverifiedInbound.size() > Math.min(maxUnverifiedCount, MAX_CONNECTION_COUNT / 2)) {
+            unverifiedInbound.removeFirst().closeChannel();
+          }
+        }
         SocketOptions.configureSocket(channel);
         if (tls != null) {
           SslHandler handler =
-              dialledAddress == null
+              dial == null
                   ? tls.server().newHandler(channel.alloc())
                   : tls.client()
-                      .newHandler(channel.alloc(), dialledAddress.host(), dialledAddress.port());
+                      .newHandler(channel.alloc(), dial.address().host(), dial.address().port());
           channel.pipeline().addLast(handler);
         }
         channel.pipeline().addLast(new FrameDecoder(), connection);

@@ -16,15 +16,18 @@ final class Peer {
   private static final long MIN_BACKOFF_NANOS = 5_000_000;
   private static final long MAX_BACKOFF_NANOS = 100_000_000;
 
+  /** Each attempt of a refused process costs the peer two TLS handshakes. */
+  private static final long REFUSED_BACKOFF_NANOS = 1_000_000_000;
+
   /** With the socket's own buffers, this bounds the bytes that a heartbeat can wait behind. */
   private static final int WRITE_BYTES = 256 << 10;
 
   final SentinelLink sentinelLink;
+  final PeerProcess process;
   private final NettyNetwork network;
   private final int nodeId;
   private final boolean preferOutbound;
   private final SendQueue queue = new SendQueue();
-  private @Nullable PeerAddress address;
   private @Nullable Connection outbound;
   private @Nullable Connection inbound;
   private @Nullable Connection lastWritten;
@@ -39,6 +42,7 @@ final class Peer {
     this.network = network;
     this.nodeId = nodeId;
     this.sentinelLink = new SentinelLink(network, nodeId);
+    this.process = new PeerProcess(network);
     this.preferOutbound = localNodeId < nodeId;
   }
 
@@ -46,11 +50,12 @@ final class Peer {
     return nodeId;
   }
 
-  void setAddress(PeerAddress address) {
-    this.address = address;
+  void onRefused() {
+    backoffNanos = REFUSED_BACKOFF_NANOS;
   }
 
   void sendEnvelope(Envelope envelope) {
+    PeerAddress address = process.getAddress();
     if (address == null) {
       return;
     }
@@ -126,7 +131,7 @@ final class Peer {
   private void dialPeer() {
     if (!dialling) {
       dialling = true;
-      network.openConnection(nodeId, Objects.requireNonNull(address), false, this::startBackoff);
+      network.openConnection(nodeId, Objects.requireNonNull(process.getAddress()), Dial.Purpose.MESSAGES, this::startBackoff);
     }
   }
 

@@ -31,7 +31,7 @@ final class SentinelLink {
       network.openConnection(
           nodeId,
           address,
-          true,
+          Dial.Purpose.SENTINEL,
           () -> network.getLoop().schedule(RETRY_NANOS, () -> isDialling = false));
     }
   }

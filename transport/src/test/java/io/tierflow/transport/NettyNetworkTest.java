@@ -112,6 +112,8 @@ class NettyNetworkTest {
     first.network.send(2, HEARTBEAT);
     takeEvent(second.messages);
     try (Socket socket = connectAsNode(9, second)) {
+      socket.getOutputStream().write(new byte[] {2, 0, 0, 0});
+      takeEvent(second.messages);
       socket.getOutputStream().write(new byte[] {2, 0, 0, 1, -1});
       socket.getInputStream().readAllBytes();
     }
@@ -187,11 +189,12 @@ class NettyNetworkTest {
             .build());
   }
 
-  /** The socket advertises the target's own address, so that no other port is ever dialled. */
-  private static Socket connectAsNode(int nodeId, TestNode target) throws IOException {
+  /** The socket presents the identity of a real node, which answers the verification. */
+  private Socket connectAsNode(int nodeId, TestNode target) throws IOException {
+    TestNode sender = startNode(nodeId, 0, null);
     ByteBuf handshake = Unpooled.buffer();
-    new Handshake(nodeId, target.nodeId, 0, new PeerAddress("127.0.0.1", target.port))
-        .writeFrame(handshake);
+    sender.network.createHandshake(target.nodeId).writeFrame(handshake);
+    sender.network.incarnations.createIdentity(false).writeFrame(handshake);
     Socket socket = new Socket("127.0.0.1", target.port);
     socket.setSoTimeout(20_000);
     socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));

@@ -64,6 +64,13 @@ final class TestNode implements Network.Listener, AutoCloseable {
     resets.add(peerId);
   }
 
+  /** Closes a node that may have had failures of {@code expectedType}. */
+  void close(Class<? extends Throwable> expectedType) {
+    network.close();
+    loop.close();
+    failures.removeIf(expectedType::isInstance);
+  }
+
   @Override
   public void close() {
     network.close();

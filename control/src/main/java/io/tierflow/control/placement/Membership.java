@@ -24,19 +24,7 @@ public final class Membership {
     if (nodeId < 0) {
       throw new RefusalException("node id (%d) must not be negative".formatted(nodeId));
     }
-    if (!ADDRESS.matcher(clusterAddress).matches()
-        || Integer.parseInt(clusterAddress.substring(clusterAddress.lastIndexOf(':') + 1))
-            > MAX_PORT) {
-      throw new RefusalException(
-          "the cluster address must have the form HOST:PORT, with a port from 1 to " + MAX_PORT);
-    }
-    for (Member other : state.getMembers()) {
-      if (other.getNodeId() != nodeId && other.getClusterAddress().equals(clusterAddress)) {
-        throw new RefusalException(
-            "node %d already has the cluster address %s"
-                .formatted(other.getNodeId(), clusterAddress));
-      }
-    }
+    checkAddress(state, nodeId, clusterAddress);
     Member member = state.findMember(nodeId);
     if (member == null || member.getDiskId() == 0) {
       state.putMember(
@@ -49,19 +37,35 @@ public final class Membership {
       setIntent(state, member, Member.Intent.SERVE);
     } else {
       throw new RefusalException(
-          "node %d is already a member, with the cluster address %s; choose another id or remove it first"
+          "node %d is already a member, with the cluster address %s; choose another id, or move or remove it"
               .formatted(nodeId, member.getClusterAddress()));
     }
+  }
+
+  /** A process at the old address loses its connections. */
+  public static void moveNode(ClusterState state, int nodeId, String clusterAddress)
+      throws RefusalException {
+    Member member = getMember(state, nodeId);
+    checkAddress(state, nodeId, clusterAddress);
+    if (member.getClusterAddress().equals(clusterAddress)) {
+      return;
+    }
+    // Nothing can be recorded while the only control voter is down.
+    boolean isOnlyControlVoter =
+        Groups.getNodeIds(state.getGroup(CONTROL_GROUP_ID).getCommitted()).equals(List.of(nodeId));
+    if (state.isNodeUp(nodeId) && !isOnlyControlVoter) {
+      throw new RefusalException(
+          "node %d is up at %s; stop it, and wait until 'tierflow status' shows it DOWN"
+              .formatted(nodeId, member.getClusterAddress()));
+    }
+    state.putMember(member.toBuilder().setClusterAddress(clusterAddress).build());
   }
 
   /** {@code intent} is DRAIN or REMOVE. */
   public static void evacuateNode(
       ClusterState state, ClusterStatistics statistics, int nodeId, Member.Intent intent)
       throws RefusalException {
-    Member member = state.findMember(nodeId);
-    if (member == null) {
-      throw new RefusalException("node %d is not a member".formatted(nodeId));
-    }
+    Member member = getMember(state, nodeId);
     if (member.getIntent() == Member.Intent.SERVE) {
       List<Member> remaining =
           state.getMembers().stream()
@@ -84,6 +88,31 @@ public final class Membership {
 
   public static long countReplicas(ClusterState state, int nodeId) {
     return state.getLiveGroups().stream().filter(group -> Groups.isHostedBy(group, nodeId)).count();
+  }
+
+  private static Member getMember(ClusterState state, int nodeId) throws RefusalException {
+    Member member = state.findMember(nodeId);
+    if (member == null) {
+      throw new RefusalException("node %d is not a member".formatted(nodeId));
+    }
+    return member;
+  }
+
+  private static void checkAddress(ClusterState state, int nodeId, String clusterAddress)
+      throws RefusalException {
+    if (!ADDRESS.matcher(clusterAddress).matches()
+        || Integer.parseInt(clusterAddress.substring(clusterAddress.lastIndexOf(':') + 1))
+            > MAX_PORT) {
+      throw new RefusalException(
+          "the cluster address must have the form HOST:PORT, with a port from 1 to " + MAX_PORT);
+    }
+    for (Member other : state.getMembers()) {
+      if (other.getNodeId() != nodeId && other.getClusterAddress().equals(clusterAddress)) {
+        throw new RefusalException(
+            "node %d already has the cluster address %s"
+                .formatted(other.getNodeId(), clusterAddress));
+      }
+    }
   }
 
   private static void setIntent(ClusterState state, Member member, Member.Intent intent) {

@@ -1,0 +1,122 @@
+package io.tierflow.cli;
+
+import static io.tierflow.cli.TestCluster.runCommand;
+import static io.tierflow.cli.TestCluster.waitUntil;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.camunda.client.CamundaClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Copies of data directories beside a live cluster, and a move to another address. */
+class NodeIdentityTest {
+  private static final Map<String, String> SETTINGS =
+      Map.of("partitions", "2", "warm-up", "0s", "state-memory", "128MiB", "min-free-disk", "1MiB");
+
+  private final List<Process> processes = new ArrayList<>();
+
+  @AfterEach
+  void killProcesses() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void copiesNeverActAndAMovedNodeDoes(@TempDir Path directory) throws Exception {
+    try (TestCluster live = new TestCluster(directory.resolve("live"), 3, SETTINGS);
+        CamundaClient client = live.openClient(0)) {
+      client.newDeployResourceCommand().addResourceFromClasspath("parcel.bpmn").execute();
+      live.cluster.stop();
+      int copyPort = TestCluster.findFreeBasePort();
+      LocalCluster copies = LocalCluster.create(directory.resolve("copy"), 3, copyPort, SETTINGS);
+      for (LocalNode node : live.cluster.getNodes()) {
+        copyDirectory(node.getDataDirectory(), copies.getNode(node.id()).getDataDirectory());
+      }
+      live.cluster.start();
+      // This copy has the whole configuration of its original, as a clone of a machine has.
+      LocalNode clone = copies.getNode(2);
+      Files.writeString(
+          clone.getConfigFile(),
+          Files.readString(live.cluster.getNode(2).getConfigFile())
+              + "host: 127.0.0.2\nadvertised-host: 127.0.0.1\ninsecure: true\n");
+
+      for (LocalNode copy : copies.getNodes()) {
+        processes.add(copies.startNode(copy));
+      }
+
+      List<Long> instanceKeys = new ArrayList<>();
+      waitUntil(
+          "the copies at other addresses have exited",
+          () -> {
+            instanceKeys.add(createInstance(client));
+            return processes.subList(0, 2).stream().noneMatch(Process::isAlive);
+          });
+      assertThat(processes.getFirst().exitValue()).isNotZero();
+      assertThat(copies.getNode(0).getLogFile())
+          .content()
+          .contains("A copy of a data directory cannot run at another address");
+      assertThat(clone.getLogFile()).content().contains("refuses this process");
+      assertThat(copies.getNodes())
+          .allSatisfy(
+              copy -> assertThat(copy.getLogFile()).content().doesNotContain("is admitted"));
+      assertThat(live.cluster.getNodes()).allMatch(LocalNode::isRunning);
+      assertThat(processes.getLast().destroyForcibly().waitFor(60, SECONDS)).isTrue();
+
+      moveNodeToItsCopy(live, copies, copyPort);
+
+      // Node 0 and the moved node, which began with an old disk, are now the majority.
+      live.faults.killNodes(List.of(2));
+      for (long instanceKey : instanceKeys) {
+        client.newCancelInstanceCommand(instanceKey).execute();
+      }
+    }
+  }
+
+  private void moveNodeToItsCopy(TestCluster live, LocalCluster copies, int copyPort)
+      throws Exception {
+    String[] move = {
+      "node",
+      "move",
+      "--id=1",
+      "--cluster-address=127.0.0.1:" + (copyPort + 12),
+      "--address=127.0.0.1:" + live.getGrpcPort(0)
+    };
+    assertThat(runCommand(move).errorOutput()).contains("node 1 is up");
+    live.faults.killNodes(List.of(1));
+    waitUntil("the move is accepted", () -> runCommand(move).exitCode() == 0);
+    LocalNode moved = copies.getNode(1);
+    Files.writeString(
+        moved.getConfigFile(),
+        Files.readString(moved.getConfigFile())
+            .replace(":" + (copyPort + 2), ":" + (live.basePort + 2))
+            .replace(":" + (copyPort + 22), ":" + (live.basePort + 22)));
+    processes.add(copies.startNode(moved));
+    new NodeEndpoints(copyPort + 11).waitUntilReady();
+  }
+
+  private static long createInstance(CamundaClient client) {
+    return client
+        .newCreateInstanceCommand()
+        .bpmnProcessId("parcel")
+        .latestVersion()
+        .variable("parcelId", "parcel")
+        .execute()
+        .getProcessInstanceKey();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}

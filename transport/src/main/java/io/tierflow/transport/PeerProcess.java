@@ -1,0 +1,84 @@
+package io.tierflow.transport;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which process is one other node. See journal/node-identity.md.
+ *
+ * <p>It is the process that last answered this node's own dial to the node's recorded address. What
+ * a process that dials in claims about itself proves nothing. The process before it is superseded
+ * and never accepted again, so to this node two processes look like one that restarted with an old
+ * disk, which admission makes safe. Confined to the network's loop.
+ */
+final class PeerProcess {
+  private final NettyNetwork network;
+  private @Nullable PeerAddress recordedAddress;
+  private @Nullable PeerAddress verifiedAddress;
+
+  /** 0 while no process is verified. */
+  private long incarnation;
+
+  /** Counts the changes of the verified process, which make the dials in progress stale. */
+  private long verificationCount;
+
+  PeerProcess(NettyNetwork network) {
+    this.network = network;
+  }
+
+  /** Returns the address to dial, or null if none is known. */
+  @Nullable PeerAddress getAddress() {
+    return verifiedAddress != null ? verifiedAddress : recordedAddress;
+  }
+
+  /** Returns the address at which a process that advertises {@code claimed} must answer. */
+  PeerAddress getRequiredAddress(PeerAddress claimed) {
+    // Before a node has joined, it has only the addresses of `members`, which may be outdated.
+    return recordedAddress != null && network.hasClusterId() ? recordedAddress : claimed;
+  }
+
+  long getVerificationCount() {
+    return verificationCount;
+  }
+
+  boolean isCurrent(long candidate) {
+    return candidate == incarnation && !network.incarnations.isSuperseded(candidate);
+  }
+
+  void setRecordedAddress(PeerAddress address) {
+    recordedAddress = address;
+    discardIfAtOtherAddress();
+  }
+
+  /** Discards a process that was verified at another address than the recorded one. */
+  void discardIfAtOtherAddress() {
+    if (recordedAddress != null
+        && verifiedAddress != null
+        && !recordedAddress.equals(verifiedAddress)) {
+      setProcess(null, 0);
+    }
+  }
+
+  /** Returns whether the process that answered {@code dial} is now the node's process. */
+  boolean acceptAnswer(Dial dial, long answeringIncarnation) {
+    if (isCurrent(answeringIncarnation)) {
+      return true;
+    }
+    if (network.incarnations.isSuperseded(answeringIncarnation)
+        || dial.verificationCount() != verificationCount
+        || !dial.address().equals(getRequiredAddress(dial.address()))) {
+      return false;
+    }
+    if (dial.address().equals(verifiedAddress)) {
+      network.incarnations.addSuperseded(incarnation);
+    }
+    setProcess(dial.address(), answeringIncarnation);
+    return true;
+  }
+
+  private void setProcess(@Nullable PeerAddress address, long newIncarnation) {
+    verifiedAddress = address;
+    incarnation = newIncarnation;
+    verificationCount++;
+    network.closeStaleConnections();
+  }
+}

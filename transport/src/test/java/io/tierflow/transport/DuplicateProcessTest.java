@@ -1,0 +1,177 @@
+package io.tierflow.transport;
+
+import static io.tierflow.transport.Envelopes.HEARTBEAT;
+import static io.tierflow.transport.TestNode.takeEvent;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.runtime.IdentityConflictException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Two processes with one node id and one cluster id. */
+@Timeout(40)
+class DuplicateProcessTest {
+  private static final int MANY_ATTEMPTS = 1000;
+  private static final int FEW_ATTEMPTS = 25;
+
+  private final List<TestNode> nodes = new ArrayList<>();
+  private final TestNode observer = startNode(1);
+  private final TestNode original = startNode(2);
+  private final TestNode copy = startNode(2);
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(TestNode::close);
+  }
+
+  @Test
+  void copyAtAnotherAddressIsRefusedWhetherOrNotTheOriginalRuns() throws Exception {
+    observer.addPeer(original);
+    copy.addPeer(observer);
+    assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+
+    assertThat(copy.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+    assertThat(observer.resets).isEmpty();
+    original.close();
+    assertThat(copy.sendUntilReceived(1, observer, 3 * FEW_ATTEMPTS)).isFalse();
+    assertThat(observer.sendUntilReceived(2, copy, FEW_ATTEMPTS)).isFalse();
+  }
+
+  @Test
+  void copyThatAdvertisesTheAddressOfTheOriginalIsRefused() throws Exception {
+    observer.addPeer(original);
+    copy.network.setAdvertisedAddress(original.network.getAdvertisedAddress());
+    copy.addPeer(observer);
+
+    assertThat(copy.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+    assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    assertThat(copy.messages).isEmpty();
+  }
+
+  @Test
+  void newRecordedAddressDisconnectsTheProcessAtTheOldOne() throws Exception {
+    observer.addPeer(original);
+    original.addPeer(observer);
+    original.network.send(1, HEARTBEAT);
+    takeEvent(observer.messages);
+
+    observer.addPeer(copy);
+
+    assertThat(takeEvent(observer.resets)).isEqualTo(2);
+    assertThat(original.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+    assertThat(observer.sendUntilReceived(2, copy, MANY_ATTEMPTS)).isTrue();
+  }
+
+  @Test
+  void successorBehindTheSameAddressEndsTheOriginal() throws Exception {
+    try (Forwarder name = new Forwarder(original.port)) {
+      replaceOriginal(name);
+
+      assertThat(original.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+      assertThat(takeEvent(original.failures)).isInstanceOf(IdentityConflictException.class);
+      original.close(IdentityConflictException.class);
+    }
+  }
+
+  @Test
+  void nodeThatStillReachesTheOriginalLearnsThatItIsSuperseded() throws Exception {
+    TestNode other = startNode(3);
+    other.addPeer(original);
+    other.addPeer(observer);
+    assertThat(other.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    try (Forwarder name = new Forwarder(original.port)) {
+      replaceOriginal(name);
+
+      other.network.send(1, HEARTBEAT);
+
+      assertThat(takeEvent(other.resets)).isEqualTo(2);
+      original.messages.clear();
+      assertThat(other.sendUntilReceived(2, original, FEW_ATTEMPTS)).isFalse();
+      original.close(IdentityConflictException.class);
+    }
+  }
+
+  @Test
+  void nodeWithoutClusterIdDropsAnUnrecordedAddressWhenItJoins() throws Exception {
+    TestNode empty = new TestNode(4, 0, null);
+    nodes.add(empty);
+    empty.addPeer(original);
+    copy.addPeer(empty);
+    copy.network.send(4, HEARTBEAT);
+    takeEvent(empty.messages);
+
+    empty.network.setClusterId(7);
+
+    assertThat(empty.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    assertThat(copy.sendUntilReceived(4, empty, FEW_ATTEMPTS)).isFalse();
+  }
+
+  /** Connects the original to the observer, and then points its name at the copy. */
+  private void replaceOriginal(Forwarder name) throws InterruptedException {
+    observer.network.setPeerAddress(2, name.getAddress());
+    original.addPeer(observer);
+    original.network.send(1, HEARTBEAT);
+    takeEvent(observer.messages);
+    name.targetPort = copy.port;
+    copy.addPeer(observer);
+    copy.network.send(1, HEARTBEAT);
+    takeEvent(observer.messages);
+    assertThat(observer.resets.poll(20, TimeUnit.SECONDS)).isEqualTo(2);
+  }
+
+  private TestNode startNode(int nodeId) {
+    nodes.add(new TestNode(nodeId, 0, null));
+    nodes.getLast().network.setClusterId(7);
+    return nodes.getLast();
+  }
+
+  /** A stable address whose target changes, as that of a DNS name does. */
+  private static final class Forwarder implements AutoCloseable {
+    private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    volatile int targetPort;
+
+    Forwarder(int targetPort) throws IOException {
+      this.targetPort = targetPort;
+      Thread.startVirtualThread(this::acceptConnections);
+    }
+
+    String getAddress() {
+      return "127.0.0.1:" + server.getLocalPort();
+    }
+
+    private void acceptConnections() {
+      try {
+        while (true) {
+          Socket client = server.accept();
+          Socket target = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+          Thread.startVirtualThread(() -> copyBytes(client, target));
+          Thread.startVirtualThread(() -> copyBytes(target, client));
+        }
+      } catch (IOException closed) {
+        // The test has ended.
+      }
+    }
+
+    private static void copyBytes(Socket source, Socket target) {
+      try (source;
+          target) {
+        source.getInputStream().transferTo(target.getOutputStream());
+      } catch (IOException closed) {
+        // The other direction has closed both sockets.
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      server.close();
+    }
+  }
+}
