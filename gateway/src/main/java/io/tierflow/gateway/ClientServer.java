@@ -1,5 +1,8 @@
 package io.tierflow.gateway;
 
+import io.tierflow.gateway.connections.ConnectionLimiter;
+import io.tierflow.runtime.FileDescriptors;
+import io.netty.channel.ServerChannel;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -81,6 +84,7 @@ public final class ClientServer {
     STREAM_ERROR_LOGS.forEach(logger -> logger.setLevel(Level.SEVERE));
   }
 
+  private final ConnectionLimiter connectionLimiter = new ConnectionLimiter(FileDescriptors.getMaxClientConnectionCount());
   private final EventLoopGroup ioThreads;
   private final CoreBridge bridge;
   private final FeedService feed;
@@ -105,7 +109,7 @@ public final class ClientServer {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
-            .channelFactory(WriteCoalescer::createServerChannel)
+            .channelFactory(this::createGrpcListener)
             .withChildOption(ChannelOption.ALLOCATOR, WriteCoalescer.ALLOCATOR)
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
@@ -119,6 +123,7 @@ public final class ClientServer {
             .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .addStreamTracerFactory(new MessageLimiter())
+            .addStreamTracerFactory(connectionLimiter)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_CLIENT_PING_SECONDS, SECONDS)
             .permitKeepAliveWithoutCalls(true)
@@ -153,7 +158,7 @@ public final class ClientServer {
     try {
       server.grpcServer.start();
       listener = "HTTP on " + settings.bindHost() + ":" + settings.httpPort();
-      server.httpServer.bind(new InetSocketAddress(settings.bindHost(), settings.httpPort()));
+      server.httpServer.bind(new InetSocketAddress(settings.bindHost(), settings.httpPort()), server.connectionLimiter);
       return server;
     } catch (IOException e) {
       server.closeNow();
@@ -162,6 +167,12 @@ public final class ClientServer {
               .formatted(listener, Throwables.getRootCause(e).getMessage()),
           e);
     }
+  }
+
+  private ServerChannel createGrpcListener() {
+    ServerChannel listener = WriteCoalescer.createServerChannel();
+    listener.pipeline().addFirst(connectionLimiter.createAcceptHandler());
+    return listener;
   }
 
   private static SelectStrategy createSelectStrategy() {
@@ -173,6 +184,10 @@ public final class ClientServer {
       pacer.pauseIfBusy();
       return SelectStrategy.SELECT;
     };
+  }
+
+  public ConnectionLimiter getConnectionLimiter() {
+    return connectionLimiter;
   }
 
   public int getGrpcPort() {

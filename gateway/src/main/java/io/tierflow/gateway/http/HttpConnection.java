@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.tierflow.gateway.connections.ClientConnection;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,6 +48,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     calls.add(call);
     server.countCalls(1);
+    ClientConnection.countCalls(channel, 1);
     if (calls.size() == 1) {
       server.serveCall(call);
     } else {
@@ -93,6 +95,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private void finishCall(boolean isKeepAlive) {
     if (calls.poll() != null) {
       server.countCalls(-1);
+      ClientConnection.countCalls(channel, -1);
     }
     HttpCall next = calls.peek();
     if (!isKeepAlive) {

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -69,7 +70,7 @@ public final class HttpServer {
     return new CompiledRoute(route, Pattern.compile(regex));
   }
 
-  public void bind(InetSocketAddress address) throws IOException {
+  public void bind(InetSocketAddress address, ConnectionLimiter limiter) throws IOException {
     isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     ChannelFuture binding =
         new ServerBootstrap()
@@ -77,6 +78,7 @@ public final class HttpServer {
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.RECVBUF_ALLOCATOR, AcceptBatching.createAllocator())
+            .handler(limiter.createAcceptHandler())
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -167,7 +169,8 @@ public final class HttpServer {
         && !origin.equalsIgnoreCase("https://" + host)) {
       return true;
     }
-    return isLoopback && host != null && !LOOPBACK_HOST.matcher(host).matches();
+    // With TLS, the browser rejects the certificate for a rebound name.
+    return isLoopback && sslContext == null && host != null && !LOOPBACK_HOST.matcher(host).matches();
   }
 
   private void routeCall(HttpCall call) {

@@ -1,0 +1,142 @@
+package io.tierflow.gateway.connections;
+
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.SocketAddress;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Limits the connections of the gRPC and HTTP listeners together. At the limit, a new connection
+ * replaces an idle one, so idle connections lock nobody out. It is refused only if the others have
+ * calls in progress. Thread-safe.
+ */
+public final class ConnectionLimiter extends ServerStreamTracer.Factory {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
+  private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
+
+  /** Bounds the work of one accept. The next search continues where this one has ended. */
+  private static final int MAX_SEARCHED_COUNT = 1024;
+
+  /** gRPC identifies the connection of a call only by its addresses. */
+  private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
+
+  private final int maxCount;
+  private final Map<Addresses, ClientConnection> connectionByAddresses = new ConcurrentHashMap<>();
+
+  // Guarded by this.
+  private final SequencedSet<ClientConnection> connections = new LinkedHashSet<>();
+  private long nextWarningNanos = System.nanoTime();
+
+  public ConnectionLimiter(int maxCount) {
+    this.maxCount = maxCount;
+  }
+
+  public int getMaxCount() {
+    return maxCount;
+  }
+
+  public synchronized int getCount() {
+    return connections.size();
+  }
+
+  /** Returns a handler for a listener's pipeline, which must precede its acceptor. */
+  public ChannelHandler createAcceptHandler() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object accepted) {
+        Channel channel = (Channel) accepted;
+        if (admitChannel(channel)) {
+          context.fireChannelRead(channel);
+        } else {
+          channel.unsafe().closeForcibly();
+        }
+      }
+    };
+  }
+
+  @Override
+  public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
+    return new ServerStreamTracer() {
+      private @Nullable ClientConnection connection;
+
+      @Override
+      public void serverCallStarted(ServerCallInfo<?, ?> call) {
+        connection =
+            connectionByAddresses.get(
+                new Addresses(
+                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+        if (connection != null) {
+          connection.countCalls(1);
+        }
+      }
+
+      @Override
+      public void streamClosed(Status status) {
+        if (connection != null) {
+          connection.countCalls(-1);
+        }
+      }
+    };
+  }
+
+  private synchronized boolean admitChannel(Channel channel) {
+    if (connections.size() >= maxCount) {
+      logLimit();
+      ClientConnection idle = findIdleConnection();
+      if (idle == null) {
+        return false;
+      }
+      connections.remove(idle);
+      idle.closeChannel();
+    }
+    ClientConnection connection = ClientConnection.attachTo(channel);
+    Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
+    connections.add(connection);
+    connectionByAddresses.put(addresses, connection);
+    channel.closeFuture().addListener(_ -> removeConnection(addresses, connection));
+    return true;
+  }
+
+  private synchronized void removeConnection(Addresses addresses, ClientConnection connection) {
+    connections.remove(connection);
+    connectionByAddresses.remove(addresses, connection);
+  }
+
+  /** Returns the connection that has been idle for longest among those searched. */
+  private @Nullable ClientConnection findIdleConnection() {
+    ClientConnection oldest = null;
+    for (int count = Math.min(connections.size(), MAX_SEARCHED_COUNT); count > 0; count--) {
+      ClientConnection candidate = connections.getFirst();
+      connections.addLast(candidate);
+      if (candidate.isIdle()
+          && (oldest == null || candidate.getIdleSinceNanos() - oldest.getIdleSinceNanos() < 0)) {
+        oldest = candidate;
+      }
+    }
+    return oldest;
+  }
+
+  private void logLimit() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextWarningNanos >= 0) {
+      nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "The limit of {} client connections, half of the descriptor limit (ulimit -n), is reached."
+              + " A new connection replaces an idle one, or is closed if none is idle",
+          maxCount);
+    }
+  }
+}
