@@ -1,5 +1,9 @@
 package io.tierflow.cli;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.Collection;
 import static io.tierflow.cli.CertificateAuthority.encodePem;
 
 import io.tierflow.node.security.NodeSecurity;
@@ -28,13 +32,16 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "certificates",
     description =
-        "Generates a CA, tokens and one security-dir per host. A later run keeps the CA and the tokens, and adds or renews hosts.",
+        "Generates a CA, tokens and one security-dir per host. A later run keeps the CA and the tokens, and adds or renews hosts with the names that it finds.",
     sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli injects the spec and the required options.
 final class CertificatesCommand implements Callable<Integer> {
   private static final String CA_KEY_FILE_NAME = "ca.key";
   private static final String HOST_NAME = "[A-Za-z0-9][A-Za-z0-9.-]{0,252}";
   private static final int TOKEN_BYTES = 24;
+
+  /** They let a command on the node's own machine use the default address. */
+  private static final List<String> LOOPBACK_NAMES = List.of("localhost", "127.0.0.1");
 
   @Spec CommandSpec command;
 
@@ -53,8 +60,15 @@ final class CertificatesCommand implements Callable<Integer> {
       names = "--extra-names",
       paramLabel = "HOST",
       split = ",",
-      description = "Further names in every certificate, such as a load balancer's.")
+      description = "Further names in every certificate, such as a load balancer's. Later runs keep them.")
   List<String> extraNames = List.of();
+
+  @Option(
+      names = "--remove-names",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Names of an earlier --extra-names that the new certificates omit.")
+  List<String> removedNames = List.of();
 
   @Option(
       names = "--days",
@@ -77,8 +91,20 @@ final class CertificatesCommand implements Callable<Integer> {
       }
     }
     PrintWriter output = command.commandLine().getOut();
+    List<String> knownHosts = listKnownHosts();
+    if (!knownHosts.containsAll(hosts)) {
+      checkTokensAreCurrent(knownHosts);
+    }
+    Set<String> inheritedNames = readExtraNames(knownHosts);
     for (String host : hosts) {
-      output.printf("Copy %s to %s as its security-dir%n", writeNodeFiles(authority, host), host);
+      if (knownHosts.contains(host)) {
+        writeNodeFiles(authority, host, readExtraNames(List.of(host)));
+        output.printf(
+            "Copy the files of %s into the security-dir of %s%n", writeRenewal(host), host);
+      } else {
+        writeNodeFiles(authority, host, inheritedNames);
+        output.printf("Copy %s to %s as its security-dir%n", getNodeDirectory(host), host);
+      }
     }
     output.printf(
         "Clients require %s and a token file from %s. Keep %s off the nodes%n",
@@ -102,14 +128,72 @@ final class CertificatesCommand implements Callable<Integer> {
     return authority;
   }
 
-  private Path writeNodeFiles(CertificateAuthority authority, String host)
+  private Path getNodeDirectory(String host) {
+    return outputDirectory.resolve("nodes").resolve(host);
+  }
+
+  /** Returns the hosts that an earlier run has given a certificate. */
+  private List<String> listKnownHosts() throws IOException {
+    Path nodesDirectory = outputDirectory.resolve("nodes");
+    createPrivateDirectory(nodesDirectory);
+    try (Stream<Path> directories = Files.list(nodesDirectory)) {
+      return directories
+          .filter(directory -> Files.exists(directory.resolve(NodeSecurity.CERTIFICATE_FILE_NAME)))
+          .map(directory -> directory.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the names in the certificates of {@code knownHosts} besides each host's own. */
+  private Set<String> readExtraNames(List<String> knownHosts)
       throws IOException, GeneralSecurityException {
-    Path directory = outputDirectory.resolve("nodes").resolve(host);
+    Set<String> extra = new LinkedHashSet<>();
+    for (String host : knownHosts) {
+      Path file = getNodeDirectory(host).resolve(NodeSecurity.CERTIFICATE_FILE_NAME);
+      // The first name is the host's own, though an IP address may have another notation.
+      NodeSecurity.readCertificate(file).getSubjectAlternativeNames().stream()
+          .skip(1)
+          .forEach(name -> extra.add(name.get(1).toString()));
+    }
+    return extra;
+  }
+
+  /** A new host gets the shared tokens, which must not be older than those of another host. */
+  private void checkTokensAreCurrent(List<String> knownHosts) throws IOException {
+    for (String host : knownHosts) {
+      for (Role role : Role.values()) {
+        Path nodeFile = getNodeDirectory(host).resolve(role.getTokenFileName());
+        Path sharedFile = outputDirectory.resolve(role.getTokenFileName());
+        if (isEditedAfter(nodeFile, sharedFile)) {
+          throw new CommandException(
+              "%s was changed after %s, which a new host would get. Make them equal first"
+                  .formatted(nodeFile, sharedFile));
+        }
+      }
+    }
+  }
+
+  /** A renewal has no token, so copying it cannot undo a replacement on the node. */
+  private Path writeRenewal(String host) throws IOException {
+    Path directory = outputDirectory.resolve("renewals").resolve(host);
+    createPrivateDirectory(directory);
+    for (String name : List.of(NodeSecurity.KEY_FILE_NAME, NodeSecurity.CERTIFICATE_FILE_NAME)) {
+      writePrivateFile(directory.resolve(name), Files.readString(getNodeDirectory(host).resolve(name)));
+    }
+    return directory;
+  }
+
+  private void writeNodeFiles(CertificateAuthority authority, String host, Set<String> earlierNames)
+      throws IOException, GeneralSecurityException {
+    Path directory = getNodeDirectory(host);
     createPrivateDirectory(directory);
     KeyPair keys = CertificateAuthority.generateKeyPair();
-    // The loopback names let a command on the node's own machine use the default address.
+    List<String> keptNames = new ArrayList<>(earlierNames);
+    keptNames.removeAll(removedNames);
     List<String> names =
-        Stream.concat(Stream.of(host, "localhost", "127.0.0.1"), extraNames.stream())
+        Stream.of(List.of(host), LOOPBACK_NAMES, keptNames, extraNames)
+            .flatMap(Collection::stream)
             .distinct()
             .toList();
     X509Certificate certificate =
@@ -124,11 +208,19 @@ final class CertificatesCommand implements Callable<Integer> {
     for (Role role : Role.values()) {
       copySharedFile(role.getTokenFileName(), directory);
     }
-    return directory;
   }
 
   private void copySharedFile(String name, Path directory) throws IOException {
-    writePrivateFile(directory.resolve(name), Files.readString(outputDirectory.resolve(name)));
+    Path sharedFile = outputDirectory.resolve(name);
+    if (!isEditedAfter(directory.resolve(name), sharedFile)) {
+      writePrivateFile(directory.resolve(name), Files.readString(sharedFile));
+    }
+  }
+
+  private static boolean isEditedAfter(Path nodeFile, Path sharedFile) throws IOException {
+    return Files.exists(nodeFile)
+        && Files.mismatch(nodeFile, sharedFile) >= 0
+        && Files.getLastModifiedTime(nodeFile).compareTo(Files.getLastModifiedTime(sharedFile)) > 0;
   }
 
   private static void checkHost(String host) {
