@@ -17,6 +17,7 @@
         <include>config/tierflow.yaml</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>packaging/alerts.yml</include>
         <include>packaging/completion.bash</include>
         <include>packaging/tierflow.service</include>
       </includes>

@@ -6,13 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +36,7 @@ class NodeIdentityTest {
       int copyPort = TestCluster.findFreeBasePort();
       LocalCluster copies = LocalCluster.create(directory.resolve("copy"), 3, copyPort, SETTINGS);
       for (LocalNode node : live.cluster.getNodes()) {
-        copyDirectory(node.getDataDirectory(), copies.getNode(node.id()).getDataDirectory());
+        Directories.copyTree(node.getDataDirectory(), copies.getNode(node.id()).getDataDirectory());
       }
       live.cluster.start();
       // This copy has the whole configuration of its original, as a clone of a machine has.
@@ -110,13 +108,5 @@ class NodeIdentityTest {
         .variable("parcelId", "parcel")
         .execute()
         .getProcessInstanceKey();
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
   }
 }

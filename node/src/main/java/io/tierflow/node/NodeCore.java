@@ -37,6 +37,8 @@ public final class NodeCore implements Network.Listener {
   private final ControlPlane control;
   private final GatewayCore gateway;
   private final StatusCollector statusCollector;
+  private final ClusterHealthTracker clusterHealth;
+  private final long diskId;
   private Metadata metadata = Metadata.getDefaultInstance();
   private boolean diskNearlyFull;
   private boolean warmingUp;
@@ -73,6 +75,8 @@ public final class NodeCore implements Network.Listener {
     }
     replicaLoops =
         new ReplicaLoops(context.nodeId(), List.copyOf(loops), disk.log().getRecoveredGroupIds());
+    clusterHealth = new ClusterHealthTracker(context);
+    diskId = disk.log().getDiskId();
     statusCollector = new StatusCollector(context, control);
   }
 
@@ -86,6 +90,16 @@ public final class NodeCore implements Network.Listener {
 
   public ControlPlane getControlPlane() {
     return control;
+  }
+
+  public ClusterHealthTracker getClusterHealth() {
+    return clusterHealth;
+  }
+
+  /** Whether the metadata lists this node with its current disk. */
+  public boolean isRecordedMember() {
+    return metadata.getMembersList().stream()
+        .anyMatch(member -> member.getNodeId() == context.nodeId() && member.getDiskId() == diskId);
   }
 
   public ReplicaLoops getReplicaLoops() {
@@ -159,7 +173,7 @@ public final class NodeCore implements Network.Listener {
       case STATUS_QUERY ->
           replicaLoops.collectStatus(
               local -> answerStatusQuery(fromNodeId, envelope.getStatusQuery(), local));
-      case NODE_STATUS -> statusCollector.onNodeStatus(envelope.getNodeStatus());
+      case NODE_STATUS -> onNodeStatus(envelope.getNodeStatus());
       case BODY_NOT_SET -> {}
     }
   }
@@ -179,12 +193,21 @@ public final class NodeCore implements Network.Listener {
         partitionId, loop -> loop.getPartitions().onMessage(partitionId, fromNodeId, envelope));
   }
 
+  private void onNodeStatus(NodeStatus status) {
+    if (status.getQueryId() == ClusterHealthTracker.ANNOUNCEMENT_QUERY_ID) {
+      clusterHealth.onAnnouncement(status);
+    } else {
+      statusCollector.onNodeStatus(status);
+    }
+  }
+
   private void onLeaderHint(LeaderHint hint) {
     if (hint.getGroupId() == Groups.CONTROL_GROUP_ID) {
       control.onLeaderHint(hint);
     } else {
       replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().onLeaderHint(hint));
       gateway.onLeaderHint(hint);
+      clusterHealth.recordEngine(hint.getGroupId());
     }
   }
 
@@ -211,6 +234,7 @@ public final class NodeCore implements Network.Listener {
             .setWarmingUp(warmingUp)
             .setWallClockMillis(context.loop().getWallClockMillis())
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
+            .setDiskId(diskId)
             .setTraffic(trafficSource.get());
     StatusCollector.addStatuses(status, local.replicas(), local.engines());
     context.network().send(fromNodeId, Envelope.newBuilder().setNodeStatus(status).build());

@@ -61,6 +61,7 @@ public final class NodeProcess {
     directory.getLogStorage().setSyncListener(events::recordFsync);
     core = new NodeCore(contexts, settings.core(), disk, processes, events);
     core.getGateway().setCallObserver(events);
+    core.getGateway().setClusterHealth(core.getClusterHealth());
     core.setTrafficSource(() -> events.summarizeTraffic(core.getGateway().getStats()));
     DiskMonitor diskMonitor =
         new DiskMonitor(context, disk.metadataFiles(), settings.minFreeDiskBytes(), core);
@@ -78,6 +79,8 @@ public final class NodeProcess {
             settings.dataDirectory().resolve("warm-up"),
             settings.warmUpDuration());
     clientServer = startClientServer(settings, context, core, processes, monitoring);
+    monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);
+    monitoring.addGauge("client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
     threads.loop.execute(() -> {
       network.start(core);
       core.start();

@@ -33,9 +33,9 @@ public final class ClientApi {
           "This node does not know the process, so it cannot place a creation that has an"
               + " idempotency-key. Check that the process is deployed");
 
-  private static final CallResult NOT_JOINED =
+  private static final CallResult NOT_SERVING =
       CallResult.createFailure(
-          Outcome.UNAVAILABLE, "The node has not joined its cluster yet, or is warming up");
+          Outcome.UNAVAILABLE, "The node has not joined its cluster yet, is warming up, or reaches no partition with a running engine");
 
   private static final long DEFAULT_POLL_MILLIS = 10_000;
   private static final long DEFAULT_RESULT_MILLIS = 15_000;
@@ -101,7 +101,7 @@ public final class ClientApi {
           TopologyResponse topology = Topologies.describeCluster(core);
           replies.addReply(
               topology == null
-                  ? () -> onFailure.accept(NOT_JOINED)
+                  ? () -> onFailure.accept(NOT_SERVING)
                   : () -> callback.accept(topology));
         };
     if (!bridge.offerCall(0, work)) {

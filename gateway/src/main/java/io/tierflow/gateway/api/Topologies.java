@@ -1,5 +1,6 @@
 package io.tierflow.gateway.api;
 
+import io.tierflow.gateway.core.ClusterHealth;
 import com.google.common.net.HostAndPort;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
@@ -24,10 +25,11 @@ final class Topologies {
 
   private Topologies() {}
 
-  /** Call on the core's loop. Returns null before the first slot map and during the warm-up. */
+  /** Call on the core's loop. Returns null before the first slot map, during the warm-up and in a total outage. The health checks of clients treat any list of brokers as healthy. */
   static @Nullable TopologyResponse describeCluster(GatewayCore core) {
     Metadata metadata = core.getMetadata();
-    if (metadata.getSlotMapCount() == 0 || core.isWarmingUp()) {
+    ClusterHealth health = core.getClusterHealth();
+    if (core.isWarmingUp() || metadata.getSlotMapList().stream().noneMatch(owner -> health.hasEngine(owner.getPartitionId()))) {
       return null;
     }
     TopologyResponse.Builder topology =
@@ -42,7 +44,8 @@ final class Topologies {
         continue;
       }
       topology.setPartitionsCount(topology.getPartitionsCount() + 1);
-      LeaderHint leader = core.getLeader(group.getGroupId());
+      boolean hasEngine = health.hasEngine(group.getGroupId());
+      LeaderHint leader = hasEngine ? core.getLeader(group.getGroupId()) : null;
       Assignment assignment =
           group.getCommitted().getReplicasCount() > 0 ? group.getCommitted() : group.getTarget();
       for (ReplicaId replica : assignment.getReplicasList()) {
@@ -56,17 +59,18 @@ final class Topologies {
                         isLeader
                             ? Partition.PartitionBrokerRole.LEADER
                             : Partition.PartitionBrokerRole.FOLLOWER)
+.setHealth(hasEngine ? Partition.PartitionBrokerHealth.HEALTHY : Partition.PartitionBrokerHealth.UNHEALTHY)
                     .build());
       }
     }
     for (Member member : metadata.getMembersList()) {
       topology.addBrokers(
-          describeMember(member, partitionsByNodeId.getOrDefault(member.getNodeId(), List.of())));
+          describeMember(member, health, partitionsByNodeId.getOrDefault(member.getNodeId(), List.of())));
     }
     return topology.build();
   }
 
-  private static BrokerInfo describeMember(Member member, List<Partition> partitions) {
+  private static BrokerInfo describeMember(Member member, ClusterHealth health, List<Partition> partitions) {
     HostAndPort address = HostAndPort.fromString(member.getGrpcAddress());
     BrokerInfo.Builder broker =
         BrokerInfo.newBuilder()
@@ -75,7 +79,7 @@ final class Topologies {
             .setPort(address.getPortOrDefault(0))
             .setVersion(API_VERSION)
             .addAllPartitions(partitions);
-    if (member.getState() == Member.State.DOWN) {
+    if (member.getState() == Member.State.DOWN || !health.isNodeReachable(member.getNodeId())) {
       for (Partition.Builder partition : broker.getPartitionsBuilderList()) {
         partition.setHealth(Partition.PartitionBrokerHealth.DEAD);
       }

@@ -33,6 +33,7 @@ public final class GatewayCore {
   private final CoreContext context;
   private final RequestRouter router;
   private boolean isWarmingUp;
+  private ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
   private final JobBroker jobs;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
@@ -260,6 +261,14 @@ public final class GatewayCore {
   private void flushRequests() {
     jobs.prepareDemands();
     router.flushChannels();
+  }
+
+  public void setClusterHealth(ClusterHealth health) {
+    clusterHealth = health;
+  }
+
+  public ClusterHealth getClusterHealth() {
+    return clusterHealth;
   }
 
   public void setWarmingUp(boolean warmingUp) {

@@ -1,5 +1,7 @@
 package io.tierflow.node.admin;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -103,13 +105,12 @@ public final class StatusDocument {
     NodeStatus status = statusByNodeId.get(member.getNodeId());
     json.put("id", member.getNodeId())
         .put("address", member.getGrpcAddress())
-        .put(
-            "state",
-            status == null && member.getState() == Member.State.UP
-                ? "UNREACHABLE"
-                : member.getState().name())
+        .put("state", getMemberState(member, status))
         .put("httpAddress", member.getHttpAddress())
         .put("zone", member.getZone());
+    if (member.getDiskId() != 0 && hasOtherDisk(member.getNodeId(), member.getDiskId())) {
+      problems.add("Node %d has lost its disk, and the control group has not recorded the new one".formatted(member.getNodeId()));
+    }
     if (status != null && status.getWarmingUp()) {
       problems.add("Node %d is warming up".formatted(member.getNodeId()));
     }
@@ -117,6 +118,36 @@ public final class StatusDocument {
       problems.add(
           "The disk of node %d is nearly full; its partitions refuse new instances and messages"
               .formatted(member.getNodeId()));
+    }
+  }
+
+  /** The record keeps its last value while the control group has no leader. */
+  private String getMemberState(Member member, @Nullable NodeStatus status) {
+    if (status == null) {
+      return member.getState() == Member.State.UP ? "UNREACHABLE" : member.getState().name();
+    }
+    return member.getDiskId() != 0 && hasOtherDisk(member.getNodeId(), member.getDiskId())
+        ? "NEW_DISK"
+        : member.getState().name();
+  }
+
+  private boolean hasOtherDisk(int nodeId, long recordedDiskId) {
+    NodeStatus status = statusByNodeId.get(nodeId);
+    return status != null && status.getDiskId() != recordedDiskId;
+  }
+
+  private void checkDisks(Group group, Assignment assignment) {
+    List<Integer> nodeIds =
+        assignment.getReplicasList().stream()
+            .filter(replica -> hasOtherDisk(replica.getNodeId(), replica.getDiskId()))
+            .map(ReplicaId::getNodeId)
+            .sorted()
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      boolean hasMajority = 2 * nodeIds.size() < assignment.getReplicasCount();
+      problems.add(
+          "%s has lost its replicas on nodes %s with their disks%s"
+              .formatted(formatGroup(group), nodeIds, hasMajority ? "" : ", and has no majority without them"));
     }
   }
 
@@ -170,6 +201,7 @@ public final class StatusDocument {
           .filter(replica -> replica.getGroupId() == group.getGroupId())
           .forEach(replica -> replicaByNodeId.put(nodeId, replica));
     }
+    checkDisks(group, assignment);
     if (group.getTarget().getEpoch() > assignment.getEpoch()) {
       problems.add(formatGroup(group) + " is changing its replicas");
     }

@@ -47,7 +47,7 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
           .mapToObj(micros -> Duration.ofNanos(micros * 1000))
           .toList();
 
-  final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  final PrometheusMeterRegistry registry = createRegistry();
 
   private final long startNanos = System.nanoTime();
   private final Map<Request.CommandCase, Timer> timerByCommand =
@@ -115,6 +115,12 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
 
   static String formatLabel(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static PrometheusMeterRegistry createRegistry() {
+    PrometheusMeterRegistry created = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    created.config().meterFilter(new MetricDescriptions());
+    return created;
   }
 
   private Counter createOutcomeCounter(Outcome outcome) {

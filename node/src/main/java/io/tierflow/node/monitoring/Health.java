@@ -1,5 +1,6 @@
 package io.tierflow.node.monitoring;
 
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
@@ -14,11 +15,12 @@ final class Health {
 
   private final HealthStatusManager grpcHealth = new HealthStatusManager();
   private volatile long sampledNanos = System.nanoTime();
-  private volatile @Nullable String startupFailureReason = "The node is starting";
+  private volatile @Nullable String failureReason = "The node is starting";
+  private boolean hasStarted;
   private volatile boolean isStopping;
 
   Health() {
-    grpcHealth.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, ServingStatus.NOT_SERVING);
+    setGrpcStatus(ServingStatus.NOT_SERVING);
   }
 
   ServerServiceDefinition getGrpcService() {
@@ -26,17 +28,19 @@ final class Health {
   }
 
   /**
-   * Readiness latches. A later election or a new learner concerns the whole cluster, and must not
-   * take a working gateway out of its load balancer.
+   * After its start, a node is ready while it can serve any partition. An election, a new learner or
+   * the outage of some partitions is the same on all nodes, so a load balancer would remove them all
+   * and stop the other partitions too.
    */
   void onSample(NodeSample sample) {
     sampledNanos = sample.sampledNanos();
-    if (startupFailureReason != null) {
-      startupFailureReason = findStartupFailure(sample);
-      if (startupFailureReason == null) {
-        grpcHealth.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, ServingStatus.SERVING);
-      }
+    String reason = hasStarted ? null : findStartupFailure(sample);
+    hasStarted = reason == null;
+    if (reason == null && !sample.reachesEngine()) {
+      reason = "The node reaches no partition with a running engine";
     }
+    failureReason = reason;
+    setGrpcStatus(reason == null ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
   }
 
   void reportStopping() {
@@ -56,13 +60,23 @@ final class Health {
     if (isStopping) {
       return "The node is stopping";
     }
-    String reason = startupFailureReason;
+    String reason = failureReason;
     return reason == null ? findLivenessFailure() : reason;
+  }
+
+  private void setGrpcStatus(ServingStatus status) {
+    if (!isStopping) {
+      grpcHealth.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+      grpcHealth.setStatus(GatewayGrpc.SERVICE_NAME, status);
+    }
   }
 
   private static @Nullable String findStartupFailure(NodeSample sample) {
     if (sample.metadata().getSlotMapCount() == 0) {
       return "The node has not joined a cluster";
+    }
+    if (!sample.isRecordedMember()) {
+      return "The control group has not recorded this node with its current disk";
     }
     if (sample.warmingUp()) {
       return "The node is warming up";

@@ -56,6 +56,7 @@ public final class Monitoring {
     this.loop = loop;
     this.core = core;
     this.events = events;
+    addGauge("ready", () -> health.findReadinessFailure() == null ? 1 : 0);
   }
 
   /** {@code value} must be thread-safe. */
@@ -67,6 +68,7 @@ public final class Monitoring {
   public void sampleNode() {
     core.getReplicaLoops()
         .collectStatus(local -> {
+          core.getClusterHealth().announceEngines(core.getMetadata(), local.engines());
           NodeSample sample = NodeSample.create(core, local, events);
           latestSample = sample;
           health.onSample(sample);

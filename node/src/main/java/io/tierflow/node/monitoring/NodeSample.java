@@ -1,5 +1,8 @@
 package io.tierflow.node.monitoring;
 
+import io.tierflow.protocol.schema.Member;
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.tierflow.gateway.core.GatewayStats;
 import io.tierflow.node.NodeCore;
 import io.tierflow.node.ReplicaLoops;
@@ -23,6 +26,9 @@ record NodeSample(
     List<EngineStatus> engines,
     Map<Integer, Double> recordLagSeconds,
     GatewayStats gateway,
+    Set<Integer> reachableNodeIds,
+    boolean reachesEngine,
+    boolean isRecordedMember,
     boolean warmingUp) {
 
   /** Call on the core's loop. */
@@ -45,6 +51,9 @@ record NodeSample(
         engines,
         recordLagSeconds,
         core.getGateway().getStats(),
+        core.getMetadata().getMembersList().stream().map(Member::getNodeId).filter(core.getClusterHealth()::isNodeReachable).collect(Collectors.toUnmodifiableSet()),
+        core.getClusterHealth().hasAnyEngine(),
+        core.isRecordedMember(),
         core.isWarmingUp());
   }
 }

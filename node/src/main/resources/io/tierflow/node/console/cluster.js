@@ -4,7 +4,7 @@ import {
 } from './dom.js';
 
 const MAX_CHANGE_COUNT = 200;
-const TONE_BY_STATE = { UP: 'good', DOWN: 'bad', UNREACHABLE: 'bad' };
+const TONE_BY_STATE = { UP: 'good', DOWN: 'bad', UNREACHABLE: 'bad', NEW_DISK: 'bad' };
 
 let previousFacts = null;
 

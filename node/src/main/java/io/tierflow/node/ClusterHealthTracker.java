@@ -1,0 +1,82 @@
+package io.tierflow.node;
+
+import io.tierflow.gateway.core.ClusterHealth;
+import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.runtime.LoopContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tracks which nodes and engines run, from announcements that every node sends to every member. The
+ * control group's records cannot tell, because an outage usually stops that group too, and they
+ * then keep their last values. Confined to the main loop.
+ */
+public final class ClusterHealthTracker implements ClusterHealth {
+  /** The {@code query_id} of a {@link NodeStatus} that answers no query. */
+  static final long ANNOUNCEMENT_QUERY_ID = 0;
+
+  private static final long INTERVAL_NANOS = 750_000_000;
+
+  /** Longer than an interval and a failover together, so that an election changes nothing. */
+  private static final long TIMEOUT_NANOS = 3_000_000_000L;
+
+  private final LoopContext context;
+  private final long startNanos;
+  private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
+  private final Map<Integer, Long> announcedNanosByPartition = new HashMap<>();
+  private long nextAnnouncementNanos;
+
+  ClusterHealthTracker(LoopContext context) {
+    this.context = context;
+    startNanos = context.loop().getMonotonicNanos();
+    nextAnnouncementNanos = startNanos;
+  }
+
+  /** Call several times a second with the local engines. */
+  public void announceEngines(Metadata metadata, List<EngineStatus> engines) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    engines.forEach(engine -> recordEngine(engine.partitionId()));
+    announcedNanosByPartition.values().removeIf(nanos -> !isRecent(nanos));
+    if (nowNanos - nextAnnouncementNanos < 0) {
+      return;
+    }
+    nextAnnouncementNanos = nowNanos + INTERVAL_NANOS;
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder().setQueryId(ANNOUNCEMENT_QUERY_ID).setNodeId(context.nodeId());
+    StatusCollector.addStatuses(status, List.of(), engines);
+    Envelope envelope = Envelope.newBuilder().setNodeStatus(status).build();
+    metadata.getMembersList().forEach(member -> context.network().send(member.getNodeId(), envelope));
+  }
+
+  public boolean hasAnyEngine() {
+    return announcedNanosByPartition.values().stream().anyMatch(this::isRecent);
+  }
+
+  @Override
+  public boolean hasEngine(int partitionId) {
+    Long announcedNanos = announcedNanosByPartition.get(partitionId);
+    return announcedNanos != null && isRecent(announcedNanos);
+  }
+
+  @Override
+  public boolean isNodeReachable(int nodeId) {
+    return isRecent(announcedNanosByNode.getOrDefault(nodeId, startNanos));
+  }
+
+  void onAnnouncement(NodeStatus status) {
+    announcedNanosByNode.put(status.getNodeId(), context.loop().getMonotonicNanos());
+    status.getEnginesList().forEach(engine -> recordEngine(engine.getPartitionId()));
+  }
+
+  void recordEngine(int partitionId) {
+    announcedNanosByPartition.put(partitionId, context.loop().getMonotonicNanos());
+  }
+
+  private boolean isRecent(long nanos) {
+    return context.loop().getMonotonicNanos() - nanos < TIMEOUT_NANOS;
+  }
+}

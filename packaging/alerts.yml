@@ -1,0 +1,76 @@
+# Prometheus alert rules. They expect one scrape job per cluster, with a name that starts with
+# "tierflow". See docs/monitoring.md.
+groups:
+  - name: tierflow
+    rules:
+      - alert: TierflowPartitionWithoutEngine
+        # Without any engine there is no tierflow_engine_slots series, but `up` exists for every target.
+        expr: >-
+          (sum by (job) (tierflow_engine_slots) or 0 * count by (job) (up{job=~"tierflow.*"})) < 16384
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Engines serve only {{ $value }} of the 16384 slots. Run 'tierflow status'"
+      - alert: TierflowNotScraped
+        expr: absent(up{job=~"tierflow.*"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No scrape job whose name starts with "tierflow" has a target
+      - alert: TierflowNodeDown
+        expr: up{job=~"tierflow.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Restart no other node"
+      - alert: TierflowMemberUnreachable
+        expr: min by (job, node) (tierflow_member_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} is down, or cut off from another node"
+      - alert: TierflowNodeNotReady
+        expr: tierflow_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. /health/ready gives the reason"
+      - alert: TierflowRequestsSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (job, le) (rate(tierflow_request_seconds_bucket[1m]))) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 latency of requests is above 100 ms
+      - alert: TierflowRequestsRefused
+        expr: sum by (job) (rate(tierflow_refusals_total[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Requests are refused for overload or a nearly full disk
+      - alert: TierflowDiskNearlyFull
+        expr: max by (job, node) (tierflow_member_disk_nearly_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of node {{ $labels.node }} is nearly full"
+      - alert: TierflowLeadersUnstable
+        expr: sum by (job) (increase(tierflow_elections_total[10m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: More than 20 elections started in 10 minutes
+      - alert: TierflowControlGroupBehind
+        expr: max by (job) (tierflow_leader_record_lag_seconds) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: The control group has not recorded a leader for over 10 s
+      - alert: TierflowConnectionsNearLimit
+        expr: tierflow_client_connections > 0.9 * tierflow_client_connections_limit
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has over 90% of its client connections open"
+      - alert: TierflowCertificateExpiring
+        expr: tierflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
