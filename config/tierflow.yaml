@@ -23,7 +23,7 @@
 # The port for traffic between nodes. (PORT)
 #cluster-port: 26502
 
-# The cluster addresses of the initial members, the same on every node. Default: this node alone. (ID=HOST:PORT,...)
+# The cluster addresses of the initial members, at first the same on every node. Later, the nodes to contact; it must agree with the recorded addresses. Default: this node alone. (ID=HOST:PORT,...)
 #members:
 
 # The certificates and tokens from 'tierflow certificates'. Turns TLS on for all ports. (DIR)

@@ -1,9 +1,5 @@
 package io.tierflow.cli;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.Collection;
 import static io.tierflow.cli.CertificateAuthority.encodePem;
 
 import io.tierflow.node.security.NodeSecurity;
@@ -19,8 +15,12 @@ import java.security.KeyPair;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.bouncycastle.util.IPAddress;
@@ -60,7 +60,8 @@ final class CertificatesCommand implements Callable<Integer> {
       names = "--extra-names",
       paramLabel = "HOST",
       split = ",",
-      description = "Further names in every certificate, such as a load balancer's. Later runs keep them.")
+      description =
+          "Further names in every certificate, such as a load balancer's. Later runs keep them.")
   List<String> extraNames = List.of();
 
   @Option(
@@ -179,7 +180,8 @@ final class CertificatesCommand implements Callable<Integer> {
     Path directory = outputDirectory.resolve("renewals").resolve(host);
     createPrivateDirectory(directory);
     for (String name : List.of(NodeSecurity.KEY_FILE_NAME, NodeSecurity.CERTIFICATE_FILE_NAME)) {
-      writePrivateFile(directory.resolve(name), Files.readString(getNodeDirectory(host).resolve(name)));
+      writePrivateFile(
+          directory.resolve(name), Files.readString(getNodeDirectory(host).resolve(name)));
     }
     return directory;
   }

@@ -1,11 +1,11 @@
 package io.tierflow.cli;
 
-import java.security.Security;
 import io.tierflow.node.NodeProcess;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Callable;

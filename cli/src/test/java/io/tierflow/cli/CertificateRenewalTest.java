@@ -28,16 +28,21 @@ class CertificateRenewalTest {
   @Test
   void renewedAndNewHostsKeepTheExtraNamesUntilTheyAreRemoved() throws Exception {
     runCertificates("--hosts=a,c");
-    assertThat(readNames("renewals/a")).containsExactly("a", "localhost", "127.0.0.1", "lb", "10.0.0.1");
-    assertThat(readNames("nodes/c")).containsExactly("c", "localhost", "127.0.0.1", "lb", "10.0.0.1");
+    assertThat(readNames("renewals/a"))
+        .containsExactly("a", "localhost", "127.0.0.1", "lb", "10.0.0.1");
+    assertThat(readNames("nodes/c"))
+        .containsExactly("c", "localhost", "127.0.0.1", "lb", "10.0.0.1");
 
     runCertificates("--hosts=a", "--remove-names=lb", "--extra-names=lb2");
-    assertThat(readNames("nodes/a")).containsExactly("a", "localhost", "127.0.0.1", "10.0.0.1", "lb2");
+    assertThat(readNames("nodes/a"))
+        .containsExactly("a", "localhost", "127.0.0.1", "10.0.0.1", "lb2");
   }
 
   @Test
   void renewalContainsNoToken() {
-    assertThat(runCertificates("--hosts=a").output()).contains("renewals/a").doesNotContain("nodes/a");
+    assertThat(runCertificates("--hosts=a").output())
+        .contains("renewals/a")
+        .doesNotContain("nodes/a");
 
     assertThat(directory.resolve("renewals/a").toFile().list())
         .containsExactlyInAnyOrder("tls.crt", "tls.key");
@@ -66,7 +71,8 @@ class CertificateRenewalTest {
 
   private void replaceToken(String path) throws Exception {
     Files.writeString(directory.resolve(path), NEW_TOKEN);
-    Files.setLastModifiedTime(directory.resolve(path), FileTime.from(Instant.now().plusSeconds(60)));
+    Files.setLastModifiedTime(
+        directory.resolve(path), FileTime.from(Instant.now().plusSeconds(60)));
   }
 
   private List<String> readNames(String path) throws Exception {

@@ -21,7 +21,8 @@ class ConnectionLimitTest {
   private static final int DESCRIPTOR_LIMIT = 1024;
 
   @Test
-  void idleConnectionsNeitherStopTheNodeNorLockOutClients(@TempDir Path directory) throws Exception {
+  void idleConnectionsNeitherStopTheNodeNorLockOutClients(@TempDir Path directory)
+      throws Exception {
     int grpcPort = TestCluster.findFreeBasePort();
     NodeEndpoints endpoints = new NodeEndpoints(grpcPort + 1);
     List<Socket> sockets = new ArrayList<>();
@@ -31,7 +32,8 @@ class ConnectionLimitTest {
       Future<ActivateJobsResponse> poll =
           worker.newActivateJobsCommand().jobType("label").maxJobsToActivate(1).send();
       waitUntil(
-          "the poll is open", () -> endpoints.fetchPage("/metrics").body().contains("tierflow_workers 1"));
+          "the poll is open",
+          () -> endpoints.fetchPage("/metrics").body().contains("tierflow_workers 1"));
 
       for (int port = grpcPort; port < grpcPort + 3; port++) {
         for (int count = 0; count < DESCRIPTOR_LIMIT + 100; count++) {
@@ -39,13 +41,21 @@ class ConnectionLimitTest {
         }
       }
 
-      assertThat(endpoints.fetchPage("/metrics").body()).contains("tierflow_client_connections_limit 512");
+      assertThat(endpoints.fetchPage("/metrics").body())
+          .contains("tierflow_client_connections_limit 512");
       try (CamundaClient client = openClient(grpcPort)) {
         client.newDeployResourceCommand().addResourceFromClasspath("parcel.bpmn").execute();
-        client.newCreateInstanceCommand().bpmnProcessId("parcel").latestVersion().variable("parcelId", "a").execute();
+        client
+            .newCreateInstanceCommand()
+            .bpmnProcessId("parcel")
+            .latestVersion()
+            .variable("parcelId", "a")
+            .execute();
       }
       assertThat(poll.get().getJobs()).hasSize(1);
-      assertThat(node.readOutput()).contains("The limit of 512 client connections").doesNotContain("Too many open files");
+      assertThat(node.readOutput())
+          .contains("The limit of 512 client connections")
+          .doesNotContain("Too many open files");
     } finally {
       for (Socket socket : sockets) {
         socket.close();

@@ -25,14 +25,16 @@ class OutageTest {
 
   @Test
   void totalOutageIsVisibleEverywhere() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3, Map.of("partitions", "2", "warm-up", "0s"));
+    try (TestCluster cluster =
+            new TestCluster(directory, 3, Map.of("partitions", "2", "warm-up", "0s"));
         CamundaClient client = cluster.openClient(0)) {
       NodeEndpoints survivor = NodeEndpoints.forNode(cluster, 0);
       survivor.waitUntilReady();
 
       cluster.faults.killNodes(List.of(1, 2));
 
-      waitUntil("the survivor is not ready", () -> survivor.fetchStatusCode("/health/ready") == 503);
+      waitUntil(
+          "the survivor is not ready", () -> survivor.fetchStatusCode("/health/ready") == 503);
       assertThat(survivor.fetchStatusCode("/health/live")).isEqualTo(200);
       assertThat(survivor.fetchStatusCode("/v2/topology")).isEqualTo(503);
       assertThatThrownBy(() -> client.newTopologyRequest().execute())
@@ -55,8 +57,12 @@ class OutageTest {
       waitUntil(
           "the status names both disks",
           () ->
-              survivor.fetchJson("/status").path("problems").toString()
-                  .contains("Partition 1 has lost its replicas on nodes [1, 2] with their disks, and has no majority"));
+              survivor
+                  .fetchJson("/status")
+                  .path("problems")
+                  .toString()
+                  .contains(
+                      "Partition 1 has lost its replicas on nodes [1, 2] with their disks, and has no majority"));
       assertThat(survivor.fetchJson("/status").path("nodes").findValuesAsText("state"))
           .containsExactly("UP", "NEW_DISK", "NEW_DISK");
     }
@@ -67,10 +73,12 @@ class OutageTest {
   void partialOutageKeepsNodesReadyAndRaisesAlertsUpToATotalOne() throws Exception {
     assumeTrue(PrometheusServer.isInstalled(), "prometheus is installed");
     try (TestCluster cluster =
-            new TestCluster(directory, 2, Map.of("partitions", "2", "replicas", "1", "warm-up", "0s"));
+            new TestCluster(
+                directory, 2, Map.of("partitions", "2", "replicas", "1", "warm-up", "0s"));
         PrometheusServer prometheus =
             new PrometheusServer(
-                directory, IntStream.range(0, 2).mapToObj(id -> cluster.getGrpcPort(id) + 1).toList());
+                directory,
+                IntStream.range(0, 2).mapToObj(id -> cluster.getGrpcPort(id) + 1).toList());
         CamundaClient client = cluster.openClient(0)) {
       JsonNode status = NodeEndpoints.forNode(cluster, 0).fetchJson("/status");
       // The control group cannot record the failure of its only voter.
@@ -79,7 +87,9 @@ class OutageTest {
       client.newPublishMessageCommand().messageName("a").correlationKey("a").execute();
       waitUntil(
           "no alert is active",
-          () -> prometheus.hasSeries("tierflow_engine_slots") && !prometheus.getActiveAlerts().contains(NO_ENGINE_ALERT));
+          () ->
+              prometheus.hasSeries("tierflow_engine_slots")
+                  && !prometheus.getActiveAlerts().contains(NO_ENGINE_ALERT));
       assertMetricsMatchRules(NodeEndpoints.forNode(cluster, 0).fetchPage("/metrics").body());
       assertThat(survivor.fetchJson("/v2/topology").findValuesAsText("health"))
           .containsExactly("healthy", "healthy");
@@ -89,8 +99,10 @@ class OutageTest {
       waitUntil(
           "the alerts are active",
           () ->
-              prometheus.getActiveAlerts()
-                  .containsAll(List.of(NO_ENGINE_ALERT, "TierflowNodeDown", "TierflowMemberUnreachable")));
+              prometheus
+                  .getActiveAlerts()
+                  .containsAll(
+                      List.of(NO_ENGINE_ALERT, "TierflowNodeDown", "TierflowMemberUnreachable")));
       assertThat(survivor.fetchJson("/v2/topology").findValuesAsText("health"))
           .containsExactlyInAnyOrder("healthy", "dead");
       assertThat(survivor.fetchStatusCode("/health/ready")).isEqualTo(200);
@@ -113,7 +125,8 @@ class OutageTest {
     Path copy = Files.copy(testFile, directory.resolve("alerts-test.yml"));
 
     try (ChildProcess promtool =
-        ChildProcess.start(directory, Map.of(), List.of("promtool", "test", "rules", copy.toString()))) {
+        ChildProcess.start(
+            directory, Map.of(), List.of("promtool", "test", "rules", copy.toString()))) {
       assertThat(promtool.awaitSuccess()).contains("SUCCESS");
     }
   }

@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 
 /** A Prometheus process that evaluates the shipped alert rules on loopback targets. */
 final class PrometheusServer implements AutoCloseable {
-  static final Path RULES_FILE = Path.of(System.getProperty("tierflow.home"), "packaging", "alerts.yml").toAbsolutePath();
+  static final Path RULES_FILE =
+      Path.of(System.getProperty("tierflow.home"), "packaging", "alerts.yml").toAbsolutePath();
 
   private final ChildProcess child;
   private final NodeEndpoints endpoints;
@@ -25,7 +26,8 @@ final class PrometheusServer implements AutoCloseable {
         rule_files: ['%s']
         scrape_configs: [{job_name: tierflow, static_configs: [{targets: %s}]}]
         """
-            .formatted(RULES_FILE, targetPorts.stream().map(port -> "'127.0.0.1:" + port + "'").toList()));
+            .formatted(
+                RULES_FILE, targetPorts.stream().map(port -> "'127.0.0.1:" + port + "'").toList()));
     endpoints = new NodeEndpoints(TestCluster.findFreeBasePort());
     child =
         ChildProcess.start(

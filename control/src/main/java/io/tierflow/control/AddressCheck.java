@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.IdentityConflictException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,6 +140,13 @@ final class AddressCheck {
           "The setting 'members' contains {}, but the cluster's members are {}. Only 'tierflow node"
               + " add', 'move' and 'remove' change them; update the setting",
           outdated,
+          recorded);
+    }
+    int nodeId = localMember.getNodeId();
+    if (recorded.size() > 1 && configuredAddresses.keySet().equals(Set.of(nodeId))) {
+      LOG.warn(
+          "The setting 'members' names only this node. With an empty disk, it would create a second"
+              + " cluster if no other node contacted it; list the members {}",
           recorded);
     }
   }

@@ -1,9 +1,7 @@
 package io.tierflow.control;
 
-import io.tierflow.control.state.Groups;
-import java.util.Set;
-import java.util.TreeSet;
 import io.tierflow.control.placement.Genesis;
+import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.Member;
@@ -12,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,7 +147,8 @@ final class ClusterBootstrap {
       if (reply.getRefusal().isEmpty()) {
         reply.setSnapshot(published.toBuilder().clearDeployments());
       }
-    } else if (channel.getClusterId() != 0 && probe.getMetadataIndex() > copy.getNewest().getIndex()) {
+    } else if (channel.getClusterId() != 0
+        && probe.getMetadataIndex() > copy.getNewest().getIndex()) {
       sendProbe(fromNodeId);
     }
     channel.sendMessage(
@@ -183,7 +184,7 @@ final class ClusterBootstrap {
 
   private void createClusterIfAnswered() {
     if (unansweredIds.isEmpty()
- && channel.getNowMillis() - discoveryStartMillis >= settings.discoveryMillis()) {
+        && channel.getNowMillis() - discoveryStartMillis >= settings.discoveryMillis()) {
       Metadata genesis =
           Genesis.createMetadata(
               answerByNode.values(),

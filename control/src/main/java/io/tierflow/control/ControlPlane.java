@@ -51,7 +51,11 @@ public final class ControlPlane {
     this.settings = settings;
     this.listener = listener;
     Member localMember =
-        settings.localMember().toBuilder().setNodeId(context.nodeId()).setDiskId(diskId).setMembersChecksum(AddressCheck.computeChecksum(settings.initialMembers())).build();
+        settings.localMember().toBuilder()
+            .setNodeId(context.nodeId())
+            .setDiskId(diskId)
+            .setMembersChecksum(AddressCheck.computeChecksum(settings.initialMembers()))
+            .build();
     channel = new ControlChannel(context, settings);
     copy = new MetadataCopy(channel, metadataFiles, this::onMetadataPublished);
     bootstrap = new ClusterBootstrap(channel, copy, settings, localMember);

@@ -55,7 +55,8 @@ final class MemberMonitor {
   boolean onHeartbeat(int nodeId, ControlMessage.Heartbeat heartbeat) {
     Member member = state.findMember(nodeId);
     if (member == null
-        || !AddressCheck.isAddressAllowed(member, heartbeat.getMember(), state.getMembers().size())) {
+        || !AddressCheck.isAddressAllowed(
+            member, heartbeat.getMember(), state.getMembers().size())) {
       return false;
     }
     Member reported =

@@ -57,7 +57,10 @@ final class RequestExecutor {
             Membership.addNode(
                 state, request.getAddNode().getNodeId(), request.getAddNode().getClusterAddress());
         case MOVE_NODE ->
- Membership.moveNode(state, request.getMoveNode().getNodeId(), request.getMoveNode().getClusterAddress());
+            Membership.moveNode(
+                state,
+                request.getMoveNode().getNodeId(),
+                request.getMoveNode().getClusterAddress());
         case DRAIN_NODE_ID ->
             Membership.evacuateNode(
                 state, statistics, request.getDrainNodeId(), Member.Intent.DRAIN);

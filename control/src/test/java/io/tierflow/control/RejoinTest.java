@@ -8,9 +8,9 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Member;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 /** A node that returns with an empty disk, outdated metadata or other addresses. */
 class RejoinTest {
@@ -80,7 +80,8 @@ class RejoinTest {
 
     restartNode(node, "moved:1", INITIAL_MEMBERS);
     assertThatThrownBy(() -> cluster.runSeconds(15))
-        .hasMessageContaining("has the cluster address node1:1, but this process advertises moved:1");
+        .hasMessageContaining(
+            "has the cluster address node1:1, but this process advertises moved:1");
     assertThat(node.metadata.getIndex()).isEqualTo(publishedIndex);
     assertThat(findMember(cluster, 1).getClusterAddress()).isEqualTo("node1:1");
 
@@ -123,7 +124,10 @@ class RejoinTest {
   }
 
   private static TestCluster startCluster(int nodeCount) {
-    return new TestCluster(1, nodeCount, settings -> settings.withDiscoveryMillis(2_000).withReplacementDelayMillis(1_000))
+    return new TestCluster(
+            1,
+            nodeCount,
+            settings -> settings.withDiscoveryMillis(2_000).withReplacementDelayMillis(1_000))
         .startNodes();
   }
 

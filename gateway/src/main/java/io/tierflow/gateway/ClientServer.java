@@ -1,8 +1,5 @@
 package io.tierflow.gateway;
 
-import io.tierflow.gateway.connections.ConnectionLimiter;
-import io.tierflow.runtime.FileDescriptors;
-import io.netty.channel.ServerChannel;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,12 +12,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategy;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.CoreBridge;
 import io.tierflow.gateway.api.Deployer;
+import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
@@ -32,6 +31,7 @@ import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
 import io.tierflow.protocol.Limits;
+import io.tierflow.runtime.FileDescriptors;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.WakeUpPacer;
 import java.io.IOException;
@@ -84,7 +84,8 @@ public final class ClientServer {
     STREAM_ERROR_LOGS.forEach(logger -> logger.setLevel(Level.SEVERE));
   }
 
-  private final ConnectionLimiter connectionLimiter = new ConnectionLimiter(FileDescriptors.getMaxClientConnectionCount());
+  private final ConnectionLimiter connectionLimiter =
+      new ConnectionLimiter(FileDescriptors.getMaxClientConnectionCount());
   private final EventLoopGroup ioThreads;
   private final CoreBridge bridge;
   private final FeedService feed;
@@ -158,7 +159,9 @@ public final class ClientServer {
     try {
       server.grpcServer.start();
       listener = "HTTP on " + settings.bindHost() + ":" + settings.httpPort();
-      server.httpServer.bind(new InetSocketAddress(settings.bindHost(), settings.httpPort()), server.connectionLimiter);
+      server.httpServer.bind(
+          new InetSocketAddress(settings.bindHost(), settings.httpPort()),
+          server.connectionLimiter);
       return server;
     } catch (IOException e) {
       server.closeNow();

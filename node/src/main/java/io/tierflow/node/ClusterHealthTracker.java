@@ -49,7 +49,9 @@ public final class ClusterHealthTracker implements ClusterHealth {
         NodeStatus.newBuilder().setQueryId(ANNOUNCEMENT_QUERY_ID).setNodeId(context.nodeId());
     StatusCollector.addStatuses(status, List.of(), engines);
     Envelope envelope = Envelope.newBuilder().setNodeStatus(status).build();
-    metadata.getMembersList().forEach(member -> context.network().send(member.getNodeId(), envelope));
+    metadata
+        .getMembersList()
+        .forEach(member -> context.network().send(member.getNodeId(), envelope));
   }
 
   public boolean hasAnyEngine() {

@@ -80,7 +80,8 @@ public final class NodeProcess {
             settings.warmUpDuration());
     clientServer = startClientServer(settings, context, core, processes, monitoring);
     monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);
-    monitoring.addGauge("client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
+    monitoring.addGauge(
+        "client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
     threads.loop.execute(() -> {
       network.start(core);
       core.start();

@@ -10,7 +10,10 @@ public interface Network {
    */
   void send(int nodeId, Envelope envelope);
 
-  /** Sets the HOST:PORT of a peer. Once this node has a cluster id, only the process that listens there is accepted as that peer. Any other peer that connects supplies its own address. */
+  /**
+   * Sets the HOST:PORT of a peer. Once this node has a cluster id, only the process that listens
+   * there is accepted as that peer. Any other peer that connects supplies its own address.
+   */
   void setPeerAddress(int nodeId, String address);
 
   /** From now on, peers that have another non-zero cluster id are rejected. */

@@ -1,7 +1,5 @@
 package io.tierflow.transport;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,6 +7,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One socket. It is established once the peer's handshake is accepted and its process verified. */
@@ -165,7 +165,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void receiveHandshake(Handshake remote) {
     String mismatch =
         findMismatch(
-            network.createHandshake(peerHandshake == null ? expectedNodeId : peerHandshake.nodeId()), remote);
+            network.createHandshake(
+                peerHandshake == null ? expectedNodeId : peerHandshake.nodeId()),
+            remote);
     if (mismatch != null) {
       rejectConnection(mismatch);
       return;

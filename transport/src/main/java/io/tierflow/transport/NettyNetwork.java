@@ -1,9 +1,5 @@
 package io.tierflow.transport;
 
-import io.tierflow.runtime.FileDescriptors;
-import io.tierflow.runtime.IdentityConflictException;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -15,15 +11,19 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.runtime.FileDescriptors;
+import io.tierflow.runtime.IdentityConflictException;
 import io.tierflow.runtime.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -303,18 +303,18 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        Connection connection =
-            new Connection(NettyNetwork.this, channel, dial);
-        if (listener == null
-            || (dial == null && connections.size() >= MAX_CONNECTION_COUNT)) {
+        Connection connection = new Connection(NettyNetwork.this, channel, dial);
+        if (listener == null || (dial == null && connections.size() >= MAX_CONNECTION_COUNT)) {
           connection.closeChannel();
           return;
         }
         connections.add(connection);
-        channel.closeFuture().addListener(_ -> {
-          connections.remove(connection);
-          unverifiedInbound.remove(connection);
-        });
+        channel
+            .closeFuture()
+            .addListener(_ -> {
+              connections.remove(connection);
+              unverifiedInbound.remove(connection);
+            });
         if (dial == null) {
           unverifiedInbound.add(connection);
           // A node is verified within milliseconds, so the oldest is the least likely to be one.

@@ -131,7 +131,11 @@ final class Peer {
   private void dialPeer() {
     if (!dialling) {
       dialling = true;
-      network.openConnection(nodeId, Objects.requireNonNull(process.getAddress()), Dial.Purpose.MESSAGES, this::startBackoff);
+      network.openConnection(
+          nodeId,
+          Objects.requireNonNull(process.getAddress()),
+          Dial.Purpose.MESSAGES,
+          this::startBackoff);
     }
   }
 

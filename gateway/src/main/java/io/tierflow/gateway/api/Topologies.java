@@ -1,10 +1,10 @@
 package io.tierflow.gateway.api;
 
-import io.tierflow.gateway.core.ClusterHealth;
 import com.google.common.net.HostAndPort;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.gateway.core.ClusterHealth;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
@@ -25,11 +25,16 @@ final class Topologies {
 
   private Topologies() {}
 
-  /** Call on the core's loop. Returns null before the first slot map, during the warm-up and in a total outage. The health checks of clients treat any list of brokers as healthy. */
+  /**
+   * Call on the core's loop. Returns null before the first slot map, during the warm-up and in a
+   * total outage. The health checks of clients treat any list of brokers as healthy.
+   */
   static @Nullable TopologyResponse describeCluster(GatewayCore core) {
     Metadata metadata = core.getMetadata();
     ClusterHealth health = core.getClusterHealth();
-    if (core.isWarmingUp() || metadata.getSlotMapList().stream().noneMatch(owner -> health.hasEngine(owner.getPartitionId()))) {
+    if (core.isWarmingUp()
+        || metadata.getSlotMapList().stream()
+            .noneMatch(owner -> health.hasEngine(owner.getPartitionId()))) {
       return null;
     }
     TopologyResponse.Builder topology =
@@ -59,18 +64,23 @@ final class Topologies {
                         isLeader
                             ? Partition.PartitionBrokerRole.LEADER
                             : Partition.PartitionBrokerRole.FOLLOWER)
-.setHealth(hasEngine ? Partition.PartitionBrokerHealth.HEALTHY : Partition.PartitionBrokerHealth.UNHEALTHY)
+                    .setHealth(
+                        hasEngine
+                            ? Partition.PartitionBrokerHealth.HEALTHY
+                            : Partition.PartitionBrokerHealth.UNHEALTHY)
                     .build());
       }
     }
     for (Member member : metadata.getMembersList()) {
       topology.addBrokers(
-          describeMember(member, health, partitionsByNodeId.getOrDefault(member.getNodeId(), List.of())));
+          describeMember(
+              member, health, partitionsByNodeId.getOrDefault(member.getNodeId(), List.of())));
     }
     return topology.build();
   }
 
-  private static BrokerInfo describeMember(Member member, ClusterHealth health, List<Partition> partitions) {
+  private static BrokerInfo describeMember(
+      Member member, ClusterHealth health, List<Partition> partitions) {
     HostAndPort address = HostAndPort.fromString(member.getGrpcAddress());
     BrokerInfo.Builder broker =
         BrokerInfo.newBuilder()

@@ -1,7 +1,5 @@
 package io.tierflow.node.admin;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,8 +13,10 @@ import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a cluster view as the JSON of {@code tierflow status --json} and of the console. */
 public final class StatusDocument {
@@ -109,7 +109,9 @@ public final class StatusDocument {
         .put("httpAddress", member.getHttpAddress())
         .put("zone", member.getZone());
     if (member.getDiskId() != 0 && hasOtherDisk(member.getNodeId(), member.getDiskId())) {
-      problems.add("Node %d has lost its disk, and the control group has not recorded the new one".formatted(member.getNodeId()));
+      problems.add(
+          "Node %d has lost its disk, and the control group has not recorded the new one"
+              .formatted(member.getNodeId()));
     }
     if (status != null && status.getWarmingUp()) {
       problems.add("Node %d is warming up".formatted(member.getNodeId()));
@@ -147,7 +149,10 @@ public final class StatusDocument {
       boolean hasMajority = 2 * nodeIds.size() < assignment.getReplicasCount();
       problems.add(
           "%s has lost its replicas on nodes %s with their disks%s"
-              .formatted(formatGroup(group), nodeIds, hasMajority ? "" : ", and has no majority without them"));
+              .formatted(
+                  formatGroup(group),
+                  nodeIds,
+                  hasMajority ? "" : ", and has no majority without them"));
     }
   }
 

@@ -15,7 +15,7 @@ public enum Setting {
   MEMBERS(
       "ID=HOST:PORT,...",
       "",
-      "The cluster addresses of the initial members, the same on every node. Default: this node alone."),
+      "The cluster addresses of the initial members, at first the same on every node. Later, the nodes to contact; it must agree with the recorded addresses. Default: this node alone."),
   SECURITY_DIR(
       "DIR",
       "",

@@ -28,9 +28,9 @@ final class Health {
   }
 
   /**
-   * After its start, a node is ready while it can serve any partition. An election, a new learner or
-   * the outage of some partitions is the same on all nodes, so a load balancer would remove them all
-   * and stop the other partitions too.
+   * After its start, a node is ready while it can serve any partition. An election, a new learner
+   * or the outage of some partitions is the same on all nodes, so a load balancer would remove them
+   * all and stop the other partitions too.
    */
   void onSample(NodeSample sample) {
     sampledNanos = sample.sampledNanos();

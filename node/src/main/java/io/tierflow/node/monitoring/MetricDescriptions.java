@@ -25,11 +25,17 @@ final class MetricDescriptions implements MeterFilter {
           entry("engine.term", "Raft term of the engine; present only on the leader"),
           entry("engine.slots", "Slots that the engine serves; present only on the leader"),
           entry("engine.queued.commands", "Commands that wait for the engine"),
-          entry("leader.record.lag.seconds", "Time that the engine has run without the control group recording it"),
+          entry(
+              "leader.record.lag.seconds",
+              "Time that the engine has run without the control group recording it"),
           entry("job.backlog", "Estimate of the jobs that wait for a worker"),
           entry("replica.admitted", "1 if the local replica votes; group 0 is the control group"),
-          entry("replica.unapplied.entries", "Committed entries that the local replica has not applied"),
-          entry("member.up", "1 if this node hears the member, and the control group does not record it as down"),
+          entry(
+              "replica.unapplied.entries",
+              "Committed entries that the local replica has not applied"),
+          entry(
+              "member.up",
+              "1 if this node hears the member, and the control group does not record it as down"),
           entry("member.disk.nearly.full", "1 if the member has reported less than min-free-disk"),
           entry("ready", "1 if /health/ready answers 200"),
           entry("resize.planned.slots", "Slots that the running resize moves in all"),
@@ -38,13 +44,16 @@ final class MetricDescriptions implements MeterFilter {
           entry("disk.free.bytes", "Free space in data-dir"),
           entry("client.connections", "Open connections on the gRPC and HTTP ports"),
           entry("client.connections.limit", "Limit of the connections on the gRPC and HTTP ports"),
-          entry("certificate.expiry.timestamp.seconds", "End of the validity of the node's certificate, in Unix time"));
+          entry(
+              "certificate.expiry.timestamp.seconds",
+              "End of the validity of the node's certificate, in Unix time"));
 
   @Override
   public Meter.Id map(Meter.Id id) {
     String description = DESCRIPTION_BY_NAME.get(id.getName().replaceFirst("^tierflow\\.", ""));
     return description == null
         ? id
-        : new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), description, id.getType());
+        : new Meter.Id(
+            id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), description, id.getType());
   }
 }

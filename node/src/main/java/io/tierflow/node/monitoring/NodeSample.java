@@ -1,18 +1,18 @@
 package io.tierflow.node.monitoring;
 
-import io.tierflow.protocol.schema.Member;
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.tierflow.gateway.core.GatewayStats;
 import io.tierflow.node.NodeCore;
 import io.tierflow.node.ReplicaLoops;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * An immutable copy of the core's state, for other threads.
@@ -51,7 +51,10 @@ record NodeSample(
         engines,
         recordLagSeconds,
         core.getGateway().getStats(),
-        core.getMetadata().getMembersList().stream().map(Member::getNodeId).filter(core.getClusterHealth()::isNodeReachable).collect(Collectors.toUnmodifiableSet()),
+        core.getMetadata().getMembersList().stream()
+            .map(Member::getNodeId)
+            .filter(core.getClusterHealth()::isNodeReachable)
+            .collect(Collectors.toUnmodifiableSet()),
         core.getClusterHealth().hasAnyEngine(),
         core.isRecordedMember(),
         core.isWarmingUp());

@@ -48,7 +48,13 @@ final class SampledMetrics {
     addReplicaGauge(
         "replica.unapplied.entries",
         replica -> (double) (replica.commitIndex() - replica.appliedIndex()));
-    addMemberGauge("member.up", member -> member.getState() == Member.State.DOWN || !sample.reachableNodeIds().contains(member.getNodeId()) ? 0 : 1);
+    addMemberGauge(
+        "member.up",
+        member ->
+            member.getState() == Member.State.DOWN
+                    || !sample.reachableNodeIds().contains(member.getNodeId())
+                ? 0
+                : 1);
     addMemberGauge("member.disk.nearly.full", member -> member.getDiskNearlyFull() ? 1 : 0);
   }
 
