@@ -73,7 +73,7 @@ final class ActivityCompiler {
             owner,
             Objects.requireNonNullElse(definition.findAttribute("retries"), DEFAULT_RETRIES));
     if (retries.getConstantString() != null) {
-      ExpressionCompiler.checkWithoutVariables(owner, retries::evaluateInteger);
+      expressions.checkWithoutVariables(owner, retries::evaluateInteger);
     }
     return new JobDefinition(
         expressions.compileAttribute(owner, definition, "type"),

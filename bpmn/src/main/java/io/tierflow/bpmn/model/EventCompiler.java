@@ -40,11 +40,11 @@ final class EventCompiler {
             : compileCatch(event, "timer", "signal");
     switch (definition) {
       case EventDefinition.Message message ->
-          ExpressionCompiler.checkWithoutVariables(event, message.name()::evaluateString);
+          expressions.checkWithoutVariables(event, message.name()::evaluateString);
       case EventDefinition.Signal signal ->
-          ExpressionCompiler.checkWithoutVariables(event, signal.name()::evaluateString);
+          expressions.checkWithoutVariables(event, signal.name()::evaluateString);
       case EventDefinition.Timer timer ->
-          ExpressionCompiler.checkWithoutVariables(event, timer.timer()::evaluateSchedule);
+          expressions.checkWithoutVariables(event, timer.timer()::evaluateSchedule);
       default -> {}
     }
     return new StartEvent(header, definition, true);
@@ -143,7 +143,7 @@ final class EventCompiler {
         TimerDefinition timer =
             new TimerDefinition(kind, expressions.compileText(xml, child.getText()));
         if (timer.expression().getConstantString() != null) {
-          ExpressionCompiler.checkWithoutVariables(xml, timer::evaluateSchedule);
+          expressions.checkWithoutVariables(xml, timer::evaluateSchedule);
         }
         return timer;
       }

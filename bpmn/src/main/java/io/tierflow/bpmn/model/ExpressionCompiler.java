@@ -30,9 +30,15 @@ final class ExpressionCompiler {
   private final Map<String, Expression> expressionsByText = new HashMap<>();
   private final SortedSet<String> variableNames = new TreeSet<>();
 
+  private final boolean isDeployed;
+
   /** An evaluation at deployment. */
   interface TrialEvaluation {
     void evaluateExpression(VariableLookup lookup, long nowMillis) throws EvaluationException;
+  }
+
+  ExpressionCompiler(boolean isDeployed) {
+    this.isDeployed = isDeployed;
   }
 
   Set<String> getVariableNames() {
@@ -119,8 +125,14 @@ final class ExpressionCompiler {
     }
   }
 
-  /** Refuses the model if an expression that gets no variables fails. */
-  static void checkWithoutVariables(XmlElement owner, TrialEvaluation trial) throws ModelException {
+  /**
+   * Refuses a new model if an expression that gets no variables fails. A deployed model must still
+   * compile when a later version is stricter, and gets an incident instead.
+   */
+  void checkWithoutVariables(XmlElement owner, TrialEvaluation trial) throws ModelException {
+    if (isDeployed) {
+      return;
+    }
     try {
       trial.evaluateExpression(VariableLookup.EMPTY, 0);
     } catch (EvaluationException e) {

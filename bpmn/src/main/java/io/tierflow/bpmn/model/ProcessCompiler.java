@@ -49,9 +49,9 @@ public final class ProcessCompiler {
           "supports",
           "textAnnotation");
 
-  private final ExpressionCompiler expressions = new ExpressionCompiler();
-  private final ActivityCompiler activities = new ActivityCompiler(expressions);
-  private final EventCompiler events = new EventCompiler(expressions, activities);
+  private final ExpressionCompiler expressions;
+  private final ActivityCompiler activities;
+  private final EventCompiler events;
   private final List<BpmnElement> elements = new ArrayList<>();
   private final Map<String, BpmnElement> elementsById = new HashMap<>();
   private final @Nullable IndexTable storedTable;
@@ -59,6 +59,9 @@ public final class ProcessCompiler {
 
   private ProcessCompiler(@Nullable IndexTable storedTable) {
     this.storedTable = storedTable;
+    this.expressions = new ExpressionCompiler(storedTable != null);
+    this.activities = new ActivityCompiler(expressions);
+    this.events = new EventCompiler(expressions, activities);
     this.indexer = new ElementIndexer(storedTable == null ? List.of() : storedTable.elementIds());
   }
 

@@ -13,7 +13,7 @@ import org.camunda.bpm.model.xml.impl.instance.DomDocumentImpl;
 import org.camunda.bpm.model.xml.instance.ModelElementInstance;
 import org.camunda.bpm.model.xml.validation.ValidationResultType;
 
-/** Applies the structural rules of zeebe-bpmn-model. */
+/** Applies the structural rules of zeebe-bpmn-model, and refuses what would have no effect. */
 public final class DesignTimeValidation {
   private static final int MAX_REPORTED_PROBLEMS = 10;
 
@@ -59,6 +59,7 @@ public final class DesignTimeValidation {
       throw new ModelException(
           problems.stream().limit(MAX_REPORTED_PROBLEMS).collect(Collectors.joining("; ")));
     }
+    IgnoredSettings.checkDefinitions(definitions);
   }
 
   private static String describeOwner(ModelElementInstance element, XmlElement definitions) {

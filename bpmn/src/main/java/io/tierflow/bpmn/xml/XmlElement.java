@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Attr;
 import org.w3c.dom.Element;
+import org.w3c.dom.NamedNodeMap;
 import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
 
@@ -75,6 +77,19 @@ public record XmlElement(Element dom) {
   public List<XmlElement> getExtensionItems(String type) {
     XmlElement extension = findExtension(type);
     return extension == null ? List.of() : extension.getChildrenIn(ZEEBE_NS);
+  }
+
+  /** Returns the {@code zeebe:} children of this extension. */
+  List<XmlElement> getExtensionChildren() {
+    return getChildrenIn(ZEEBE_NS);
+  }
+
+  /** Returns the attributes of all namespaces, including those that the schema supplied. */
+  List<Attr> getAttributes() {
+    NamedNodeMap attributes = dom.getAttributes();
+    return IntStream.range(0, attributes.getLength())
+        .mapToObj(index -> (Attr) attributes.item(index))
+        .toList();
   }
 
   /** Returns the element whose id the attribute holds, or null if the attribute is absent. */

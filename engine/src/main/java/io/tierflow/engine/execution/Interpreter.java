@@ -213,7 +213,9 @@ public final class Interpreter {
       List<JsonVariable> outputs = evaluateMappings(element, element.getNode().getOutputMappings());
       if (!outputs.isEmpty()) {
         boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
-        (isLoopInstance ? element : element.getParent()).getVariables().mergeVariables(outputs);
+        (isLoopInstance || element.isRoot() ? element : element.getParent())
+            .getVariables()
+            .mergeVariables(outputs);
       }
       element.setState(ElementState.LEAVING);
     }

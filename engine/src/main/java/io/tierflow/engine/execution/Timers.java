@@ -5,9 +5,13 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.schema.TimerRecord;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes timer records. A due time of {@link TimerSchedule#NEVER} means no further firing. */
 final class Timers {
+  private static final Logger LOG = LoggerFactory.getLogger(Timers.class);
+
   private Timers() {}
 
   static TimerRecord createTimer(FlowNode event, TimerSchedule schedule, long nowMillis) {
@@ -15,7 +19,7 @@ final class Timers {
     return TimerRecord.newBuilder()
         .setEventIndex(event.getIndex())
         .setDueMillis(Math.max(nowMillis, schedule.getFirstDueMillis(nowMillis)))
-        .setCycle(Objects.requireNonNullElse(schedule.getCycleText(), ""))
+        .setCycle(Objects.requireNonNullElse(schedule.getCycleText(nowMillis), ""))
         .build();
   }
 
@@ -28,7 +32,8 @@ final class Timers {
         TimerSchedule schedule = TimerSchedule.parseCycle(timer.getCycle());
         dueMillis = schedule.getNextDueMillis(timer.getDueMillis(), firedCount, nowMillis);
       } catch (EvaluationException e) {
-        throw new IllegalStateException("A stored timer cycle is invalid", e);
+        // Version 0.1.0 accepted some malformed cron expressions.
+        LOG.error("A stored timer cycle is invalid, and does not repeat", e);
       }
     }
     return timer.toBuilder()

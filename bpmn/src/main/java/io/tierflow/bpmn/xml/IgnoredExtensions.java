@@ -1,0 +1,203 @@
+package io.tierflow.bpmn.xml;
+
+import static java.util.Map.entry;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.w3c.dom.Attr;
+
+/** Refuses each {@code zeebe:} extension, item and attribute that its owner would not read. */
+final class IgnoredExtensions {
+  private static final Set<String> JOB_EXTENSIONS =
+      Set.of("taskDefinition", "taskHeaders", "ioMapping");
+
+  /**
+   * A {@code taskDefinition} does not change a user task's job type, here as in Camunda. It is the
+   * one ignored extension that deploys, because Camunda's own introductory model has one.
+   */
+  private static final Set<String> USER_TASK_EXTENSIONS =
+      Set.of(
+          "userTask",
+          "taskDefinition",
+          "assignmentDefinition",
+          "taskSchedule",
+          "priorityDefinition",
+          "formDefinition",
+          "taskHeaders",
+          "ioMapping");
+
+  /** The attributes of each extension and of each item of a list. */
+  private static final Map<String, Set<String>> ATTRIBUTE_NAMES =
+      Map.ofEntries(
+          entry("assignmentDefinition", Set.of("assignee", "candidateGroups", "candidateUsers")),
+          entry(
+              "calledElement",
+              Set.of(
+                  "processId",
+                  "bindingType",
+                  "propagateAllParentVariables",
+                  "propagateAllChildVariables")),
+          entry(
+              "formDefinition",
+              Set.of("formKey", "formId", "externalReference", "bindingType", "versionTag")),
+          entry("header", Set.of("key", "value")),
+          entry("input", Set.of("source", "target")),
+          entry(
+              "loopCharacteristics",
+              Set.of("inputCollection", "inputElement", "outputCollection", "outputElement")),
+          entry("output", Set.of("source", "target")),
+          entry("priorityDefinition", Set.of("priority")),
+          entry("property", Set.of("name", "value")),
+          entry("script", Set.of("expression", "resultVariable")),
+          entry("subscription", Set.of("correlationKey")),
+          entry("taskDefinition", Set.of("type", "retries")),
+          entry("taskSchedule", Set.of("dueDate", "followUpDate")),
+          entry("versionTag", Set.of("value")));
+
+  private final XmlElement owner;
+  private final boolean followsEventBasedGateway;
+
+  private IgnoredExtensions(XmlElement owner, boolean followsEventBasedGateway) {
+    this.owner = owner;
+    this.followsEventBasedGateway = followsEventBasedGateway;
+  }
+
+  static void checkExtensions(XmlElement owner, boolean followsEventBasedGateway)
+      throws ModelException {
+    IgnoredExtensions checker = new IgnoredExtensions(owner, followsEventBasedGateway);
+    Set<String> types = new HashSet<>();
+    for (XmlElement extension : owner.getExtensions()) {
+      String type = extension.getType();
+      if (!types.add(type) && !type.equals("userTaskForm") && !isEmptyList(extension)) {
+        throw owner.createProblem("has more than one zeebe:" + type);
+      }
+      checker.checkExtension(extension);
+    }
+  }
+
+  private void checkExtension(XmlElement extension) throws ModelException {
+    String type = extension.getType();
+    if (isEmptyList(extension)) {
+      return;
+    }
+    if (!type.equals("properties") && !getSupportedExtensions().contains(type)) {
+      throw owner.createProblem("zeebe:" + type + " is not supported on this element");
+    }
+    checkAttributes(extension);
+    Map<String, String> headers = new HashMap<>();
+    for (XmlElement item : extension.getExtensionChildren()) {
+      checkAttributes(item);
+      switch (type + "/" + item.getType()) {
+        case "ioMapping/input", "ioMapping/output" -> checkMapping(item.getType());
+        case "taskHeaders/header" -> checkHeader(item, headers);
+        case "properties/property" -> checkProperty(item.getAttribute("name"));
+        default ->
+            throw owner.createProblem(
+                "zeebe:" + item.getType() + " is not supported in zeebe:" + type);
+      }
+    }
+  }
+
+  private Set<String> getSupportedExtensions() {
+    return switch (owner.getType()) {
+      case "process" -> Set.of("ioMapping", "versionTag", "userTaskForm");
+      case "message" -> Set.of("subscription");
+      case "multiInstanceLoopCharacteristics" -> Set.of("loopCharacteristics");
+      case "serviceTask", "sendTask", "businessRuleTask" -> JOB_EXTENSIONS;
+      case "scriptTask" ->
+          owner.findExtension("script") == null ? JOB_EXTENSIONS : Set.of("script", "ioMapping");
+      case "userTask" -> USER_TASK_EXTENSIONS;
+      case "callActivity" -> Set.of("calledElement", "ioMapping");
+      case "intermediateThrowEvent", "endEvent" ->
+          hasDefinition("message") ? JOB_EXTENSIONS : Set.of("ioMapping");
+      case "task",
+          "manualTask",
+          "receiveTask",
+          "subProcess",
+          "startEvent",
+          "intermediateCatchEvent",
+          "boundaryEvent",
+          "exclusiveGateway",
+          "inclusiveGateway",
+          "parallelGateway",
+          "eventBasedGateway" ->
+          Set.of("ioMapping");
+      default -> Set.of();
+    };
+  }
+
+  /** An event that is entered by its trigger has no inputs, and one that never ends no outputs. */
+  private void checkMapping(String direction) throws ModelException {
+    boolean isInput = direction.equals("input");
+    boolean isIgnored =
+        switch (owner.getType()) {
+          case "startEvent" -> isInput;
+          case "boundaryEvent" -> isInput || hasDefinition("compensate");
+          case "intermediateCatchEvent" -> isInput && followsEventBasedGateway;
+          case "endEvent" -> !isInput && hasDefinition("error");
+          case "process", "eventBasedGateway" -> !isInput;
+          default -> false;
+        };
+    if (isIgnored) {
+      throw owner.createProblem("zeebe:" + direction + " is not supported on this element");
+    }
+  }
+
+  private void checkHeader(XmlElement header, Map<String, String> valuesByKey)
+      throws ModelException {
+    String key = header.getAttribute("key");
+    String value = header.getAttribute("value");
+    if (key.isEmpty() && !value.isEmpty()) {
+      throw owner.createProblem("a zeebe:header has a value but no key");
+    }
+    if (!valuesByKey.computeIfAbsent(key, _ -> value).equals(value)) {
+      throw owner.createProblem("the zeebe:header '" + key + "' has more than one value");
+    }
+  }
+
+  /** Other properties are addressed to modelling tools and connectors. */
+  private void checkProperty(String name) throws ModelException {
+    if (name.startsWith("tierflow:")
+        && !(name.equals("tierflow:mainCorrelationKey") && owner.getType().equals("process"))) {
+      throw owner.createProblem("the property '" + name + "' is not supported on this element");
+    }
+  }
+
+  private void checkAttributes(XmlElement element) throws ModelException {
+    for (Attr attribute : element.getAttributes()) {
+      String name = attribute.getLocalName();
+      if (attribute.getNamespaceURI() != null
+          || attribute.getValue().isEmpty()
+          || name.equals("id")) {
+        continue;
+      }
+      String description = "the attribute " + name + " of zeebe:" + element.getType();
+      if (!ATTRIBUTE_NAMES.getOrDefault(element.getType(), Set.of()).contains(name)) {
+        throw owner.createProblem(description + " is not supported");
+      }
+      if (name.startsWith("propagateAll") && !attribute.getValue().matches("(?i)true|false|0|1")) {
+        throw owner.createProblem(description + " must be true or false");
+      }
+    }
+  }
+
+  private boolean hasDefinition(String kind) {
+    return owner.findChild(kind + "EventDefinition") != null;
+  }
+
+  /** Modelling tools leave lists behind after their last item was removed. */
+  private static boolean isEmptyList(XmlElement extension) {
+    return extension.getExtensionChildren().isEmpty()
+        && List.of(
+                "executionListeners",
+                "ioMapping",
+                "linkedResources",
+                "properties",
+                "taskHeaders",
+                "taskListeners")
+            .contains(extension.getType());
+  }
+}
