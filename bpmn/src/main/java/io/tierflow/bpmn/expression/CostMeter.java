@@ -14,12 +14,23 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * The cost budget of one evaluation. It counts operations, not time, so a result does not depend on
- * the machine. One unit is one list item or {@link #CHARACTERS_PER_UNIT} characters visited.
+ * the machine. One unit is one list item or {@link #CHARACTERS_PER_UNIT} characters visited, and
+ * takes about 25 ns. Each charge also goes to the caller's lookup, which sums those of a whole
+ * step.
  */
-final class CostMeter {
-  static final long BUDGET = 1_000_000;
+final class CostMeter implements VariableLookup {
+  static final long BUDGET = Expression.MAX_COST;
   static final int STEP_COST = 10;
   static final int CHARACTERS_PER_UNIT = 8;
+
+  /** Of creating or writing one value, beyond its characters. */
+  static final int ITEM_COST = 2;
+
+  /** Of adding one entry to a context, which is a persistent ordered map. */
+  static final int ENTRY_COST = 10;
+
+  private static final int SCANNED_BYTES_PER_UNIT = 24;
+  private static final int COPIED_BYTES_PER_UNIT = 128;
 
   /** The exponent range of IEEE 754 decimal128, on which FEEL numbers are based. */
   static final int MAX_SCALE = 6_176;
@@ -32,14 +43,46 @@ final class CostMeter {
   private record Extent(long size, int depth) {}
 
   /** Containers share items, so an unmemoised traversal could take exponential time. */
-  private final IdentityHashMap<Val, Extent> containerExtents = new IdentityHashMap<>();
+  private @Nullable IdentityHashMap<Val, Extent> containerExtents;
+
+  private final VariableLookup lookup;
 
   private long remaining = BUDGET;
   private @Nullable LimitExceededException failure;
 
-  void chargeCost(long cost) {
+  CostMeter(VariableLookup lookup) {
+    this.lookup = lookup;
+  }
+
+  /** Returns the cost of one pass over raw JSON. */
+  static int getScanCost(int byteCount) {
+    return byteCount / SCANNED_BYTES_PER_UNIT;
+  }
+
+  static int getCopyCost(int byteCount) {
+    return byteCount / COPIED_BYTES_PER_UNIT;
+  }
+
+  @Override
+  public byte @Nullable [] getVariable(String name) {
+    return lookup.getVariable(name);
+  }
+
+  @Override
+  public long nextRandomLong() {
+    return lookup.nextRandomLong();
+  }
+
+  @Override
+  public void chargeCost(long cost) {
     remaining -= Math.min(cost, BUDGET + 1);
     requireCondition(remaining >= 0, "its cost exceeds the limit of " + BUDGET + " units");
+    try {
+      lookup.chargeCost(cost);
+    } catch (LimitExceededException e) {
+      failure = e;
+      throw e;
+    }
   }
 
   /**
@@ -59,6 +102,11 @@ final class CostMeter {
     return measureExtent(value, 0).size();
   }
 
+  void checkRange(BigDecimal number) {
+    requireCondition(
+        isInRange(number), "a number has an exponent or a precision above " + MAX_SCALE);
+  }
+
   static boolean isInRange(BigDecimal number) {
     return Math.abs((long) number.scale()) <= MAX_SCALE && number.precision() <= MAX_SCALE;
   }
@@ -69,10 +117,11 @@ final class CostMeter {
           case ValString string -> new Extent(measureText(string.value().length()), 0);
           case ValNumber number -> {
             BigDecimal decimal = number.value().bigDecimal();
-            requireCondition(
-                isInRange(decimal), "a number has an exponent or a precision above " + MAX_SCALE);
+            checkRange(decimal);
             yield new Extent(measureText(decimal.precision()), 0);
           }
+          case ValContext context when context.context() instanceof JsonObject object ->
+              new Extent(measureText(object.getByteCount()), object.getDepth());
           case ValList _, ValContext _ -> measureContainer(value, level);
           default -> new Extent(1, 0);
         };
@@ -84,6 +133,9 @@ final class CostMeter {
   }
 
   private Extent measureContainer(Val container, int level) {
+    if (containerExtents == null) {
+      containerExtents = new IdentityHashMap<>();
+    }
     Extent known = containerExtents.get(container);
     if (known != null) {
       return known;
@@ -93,6 +145,7 @@ final class CostMeter {
     Iterable<Val> children;
     if (container instanceof ValContext context) {
       Map<String, Val> entries = FeelJson.getEntries(context);
+      chargeCost((long) ENTRY_COST * entries.size());
       for (String key : entries.keySet()) {
         size += measureText(key.length());
       }

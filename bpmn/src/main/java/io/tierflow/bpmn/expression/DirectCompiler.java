@@ -30,7 +30,7 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** Translates syntax trees that use only the common operations to {@link DirectNode} trees. */
 final class DirectCompiler {
-  /** Direct evaluation has no cost meter, so the size of the tree bounds its cost. */
+  /** Bounds the stack, and the repeated evaluation of the operands of a concatenation. */
   private static final int MAX_NODE_COUNT = 100;
 
   private static final DirectNode NULL = new DirectNode.Constant(RawJson.NULL);
@@ -122,6 +122,7 @@ final class DirectCompiler {
     return switch (function + "/" + arguments.size()) {
       case "modulo/2" ->
           translateArithmetic(ArithmeticOperator.MODULO, arguments.get(0), arguments.get(1));
+      case "count/1" -> new DirectNode.Count(translateExpression(arguments.getFirst()));
       case "not/1" -> new DirectNode.Negation(translateExpression(arguments.getFirst()));
       case "is defined/1" ->
           new DirectNode.Negation(

@@ -2,7 +2,6 @@ package io.tierflow.bpmn.expression;
 
 import static io.tierflow.bpmn.expression.RawJson.NOT_LONG;
 
-import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +51,19 @@ sealed interface DirectNode {
       if (json == null || RawJson.getType(json) == RawJson.Type.LIST) {
         return null;
       }
-      try {
-        byte[] value = JsonDocuments.findProperty(json, name);
-        return value == null ? RawJson.NULL : value;
-      } catch (InvalidJsonException e) {
-        return null;
-      }
+      return RawJson.getType(json) == RawJson.Type.CONTEXT
+          ? RawJson.findProperty(json, name, lookup)
+          : RawJson.NULL;
+    }
+  }
+
+  record Count(DirectNode list) implements DirectNode {
+    @Override
+    public byte @Nullable [] evaluateJson(VariableLookup lookup) {
+      byte[] json = list.evaluateJson(lookup);
+      return json == null || RawJson.getType(json) != RawJson.Type.LIST
+          ? null
+          : JsonDocuments.encodeLong(RawJson.countItems(json, lookup));
     }
   }
 
@@ -80,7 +86,7 @@ sealed interface DirectNode {
         return JsonDocuments.encodeLong(result);
       }
       return operator == ArithmeticOperator.ADD
-          ? concatenateStrings(left.evaluateJson(lookup), right.evaluateJson(lookup))
+          ? concatenateStrings(left.evaluateJson(lookup), right.evaluateJson(lookup), lookup)
           : null;
     }
 
@@ -104,7 +110,7 @@ sealed interface DirectNode {
     }
 
     private static byte @Nullable [] concatenateStrings(
-        byte @Nullable [] first, byte @Nullable [] second) {
+        byte @Nullable [] first, byte @Nullable [] second, VariableLookup lookup) {
       if (first == null
           || second == null
           || RawJson.getType(first) != RawJson.Type.STRING
@@ -112,6 +118,7 @@ sealed interface DirectNode {
           || first.length + second.length > MAX_CONCATENATED_BYTES) {
         return null;
       }
+      lookup.chargeCost(1 + CostMeter.getCopyCost(first.length + second.length));
       byte[] result = Arrays.copyOf(first, first.length + second.length - 2);
       System.arraycopy(second, 1, result, first.length - 1, second.length - 1);
       return result;
@@ -145,10 +152,12 @@ sealed interface DirectNode {
       }
       return switch (type) {
         case NULL, BOOLEAN -> RawJson.encodeBoolean(first[0] == second[0]);
-        case STRING ->
-            RawJson.hasEscape(first) || RawJson.hasEscape(second)
-                ? null
-                : RawJson.encodeBoolean(Arrays.equals(first, second));
+        case STRING -> {
+          lookup.chargeCost(CostMeter.getScanCost(first.length + second.length));
+          yield RawJson.hasEscape(first) || RawJson.hasEscape(second)
+              ? null
+              : RawJson.encodeBoolean(Arrays.equals(first, second));
+        }
         case NUMBER -> compareLongs(RawJson.parseLong(first), RawJson.parseLong(second));
         case LIST, CONTEXT -> null;
       };

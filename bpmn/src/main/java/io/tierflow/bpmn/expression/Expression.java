@@ -2,8 +2,6 @@ package io.tierflow.bpmn.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tierflow.bpmn.json.InvalidJsonException;
-import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.UnicodeText;
 import java.math.BigDecimal;
 import java.util.List;
@@ -18,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Returned arrays may be shared with the lookup or between calls, so never modify them.
  */
 public final class Expression {
+  /** The most that one evaluation may cost, in the units of {@link VariableLookup#chargeCost}. */
+  public static final int MAX_COST = 2_000_000;
+
   /** No message can be published with a longer key. */
   private static final int MAX_CORRELATION_KEY_BYTES = 1024;
 
@@ -75,16 +76,23 @@ public final class Expression {
 
   /** Returns the result as raw JSON; an undefined variable gives JSON null. */
   public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    byte[] result = directNode == null ? null : directNode.evaluateJson(lookup);
-    if (result != null) {
+    CostMeter meter = new CostMeter(lookup);
+    try {
+      meter.chargeCost(syntax.nodeCount());
+      byte[] result = directNode == null ? null : directNode.evaluateJson(meter);
+      if (result == null) {
+        FeelEvaluation.Outcome outcome =
+            FeelEvaluation.evaluateExpression(syntax, meter, nowMillis);
+        result = outcome.json();
+        if (result == null) {
+          throw createFailure("failed: " + outcome.problem());
+        }
+      }
+      meter.chargeCost(CostMeter.getCopyCost(result.length));
       return result;
+    } catch (LimitExceededException e) {
+      throw createFailure("failed: " + e.getMessage());
     }
-    FeelEvaluation.Outcome outcome = FeelEvaluation.evaluateExpression(syntax, lookup, nowMillis);
-    byte[] interpreted = outcome.json();
-    if (interpreted == null) {
-      throw createFailure("failed: " + outcome.problem());
-    }
-    return interpreted;
   }
 
   /** Returns the result, which must be a boolean. */
@@ -116,8 +124,9 @@ public final class Expression {
   public List<byte[]> evaluateList(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
     try {
-      return JsonDocuments.splitArray(evaluateAs(RawJson.Type.LIST, lookup, nowMillis));
-    } catch (InvalidJsonException e) {
+      return RawJson.splitArray(
+          evaluateAs(RawJson.Type.LIST, lookup, nowMillis), new CostMeter(lookup));
+    } catch (LimitExceededException e) {
       throw createFailure("failed: " + e.getMessage());
     }
   }
@@ -184,7 +193,12 @@ public final class Expression {
   /** Evaluates again with feel-engine, which reports the cause of a null result. */
   private EvaluationException createTypeFailure(
       String expected, byte[] result, VariableLookup lookup, long nowMillis) {
-    String cause = FeelEvaluation.evaluateExpression(syntax, lookup, nowMillis).problem();
+    String cause;
+    try {
+      cause = FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), nowMillis).problem();
+    } catch (LimitExceededException e) {
+      cause = null;
+    }
     return createFailure(
         "must be "
             + expected

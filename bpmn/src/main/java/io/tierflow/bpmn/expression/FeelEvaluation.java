@@ -19,7 +19,7 @@ import scala.collection.immutable.VectorMap$;
 final class FeelEvaluation extends EvaluationFailureCollector {
   private static final int MAX_WARNING_LENGTH = 200;
 
-  private final CostMeter meter = new CostMeter();
+  private final CostMeter meter;
   private @Nullable String firstWarning;
   private @Nullable String failedAssertion;
 
@@ -31,19 +31,21 @@ final class FeelEvaluation extends EvaluationFailureCollector {
    */
   record Outcome(byte @Nullable [] json, @Nullable String problem) {}
 
-  private FeelEvaluation() {}
+  private FeelEvaluation(CostMeter meter) {
+    this.meter = meter;
+  }
 
-  static Outcome evaluateExpression(FeelSyntax syntax, VariableLookup lookup, long nowMillis) {
+  static Outcome evaluateExpression(FeelSyntax syntax, CostMeter meter, long nowMillis) {
     // All lookups come first: an exception from the lookup must not pass through feel-engine.
     List<JsonVariable> variables = new ArrayList<>();
     for (String name : syntax.variableNames()) {
-      byte[] value = lookup.getVariable(name);
+      byte[] value = meter.getVariable(name);
       if (value != null) {
         variables.add(new JsonVariable(name, value));
       }
     }
     try {
-      return new FeelEvaluation().interpretExpression(syntax, variables, lookup, nowMillis);
+      return new FeelEvaluation(meter).interpretExpression(syntax, variables, nowMillis);
     } catch (LimitExceededException e) {
       return new Outcome(null, e.getMessage());
     } catch (IOException | RuntimeException | StackOverflowError e) {
@@ -53,19 +55,18 @@ final class FeelEvaluation extends EvaluationFailureCollector {
   }
 
   private Outcome interpretExpression(
-      FeelSyntax syntax, List<JsonVariable> variables, VariableLookup lookup, long nowMillis)
-      throws IOException {
-    FeelJson converter = new FeelJson();
+      FeelSyntax syntax, List<JsonVariable> variables, long nowMillis) throws IOException {
+    FeelJson converter = new FeelJson(meter);
     VectorMap<String, Object> values = VectorMap$.MODULE$.empty();
     for (JsonVariable variable : variables) {
-      meter.chargeCost(variable.value().length / CostMeter.CHARACTERS_PER_UNIT);
+      meter.chargeCost(CostMeter.ENTRY_COST);
       values = values.updated(variable.name(), converter.readValue(variable.value()));
     }
     EvalContext context =
         new EvalContext(
             FeelJson.VALUE_MAPPER,
             new VariableProvider.StaticVariableProvider(values),
-            new FeelFunctions(meter, lookup, nowMillis),
+            new FeelFunctions(meter, nowMillis),
             this);
     Val result = new MeteredInterpreter(meter).eval(syntax.root(), context);
     if (failedAssertion != null) {

@@ -32,12 +32,12 @@ final class FeelFunctions implements FunctionProvider {
       new BuiltinFunctions(FeelEngineClock.SystemClock$.MODULE$, FeelJson.VALUE_MAPPER);
 
   private final CostMeter meter;
-  private final VariableLookup lookup;
+
   private final long nowMillis;
 
-  FeelFunctions(CostMeter meter, VariableLookup lookup, long nowMillis) {
+  FeelFunctions(CostMeter meter, long nowMillis) {
     this.meter = meter;
-    this.lookup = lookup;
+
     this.nowMillis = nowMillis;
   }
 
@@ -55,7 +55,7 @@ final class FeelFunctions implements FunctionProvider {
       case "random number" ->
           defineNullary(() ->
               new ValNumber(
-                  scala.math.BigDecimal.decimal((lookup.nextRandomLong() >>> 11) * 0x1.0p-53)));
+                  scala.math.BigDecimal.decimal((meter.nextRandomLong() >>> 11) * 0x1.0p-53)));
       case "cycle" ->
           toScalaList(
               List.of(
@@ -76,7 +76,13 @@ final class FeelFunctions implements FunctionProvider {
           List<Val> normalized =
               FunctionCosts.normalizeArguments(name, CollectionConverters.asJava(arguments));
           FunctionCosts.chargeCall(meter, name, normalized);
-          return function.invoke().apply(toScalaList(normalized));
+          return function
+              .invoke()
+              .apply(
+                  toScalaList(
+                      FunctionCosts.COMPARING_FUNCTIONS.contains(name)
+                          ? normalized.stream().map(FeelJson::unifyContexts).toList()
+                          : normalized));
         },
         function.hasVarArgs());
   }
@@ -87,8 +93,8 @@ final class FeelFunctions implements FunctionProvider {
 
   /** Returns a version 7 UUID, as feel-engine does. */
   private UUID createUuid() {
-    long high = (nowMillis << 16) | 0x7000 | (lookup.nextRandomLong() & 0xfff);
-    return new UUID(high, Long.MIN_VALUE | (lookup.nextRandomLong() >>> 2));
+    long high = (nowMillis << 16) | 0x7000 | (meter.nextRandomLong() & 0xfff);
+    return new UUID(high, Long.MIN_VALUE | (meter.nextRandomLong() >>> 2));
   }
 
   private static Val formatCycle(Val repetitions, Val interval) {

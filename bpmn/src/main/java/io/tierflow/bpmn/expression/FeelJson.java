@@ -1,10 +1,11 @@
 package io.tierflow.bpmn.expression;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonScanner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -47,18 +48,54 @@ final class FeelJson {
   /** Decimal literals as they were read, so that a number that is only moved keeps its text. */
   private final IdentityHashMap<Val, String> decimalLiterals = new IdentityHashMap<>();
 
-  /** Unlike feel-engine's static context, this one is not copied on every path access. */
-  private record JsonObject(VariableProvider variableProvider) implements Context {
+  private final CostMeter meter;
+
+  /** Charges {@code meter} for all conversions. */
+  FeelJson(CostMeter meter) {
+    this.meter = meter;
+  }
+
+  void chargeCost(long cost) {
+    meter.chargeCost(cost);
+  }
+
+  Val readValue(byte[] json) {
+    return readValue(json, 0, json.length, 0);
+  }
+
+  Val readCurrentValue(byte[] json, JsonScanner scanner) {
+    return readValue(json, scanner.getValueStart(), scanner.getValueEnd(), scanner.getValueDepth());
+  }
+
+  /**
+   * Returns {@code value} with all its contexts in one representation. Functions such as {@code
+   * list contains} compare with {@code equals}, which is false for contexts of different classes.
+   */
+  static Val unifyContexts(Val value) {
+    return switch (value) {
+      case ValList list ->
+          new ValList(
+              Vector.from(
+                  CollectionConverters.asScala(
+                      CollectionConverters.asJava(list.itemsAsSeq()).stream()
+                          .map(FeelJson::unifyContexts)
+                          .toList())));
+      case ValContext context -> {
+        VectorMap<String, Object> entries = VectorMap$.MODULE$.empty();
+        for (Map.Entry<String, Val> entry : getEntries(context).entrySet()) {
+          entries = entries.updated(entry.getKey(), unifyContexts(entry.getValue()));
+        }
+        yield new ValContext(
+            new UnifiedContext(new VariableProvider.StaticVariableProvider(entries)));
+      }
+      default -> value;
+    };
+  }
+
+  private record UnifiedContext(VariableProvider variableProvider) implements Context {
     @Override
     public FunctionProvider functionProvider() {
       return FunctionProvider.EmptyFunctionProvider$.MODULE$;
-    }
-  }
-
-  Val readValue(byte[] json) throws IOException {
-    try (JsonParser parser = JsonDocuments.createParser(json)) {
-      parser.nextToken();
-      return readValue(parser);
     }
   }
 
@@ -89,40 +126,52 @@ final class FeelJson {
     return entries;
   }
 
-  private Val readValue(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
-      case VALUE_STRING -> new ValString(parser.getText());
-      case VALUE_TRUE, VALUE_FALSE -> new ValBoolean(parser.getBooleanValue());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> {
-        Val number = new ValNumber(scala.math.BigDecimal.exact(parser.getDecimalValue()));
-        if (parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
-          decimalLiterals.put(number, parser.getText());
-        }
-        yield number;
-      }
-      case START_ARRAY -> {
+  /** {@code depth} is the nesting of the value, or 0 if that is unknown. */
+  private Val readValue(byte[] json, int start, int end, int depth) {
+    meter.chargeCost(CostMeter.ITEM_COST);
+    return switch (json[start]) {
+      case '{' -> new ValContext(new JsonObject(this, json, start, end, depth));
+      case '[' -> {
+        meter.chargeCost(CostMeter.getScanCost(end - start));
         List<Val> items = new ArrayList<>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-          items.add(readValue(parser));
+        for (JsonScanner scanner = new JsonScanner(json, start); scanner.advance(); ) {
+          items.add(readCurrentValue(json, scanner));
         }
         yield new ValList(Vector.from(CollectionConverters.asScala(items)));
       }
-      case START_OBJECT -> {
-        VectorMap<String, Object> entries = VectorMap$.MODULE$.empty();
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-          parser.nextToken();
-          entries = entries.updated(name, readValue(parser));
-        }
-        yield new ValContext(new JsonObject(new VariableProvider.StaticVariableProvider(entries)));
+      case '"' -> {
+        meter.chargeCost(CostMeter.getScanCost(end - start));
+        yield new ValString(JsonScanner.decodeString(json, start, end));
       }
-      default -> ValNull$.MODULE$;
+      case 't', 'f' -> new ValBoolean(json[start] == 't');
+      case 'n' -> ValNull$.MODULE$;
+      default -> readNumber(new String(json, start, end - start, US_ASCII));
     };
+  }
+
+  private Val readNumber(String literal) {
+    meter.chargeCost(1 + literal.length() / 2);
+    BigDecimal decimal = new BigDecimal(literal);
+    meter.checkRange(decimal);
+    Val number = new ValNumber(scala.math.BigDecimal.exact(decimal));
+    if (decimal.scale() != 0 || literal.indexOf('e') >= 0 || literal.indexOf('E') >= 0) {
+      decimalLiterals.put(number, literal);
+    }
+    return number;
   }
 
   private void writeValue(Val value, JsonGenerator generator, ByteArrayOutputStream output)
       throws IOException {
+    meter.chargeCost(CostMeter.ITEM_COST);
     switch (value) {
-      case ValString string -> generator.writeString(string.value());
+      case ValString string -> {
+        meter.chargeCost(CostMeter.getScanCost(string.value().length()));
+        generator.writeString(string.value());
+      }
+      case ValContext context when context.context() instanceof JsonObject object -> {
+        meter.chargeCost(object.getByteCount() / CostMeter.CHARACTERS_PER_UNIT);
+        generator.writeRawValue(object.getJsonText());
+      }
       case ValBoolean bool -> generator.writeBoolean(bool.value());
       case ValNumber number -> generator.writeNumber(formatLiteral(number));
       case ValList list -> {

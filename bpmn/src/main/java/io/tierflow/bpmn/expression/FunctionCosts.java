@@ -8,14 +8,56 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.camunda.feel.syntaxtree.Val;
+import org.camunda.feel.syntaxtree.ValContext;
 import org.camunda.feel.syntaxtree.ValList;
 import org.camunda.feel.syntaxtree.ValNumber;
 import org.camunda.feel.syntaxtree.ValString;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Charges a call of a built-in function before it runs, because it cannot be interrupted. */
 final class FunctionCosts {
   private static final Set<String> CONSTANT_TIME_FUNCTIONS =
       Set.of("count", "is empty", "is defined", "get value", "get or else", "string length", "not");
+
+  /** These compare the items of lists with {@code equals}. */
+  static final Set<String> COMPARING_FUNCTIONS =
+      Set.of("list contains", "index of", "union", "distinct values", "duplicate values");
+
+  /** These build a map or a text from each entry or item, at several times the cost of a visit. */
+  private static final Set<String> CONVERTING_FUNCTIONS =
+      Set.of(
+          "context",
+          "context put",
+          "context merge",
+          "put",
+          "put all",
+          "get entries",
+          "string",
+          "to json",
+          "from json",
+          "median",
+          "stddev");
+
+  private static final int CONVERSION_FACTOR = 4;
+
+  /** These parse a temporal literal or a pattern, or iterate to 34 digits. */
+  private static final Set<String> SLOW_FUNCTIONS =
+      Set.of(
+          "date",
+          "time",
+          "date and time",
+          "duration",
+          "sqrt",
+          "log",
+          "exp",
+          "matches",
+          "split",
+          "extract",
+          "replace",
+          "from json",
+          "to json");
+
+  private static final int SLOW_CALL_COST = 120;
 
   /** Substring search is quadratic only in the worst case, and vectorised. */
   private static final int COMPARISONS_PER_UNIT = 256;
@@ -28,9 +70,14 @@ final class FunctionCosts {
     if (CONSTANT_TIME_FUNCTIONS.contains(name)) {
       return;
     }
+    int factor = CONVERTING_FUNCTIONS.contains(name) ? CONVERSION_FACTOR : 1;
     for (Val argument : arguments) {
-      meter.chargeCost(meter.measureSize(argument));
+      meter.chargeCost(factor * meter.measureSize(argument));
+      if (COMPARING_FUNCTIONS.contains(name)) {
+        chargeEntries(meter, argument);
+      }
     }
+    meter.chargeCost(SLOW_FUNCTIONS.contains(name) ? SLOW_CALL_COST : 0);
     switch (name) {
       case "decimal",
           "floor",
@@ -52,6 +99,7 @@ final class FunctionCosts {
               "the argument of number() exceeds "
                   + JsonDocuments.MAX_NUMBER_LENGTH
                   + " characters");
+      case "mode" -> meter.chargeCost(countItems(arguments) * 4 * CostMeter.ENTRY_COST);
       case "duplicate values" ->
           meter.chargeCost(countItems(arguments) * meter.measureSize(arguments.getFirst()));
       case "string join" ->
@@ -69,6 +117,18 @@ final class FunctionCosts {
       case "replace" ->
           chargeRegex(meter, arguments, getString(arguments, 2), getRegexFlags(name, arguments));
       default -> {}
+    }
+  }
+
+  /** Charges for copying or comparing each context inside {@code value}. */
+  static void chargeEntries(CostMeter meter, Val value) {
+    if (value instanceof ValList list) {
+      CollectionConverters.asJava(list.itemsAsSeq()).forEach(item -> chargeEntries(meter, item));
+    } else if (value instanceof ValContext context) {
+      for (Val entry : FeelJson.getEntries(context).values()) {
+        meter.chargeCost(2 * CostMeter.ENTRY_COST);
+        chargeEntries(meter, entry);
+      }
     }
   }
 

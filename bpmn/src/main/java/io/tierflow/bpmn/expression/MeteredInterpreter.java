@@ -1,25 +1,36 @@
 package io.tierflow.bpmn.expression;
 
+import java.util.List;
+import org.camunda.feel.context.Context;
 import org.camunda.feel.impl.interpreter.EvalContext;
 import org.camunda.feel.impl.interpreter.FeelInterpreter;
 import org.camunda.feel.syntaxtree.Addition;
 import org.camunda.feel.syntaxtree.Comparison;
 import org.camunda.feel.syntaxtree.ConstNumber;
+import org.camunda.feel.syntaxtree.Division;
 import org.camunda.feel.syntaxtree.EveryItem;
 import org.camunda.feel.syntaxtree.Exp;
+import org.camunda.feel.syntaxtree.Exponentiation;
 import org.camunda.feel.syntaxtree.Filter;
 import org.camunda.feel.syntaxtree.For;
 import org.camunda.feel.syntaxtree.FunctionInvocation;
 import org.camunda.feel.syntaxtree.In;
 import org.camunda.feel.syntaxtree.IterationContext;
+import org.camunda.feel.syntaxtree.Multiplication;
+import org.camunda.feel.syntaxtree.PathExpression;
 import org.camunda.feel.syntaxtree.QualifiedFunctionInvocation;
+import org.camunda.feel.syntaxtree.Ref;
 import org.camunda.feel.syntaxtree.SomeItem;
+import org.camunda.feel.syntaxtree.Subtraction;
 import org.camunda.feel.syntaxtree.UnaryTestExpression;
 import org.camunda.feel.syntaxtree.Val;
+import org.camunda.feel.syntaxtree.ValContext;
 import org.camunda.feel.syntaxtree.ValList;
+import org.camunda.feel.syntaxtree.ValNull$;
 import org.camunda.feel.syntaxtree.ValNumber;
 import org.jspecify.annotations.Nullable;
 import scala.Tuple2;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** feel-engine's interpreter, which calls {@link #eval} for every node, under a cost budget. */
 final class MeteredInterpreter extends FeelInterpreter {
@@ -29,12 +40,17 @@ final class MeteredInterpreter extends FeelInterpreter {
   /** Calls and loops use several times the stack of an operator. */
   private static final int HEAVY_STACK_WEIGHT = 4;
 
+  /** Per operand. A power takes up to 60 multiplications. */
+  private static final int POWER_COST = 200;
+
   private final CostMeter meter;
   private int stackWeight;
   private @Nullable Exp parent;
 
   /** The product of the sizes of the lists that {@link #parent} iterates over, so far. */
   private long combinationCount;
+
+  private int containerOperandCount;
 
   MeteredInterpreter(CostMeter meter) {
     super(FeelJson.VALUE_MAPPER);
@@ -44,11 +60,14 @@ final class MeteredInterpreter extends FeelInterpreter {
   @Override
   public Val eval(Exp expression, EvalContext context) {
     meter.chargeCost(CostMeter.STEP_COST);
+    chargeHiddenCopies(expression, context);
     int weight = getStackWeight(expression);
     meter.requireCondition(
         stackWeight + weight <= MAX_STACK_WEIGHT, "its recursion or nesting is too deep");
     Exp savedParent = parent;
     long savedCombinationCount = combinationCount;
+    int savedContainerOperandCount = containerOperandCount;
+    containerOperandCount = 0;
     parent = expression;
     combinationCount = 1;
     stackWeight += weight;
@@ -61,6 +80,7 @@ final class MeteredInterpreter extends FeelInterpreter {
     } finally {
       stackWeight -= weight;
       parent = savedParent;
+      containerOperandCount = savedContainerOperandCount;
       combinationCount = savedCombinationCount;
     }
     chargeOperand(expression, result);
@@ -93,11 +113,60 @@ final class MeteredInterpreter extends FeelInterpreter {
     return super.eval(range, context);
   }
 
+  /** Charges the copies that feel-engine makes for a path, or has made for a filter's item. */
+  @SuppressWarnings("ReferenceEquality") // The condition may equal the filtered list.
+  private void chargeHiddenCopies(Exp expression, EvalContext context) {
+    if (parent instanceof Filter filter
+        && filter.filter() == expression
+        && context.variable("item") instanceof ValContext item) {
+      meter.chargeCost(
+          (long) CostMeter.ENTRY_COST * item.context().variableProvider().keys().size());
+    }
+    if (expression instanceof Ref reference && reference.names().size() > 1) {
+      Object owner = context.variable(reference.names().head());
+      List<String> names = CollectionConverters.asJava(reference.names());
+      for (String name : names.subList(1, names.size())) {
+        chargePathStep(owner);
+        if (!(owner instanceof ValContext scope)) {
+          return;
+        }
+        owner =
+            scope.context().variableProvider().getVariable(name).getOrElse(() -> ValNull$.MODULE$);
+      }
+    }
+  }
+
+  private void chargePathStep(Object owner) {
+    if (owner instanceof ValList list) {
+      for (Val item : CollectionConverters.asJava(list.itemsAsSeq())) {
+        meter.chargeCost(2 * CostMeter.ITEM_COST);
+        chargePathStep(item);
+      }
+    } else if (owner instanceof ValContext scope
+        && scope.context() instanceof Context.StaticContext copied) {
+      meter.chargeCost((long) CostMeter.ENTRY_COST * copied.variables().size());
+    }
+  }
+
   /** Charges the work that {@link #parent} is about to do with the value of one operand. */
   private void chargeOperand(Exp operand, Val value) {
     long size = meter.measureSize(value);
     switch (parent) {
-      case Comparison _, Addition _, In _, UnaryTestExpression _ -> meter.chargeCost(size);
+      case Comparison _ -> {
+        meter.chargeCost(size);
+        // A container is compared entry by entry only with another container.
+        if ((value instanceof ValContext || value instanceof ValList)
+            && ++containerOperandCount > 1) {
+          FunctionCosts.chargeEntries(meter, value);
+        }
+      }
+      case Addition _, Subtraction _, In _, UnaryTestExpression _ -> meter.chargeCost(size);
+      case PathExpression _ -> chargePathStep(value);
+      case Multiplication _ -> meter.chargeCost(value instanceof ValNumber ? size * size : 0);
+      case Division _ ->
+          meter.chargeCost(value instanceof ValNumber ? CostMeter.STEP_COST + size * size : 0);
+      case Exponentiation _ ->
+          meter.chargeCost(value instanceof ValNumber ? POWER_COST * size * size : 0);
       case For loop -> chargeIteration(loop.iterators(), operand, value);
       case SomeItem loop -> chargeIteration(loop.iterators(), operand, value);
       case EveryItem loop -> chargeIteration(loop.iterators(), operand, value);

@@ -2,10 +2,10 @@ package io.tierflow.bpmn.expression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonParser;
 import io.tierflow.bpmn.json.JsonDocuments;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.tierflow.bpmn.json.JsonScanner;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Reads the scalars of valid raw JSON values without a parser. */
 final class RawJson {
@@ -81,13 +81,39 @@ final class RawJson {
   }
 
   static String decodeString(byte[] string) {
-    if (!hasEscape(string)) {
-      return new String(string, 1, string.length - 2, UTF_8);
+    return JsonScanner.decodeString(string, 0, string.length);
+  }
+
+  /** Returns the last value of the property {@code name}, or JSON null if there is none. */
+  static byte[] findProperty(byte[] object, String name, VariableLookup lookup) {
+    lookup.chargeCost(CostMeter.getScanCost(object.length));
+    byte[] value = NULL;
+    for (JsonScanner properties = new JsonScanner(object, 0); properties.advance(); ) {
+      lookup.chargeCost(1);
+      if (properties.decodeName().equals(name)) {
+        value = properties.copyValue();
+      }
     }
-    try (JsonParser parser = JsonDocuments.createParser(string)) {
-      return parser.nextTextValue();
-    } catch (IOException e) {
-      throw new UncheckedIOException("A variable is not valid JSON", e);
+    return value;
+  }
+
+  static int countItems(byte[] array, VariableLookup lookup) {
+    lookup.chargeCost(CostMeter.getScanCost(array.length));
+    int count = 0;
+    for (JsonScanner items = new JsonScanner(array, 0); items.advance(); ) {
+      count++;
     }
+    lookup.chargeCost(count / 4);
+    return count;
+  }
+
+  static List<byte[]> splitArray(byte[] array, VariableLookup lookup) {
+    lookup.chargeCost(CostMeter.getScanCost(array.length));
+    List<byte[]> values = new ArrayList<>();
+    for (JsonScanner items = new JsonScanner(array, 0); items.advance(); ) {
+      lookup.chargeCost(CostMeter.ITEM_COST);
+      values.add(items.copyValue());
+    }
+    return values;
   }
 }

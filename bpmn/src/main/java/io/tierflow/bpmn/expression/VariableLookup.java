@@ -25,6 +25,12 @@ public interface VariableLookup {
     return ThreadLocalRandom.current().nextLong();
   }
 
+  /**
+   * Accounts for work that an evaluation is about to do, in units of about 25 ns. Throwing {@link
+   * LimitExceededException}, here or in {@link #getVariable}, fails the evaluation.
+   */
+  default void chargeCost(long cost) {}
+
   /** Returns a lookup over the given variables. */
   static VariableLookup of(List<JsonVariable> variables) {
     return EMPTY.withOverlay(variables);
@@ -47,6 +53,11 @@ public interface VariableLookup {
       @Override
       public long nextRandomLong() {
         return base.nextRandomLong();
+      }
+
+      @Override
+      public void chargeCost(long cost) {
+        base.chargeCost(cost);
       }
     };
   }

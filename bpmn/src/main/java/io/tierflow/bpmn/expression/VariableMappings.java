@@ -2,6 +2,7 @@ package io.tierflow.bpmn.expression;
 
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonScanner;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +58,8 @@ public final class VariableMappings {
             assignPath(
                 mapping,
                 (keepsSiblings ? scope : VariableLookup.of(results)).getVariable(name),
-                value);
+                value,
+                lookup);
       }
       totalBytes += value.length - putVariable(results, name, value);
       if (totalBytes > JsonDocuments.MAX_DOCUMENT_BYTES) {
@@ -70,16 +72,17 @@ public final class VariableMappings {
     return results;
   }
 
-  private static byte[] assignPath(Mapping mapping, byte @Nullable [] root, byte[] value)
+  private static byte[] assignPath(
+      Mapping mapping, byte @Nullable [] root, byte[] value, VariableLookup lookup)
       throws EvaluationException {
     List<String> path = mapping.targetPath();
     try {
-      byte[] updated = assignProperty(root, path.subList(1, path.size()), value);
+      byte[] updated = assignProperty(root, path.subList(1, path.size()), value, lookup);
       // A mapping in a loop could otherwise nest a variable without bound.
-      JsonDocuments.validateObject(
-          JsonDocuments.joinObject(List.of(new JsonVariable(path.getFirst(), updated))));
+      lookup.chargeCost(CostMeter.getScanCost(updated.length));
+      JsonDocuments.checkVariableDepth(updated);
       return updated;
-    } catch (InvalidJsonException e) {
+    } catch (InvalidJsonException | LimitExceededException e) {
       throw mapping
           .source()
           .createFailure(
@@ -87,18 +90,25 @@ public final class VariableMappings {
     }
   }
 
-  private static byte[] assignProperty(byte @Nullable [] owner, List<String> path, byte[] value)
-      throws InvalidJsonException {
+  private static byte[] assignProperty(
+      byte @Nullable [] owner, List<String> path, byte[] value, VariableLookup lookup) {
     if (path.isEmpty()) {
       return value;
     }
     List<JsonVariable> properties = new ArrayList<>();
     if (owner != null && RawJson.getType(owner) == RawJson.Type.CONTEXT) {
-      properties.addAll(JsonDocuments.splitObject(owner));
+      lookup.chargeCost(CostMeter.getScanCost(owner.length));
+      for (JsonScanner scanner = new JsonScanner(owner, 0); scanner.advance(); ) {
+        lookup.chargeCost(2 * CostMeter.ENTRY_COST);
+      }
+      properties.addAll(JsonDocuments.splitValidObject(owner));
     }
     byte[] previous = VariableLookup.of(properties).getVariable(path.getFirst());
     putVariable(
-        properties, path.getFirst(), assignProperty(previous, path.subList(1, path.size()), value));
+        properties,
+        path.getFirst(),
+        assignProperty(previous, path.subList(1, path.size()), value, lookup));
+    lookup.chargeCost(CostMeter.getCopyCost(value.length));
     return JsonDocuments.joinObject(properties);
   }
 

@@ -37,11 +37,15 @@ public final class JsonDocuments {
   /** The longest accepted variable name. */
   public static final int MAX_VARIABLE_NAME_LENGTH = 1024;
 
+  /** The most variables of one document, and of one scope. */
+  public static final int MAX_VARIABLE_COUNT = 10_000;
+
   private static final int LINEAR_SEARCH_LIMIT = 16;
 
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -66,8 +70,8 @@ public final class JsonDocuments {
 
   /**
    * Checks a variable document without copying values. It accepts what {@link #splitObject}
-   * accepts, unless a variable's name has an unpaired surrogate. A value may have one, as an
-   * escape.
+   * accepts, unless there are too many variables or a name has an unpaired surrogate. A value may
+   * have one.
    */
   public static void validateObject(byte[] document) throws InvalidJsonException {
     if (!FlatObjectScanner.scanObject(document, null)) {
@@ -95,19 +99,28 @@ public final class JsonDocuments {
     return output.toByteArray();
   }
 
-  /** Returns the raw items of a JSON array. */
-  public static List<byte[]> splitArray(byte[] array) throws InvalidJsonException {
-    try (JsonParser parser = createParser(array)) {
-      if (parser.nextToken() != JsonToken.START_ARRAY) {
-        throw new InvalidJsonException("Expected a JSON array");
+  /** Returns the result of {@link #splitObject} for a document that is known to be valid. */
+  public static List<JsonVariable> splitValidObject(byte[] document) {
+    int start = 0;
+    while (start < document.length && document[start] != '{') {
+      start++;
+    }
+    List<JsonVariable> variables = new ArrayList<>();
+    if (start < document.length) {
+      for (JsonScanner properties = new JsonScanner(document, start); properties.advance(); ) {
+        variables.add(new JsonVariable(properties.decodeName(), properties.copyValue()));
       }
-      List<byte[]> items = new ArrayList<>();
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        items.add(sliceValue(parser, array));
+    }
+    return removeRepeatedNames(variables);
+  }
+
+  /** Checks that a document could hold {@code object}, which must be valid, as a variable. */
+  public static void checkVariableDepth(byte[] object) throws InvalidJsonException {
+    for (JsonScanner properties = new JsonScanner(object, 0); properties.advance(); ) {
+      if (properties.getValueDepth() + 2 > MAX_NESTING_DEPTH) {
+        throw new InvalidJsonException(
+            "The nesting depth exceeds the limit of " + MAX_NESTING_DEPTH);
       }
-      return items;
-    } catch (IOException e) {
-      throw describeFailure(e);
     }
   }
 
@@ -123,29 +136,6 @@ public final class JsonDocuments {
     }
     output.write(']');
     return output.toByteArray();
-  }
-
-  /** Returns the raw value of a property, or null if {@code value} is no object or lacks it. */
-  public static byte @Nullable [] findProperty(byte[] value, String name)
-      throws InvalidJsonException {
-    try (JsonParser parser = createParser(value)) {
-      byte[] found = null;
-      if (parser.nextToken() == JsonToken.START_OBJECT) {
-        for (String property = parser.nextFieldName();
-            property != null;
-            property = parser.nextFieldName()) {
-          parser.nextToken();
-          if (property.equals(name)) {
-            found = sliceValue(parser, value);
-          } else {
-            parser.skipChildren();
-          }
-        }
-      }
-      return found;
-    } catch (IOException e) {
-      throw describeFailure(e);
-    }
   }
 
   /** Returns {@code text} as a JSON string, with an escape for each unpaired surrogate. */
@@ -219,6 +209,7 @@ public final class JsonDocuments {
   private static void readProperties(
       JsonParser parser, byte[] document, @Nullable List<JsonVariable> variables)
       throws IOException, InvalidJsonException {
+    int count = 0;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (name.length() > MAX_VARIABLE_NAME_LENGTH) {
         throw new InvalidJsonException(
@@ -229,6 +220,10 @@ public final class JsonDocuments {
       }
       parser.nextToken();
       if (variables == null) {
+        if (++count > MAX_VARIABLE_COUNT) {
+          throw new InvalidJsonException(
+              "The number of variables exceeds the limit of " + MAX_VARIABLE_COUNT);
+        }
         if (!UnicodeText.isWellFormed(name)) {
           throw new InvalidJsonException("A variable name " + UnicodeText.ILL_FORMED);
         }

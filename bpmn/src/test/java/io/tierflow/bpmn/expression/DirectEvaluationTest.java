@@ -80,6 +80,7 @@ class DirectEvaluationTest {
           "(# and #)",
           "(# or #)",
           "not(#)",
+          "count(#)",
           "is defined(#)",
           "(if # then # else #)",
           "(#).p",
@@ -99,7 +100,9 @@ class DirectEvaluationTest {
         byte[] actual = node.evaluateJson(VariableLookup.of(variables));
         if (actual != null) {
           byte[] expected =
-              FeelEvaluation.evaluateExpression(syntax, VariableLookup.of(variables), 0).json();
+              FeelEvaluation.evaluateExpression(
+                      syntax, new CostMeter(VariableLookup.of(variables)), 0)
+                  .json();
           assertThat(normalizeJson(actual))
               .as(() -> source + " with " + new String(JsonDocuments.joinObject(variables), UTF_8))
               .isEqualTo(normalizeJson(expected));
@@ -135,10 +138,11 @@ class DirectEvaluationTest {
 
   /** Removes the differences in escapes and whitespace that only direct evaluation preserves. */
   private static String normalizeJson(byte[] json) throws IOException {
-    FeelJson converter = new FeelJson();
+    FeelJson converter = new FeelJson(new CostMeter(VariableLookup.EMPTY));
     return json == null
         ? "failure"
-        : new String(converter.writeValue(converter.readValue(json)), UTF_8);
+        : new String(
+            converter.writeValue(FeelJson.unifyContexts(converter.readValue(json))), UTF_8);
   }
 
   private static String generateExpression(Random random, int depth) {

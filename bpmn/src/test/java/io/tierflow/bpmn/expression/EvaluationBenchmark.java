@@ -40,7 +40,10 @@ final class EvaluationBenchmark {
         String interpreted =
             measureEvaluation(
                 lookups,
-                lookup -> FeelEvaluation.evaluateExpression(syntax, lookup, 0).json().length);
+                lookup ->
+                    FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), 0)
+                        .json()
+                        .length);
         if (round > 0) {
           System.out.printf("%-45s direct %s   feel-engine %s%n", source, direct, interpreted);
         }

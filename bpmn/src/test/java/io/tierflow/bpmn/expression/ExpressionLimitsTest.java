@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Without its limit, each of these inputs would run for hours or exhaust the heap or the stack. */
 class ExpressionLimitsTest {
   private static final String LONG_TEXT =
       "string join(for i in 1..5000 return \"aaaaaaaaaaaaaaaaaaaa\")";
+
+  private static final String WIDE_CONTEXT =
+      "context(for i in 1..2000 return {key: \"k\" + string(i), value: i})";
 
   static Stream<Arguments> createExpensiveExpressions() {
     return Stream.of(
@@ -32,6 +38,10 @@ class ExpressionLimitsTest {
             "limit"),
         Arguments.of("for i in 1..60 return [partial, partial]", "size limit"),
         Arguments.of("for i in 1..1000 return [partial[-1]]", "nested deeper"),
+        Arguments.of("{c: " + WIDE_CONTEXT + ", r: for i in 1..9000 return c.k5}.r", "cost"),
+        Arguments.of(
+            "{c: " + WIDE_CONTEXT + ", r: for i in 1..9000 return count([c][k5 = 0])}.r", "cost"),
+        Arguments.of("for i in 1..15000 return 1.0001 ** 999999", "cost"),
         Arguments.of("10 ** 999999999", "exponent"),
         Arguments.of("decimal(1, 999999999)", "scale"),
         Arguments.of("floor(number(\"1e999999999\"))", "exponent"),
@@ -82,6 +92,60 @@ class ExpressionLimitsTest {
     assertThatThrownBy(() -> Expression.parse("=" + source))
         .isInstanceOf(InvalidExpressionException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(items)",
+        "items[1].id",
+        "count(items[quantity > 0])",
+        "sum(items.quantity)",
+        "for item in items return {id: item.id, label: item.sku + \"!\"}",
+        "list contains(items, {id: 7, sku: \"s7\", quantity: 1})"
+      })
+  void acceptsAndChargesWorkOnTenThousandObjects(String source) throws Exception {
+    CountingLookup lookup = new CountingLookup(createItems(10_000));
+
+    byte[] result = Expression.parse("=" + source).evaluateJson(lookup, 0);
+
+    assertThat(result).asString(UTF_8).isNotIn("null", "false");
+    assertThat(lookup.cost).isBetween(10_000L, (long) Expression.MAX_COST);
+  }
+
+  @Test
+  void limitsTheDirectEvaluator() throws Exception {
+    Expression expression = Expression.parse("=" + "count(items) + ".repeat(20) + "0");
+    CountingLookup lookup = new CountingLookup(createItems(90_000));
+
+    assertThatThrownBy(() -> expression.evaluateJson(lookup, 0)).hasMessageContaining("cost");
+    assertThat(lookup.cost).isLessThanOrEqualTo(Expression.MAX_COST);
+  }
+
+  private static byte[] createItems(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> "{\"id\":%d,\"sku\":\"s%d\",\"quantity\":1}".formatted(index, index))
+        .collect(Collectors.joining(",", "[", "]"))
+        .getBytes(UTF_8);
+  }
+
+  private static final class CountingLookup implements VariableLookup {
+    private final byte[] items;
+    private long cost;
+
+    CountingLookup(byte[] items) {
+      this.items = items;
+    }
+
+    @Override
+    public byte[] getVariable(String name) {
+      return name.equals("items") ? items : null;
+    }
+
+    @Override
+    public void chargeCost(long addedCost) {
+      cost += addedCost;
+    }
   }
 
   @Test

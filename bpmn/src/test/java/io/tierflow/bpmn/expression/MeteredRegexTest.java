@@ -34,7 +34,10 @@ class MeteredRegexTest {
         continue;
       }
       validCount++;
-      assertThat(collectMatches(MeteredRegex.createMatcher(regex, "", input, new CostMeter())))
+      assertThat(
+              collectMatches(
+                  MeteredRegex.createMatcher(
+                      regex, "", input, new CostMeter(VariableLookup.EMPTY))))
           .as(regex)
           .isEqualTo(collectMatches(pattern.matcher(input)));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.bpmn.expression.Expression;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
@@ -74,7 +75,8 @@ class JsonDocumentsTest {
   void splitsAndJoinsArrays() throws Exception {
     byte[] joined =
         JsonDocuments.joinArray(
-            JsonDocuments.splitArray("[ 1 , \"a\",[2],{\"b\":3} , null,4.0]".getBytes(UTF_8)));
+            Expression.parse("=items")
+                .evaluateList(_ -> "[ 1 , \"a\",[2],{\"b\":3} , null,4.0]".getBytes(UTF_8), 0));
 
     assertThat(joined).asString(UTF_8).isEqualTo("[1,\"a\",[2],{\"b\":3},null,4.0]");
   }

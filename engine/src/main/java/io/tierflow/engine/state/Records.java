@@ -5,7 +5,6 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.json.UnicodeText;
@@ -44,16 +43,12 @@ public final class Records {
    * with unpaired surrogates, which its buffered messages may still have.
    */
   public static List<JsonVariable> splitVariables(ByteString document) {
-    try {
-      if (document.isEmpty()) {
-        return List.of();
-      }
-      List<JsonVariable> variables = JsonDocuments.splitObject(document.toByteArray());
-      variables.replaceAll(Records::repairName);
-      return variables;
-    } catch (InvalidJsonException e) {
-      throw new IllegalArgumentException("The variable document is not a JSON object", e);
+    if (document.isEmpty()) {
+      return List.of();
     }
+    List<JsonVariable> variables = JsonDocuments.splitValidObject(document.toByteArray());
+    variables.replaceAll(Records::repairName);
+    return variables;
   }
 
   private static JsonVariable repairName(JsonVariable variable) {
