@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.control.placement.FeatureLevelRules;
+
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -73,6 +75,7 @@ final class ControlLeader {
     this.channel = channel;
     proposed = stored.metadata();
     state = new ClusterState(committed);
+    FeatureLevelRules.raiseToMinimum(state, settings.localMember().getFeatureLevels());
     deployments = new DeploymentRegistry(stored.deployments());
     stored.callLogs().forEach(log -> callLogByNode.put(log.getNodeId(), log));
     publisher = new MetadataPublisher(channel, session.getTerm(), committed);

@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.protocol.FeatureLevels;
+
 import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.protocol.schema.Member;
 import java.util.Collections;
@@ -55,7 +57,7 @@ public record ControlSettings(
         Member.newBuilder()
             .setClusterAddress(clusterAddress)
             .setGrpcAddress(grpcAddress)
-            .setHttpAddress(httpAddress)
+            .setHttpAddress(httpAddress).setFeatureLevels(FeatureLevels.SUPPORTED)
             .build();
     return new ControlSettings(
         localMember,

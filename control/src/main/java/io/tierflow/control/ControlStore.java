@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.protocol.Mutations;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -101,7 +103,7 @@ final class ControlStore {
     table
         .getRows(delta.getRemoved())
         .forEach(
-            row -> batch.addMutationsBuilder().setKey(createKey(table.id(), table.getKey(row))));
+            row -> batch.addMutations(Mutations.createDelete(createKey(table.id(), table.getKey(row)))));
     table
         .getRows(delta.getChanged())
         .forEach(row -> putRow(batch, table.id(), table.getKey(row), row));

@@ -1,5 +1,9 @@
 package io.tierflow.control;
 
+import io.tierflow.protocol.schema.VersionRange;
+
+import io.tierflow.protocol.FeatureLevels;
+
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 
 import io.tierflow.control.state.Groups;
@@ -22,6 +26,7 @@ final class MetadataCopy {
   private static final long FETCH_TIMEOUT_MILLIS = 1_000;
 
   private final ControlChannel channel;
+  private final VersionRange featureLevels;
   private final MetadataFiles files;
   private final BlockingExecutor diskExecutor;
   private final Consumer<Metadata> listener;
@@ -40,7 +45,8 @@ final class MetadataCopy {
   private boolean fetching;
   private long fetchDeadlineMillis;
 
-  MetadataCopy(ControlChannel channel, FileStore fileStore, Consumer<Metadata> listener) {
+  MetadataCopy(ControlChannel channel, FileStore fileStore, VersionRange featureLevels, Consumer<Metadata> listener) {
+    this.featureLevels = featureLevels;
     this.channel = channel;
     this.listener = listener;
     files = new MetadataFiles(fileStore);
@@ -142,6 +148,7 @@ final class MetadataCopy {
   }
 
   private void setNewest(Metadata snapshot) {
+    FeatureLevels.checkReadable("the cluster", snapshot.getFeatureLevel(), featureLevels);
     newest = snapshot;
     initialized = true;
     channel.setMetadata(snapshot);

@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.protocol.UnknownFormatException;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -114,9 +116,7 @@ final class MetadataFiles {
     }
     int version = buffer.getInt(Integer.BYTES);
     if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "The metadata file '%s' has format version %d, but this program reads version %d"
-              .formatted(name, version, FORMAT_VERSION));
+      throw new UnknownFormatException("the metadata file '%s' of version %d".formatted(name, version));
     }
     return ControlStore.parseRecord(parser, ByteString.copyFrom(buffer.position(HEADER_BYTES)));
   }

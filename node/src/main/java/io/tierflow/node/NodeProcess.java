@@ -1,5 +1,7 @@
 package io.tierflow.node;
 
+import io.tierflow.protocol.UnknownFormatException;
+
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.ClientServer;
@@ -116,7 +118,7 @@ public final class NodeProcess {
           settings.httpPort(),
           settings.clusterPort());
       return node;
-    } catch (IOException | UncheckedIOException | DataDirectoryException failure) {
+    } catch (IOException | UncheckedIOException | DataDirectoryException | UnknownFormatException failure) {
       threads.stop();
       if (directory != null) {
         directory.close();

@@ -1,5 +1,7 @@
 package io.tierflow.storage;
 
+import io.tierflow.protocol.UnknownFormatException;
+
 import io.tierflow.runtime.FileStore;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
@@ -8,10 +10,15 @@ import java.util.zip.CRC32C;
 /**
  * The owner and the id of a disk. It is written last when a disk is initialised, so a disk that has
  * an identity must also have a log and a state store.
+ *
+ * <p>The file's first 20 bytes have the same layout in every version, so that any build can
+ * distinguish a newer directory from a damaged one.
  */
 public record DiskIdentity(int nodeId, long diskId) {
   private static final String FILE_NAME = "identity";
-  private static final int FORMAT_VERSION = 1;
+  private static final String TEMPORARY_FILE_NAME = "identity.tmp";
+  private static final int OLDEST_FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int CONTENT_BYTES = 16;
 
   public static DiskIdentity generate(int nodeId, RandomGenerator random) {
@@ -20,9 +27,26 @@ public record DiskIdentity(int nodeId, long diskId) {
 
   /**
    * @throws DamagedDiskException if the identity is missing or corrupt
-   * @throws DataDirectoryException if it has another format version
+   * @throws UnknownFormatException if it has an unknown format version
    */
   public static DiskIdentity read(FileStore files) {
+    ByteBuffer buffer = readContents(files).position(Integer.BYTES);
+    return new DiskIdentity(buffer.getInt(), buffer.getLong());
+  }
+
+  /**
+   * Raises the directory to the current version, which older builds refuse. Call it before writing
+   * anything else. All older files stay readable, so only the identity is replaced, atomically.
+   */
+  public void migrateDirectory(FileStore files) {
+    if (readContents(files).getInt(0) < FORMAT_VERSION) {
+      writeFile(files, TEMPORARY_FILE_NAME);
+      files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
+      files.syncDirectory();
+    }
+  }
+
+  private static ByteBuffer readContents(FileStore files) {
     if (!files.listFiles().contains(FILE_NAME)) {
       throw new DamagedDiskException("The identity file is missing");
     }
@@ -36,26 +60,26 @@ public record DiskIdentity(int nodeId, long diskId) {
     if (buffer.hasRemaining() || buffer.getInt(CONTENT_BYTES) != computeChecksum(buffer)) {
       throw new DamagedDiskException("The identity file is corrupt");
     }
-    int version = buffer.flip().getInt();
-    if (version != FORMAT_VERSION) {
-      throw new DataDirectoryException(
-          "The data directory has format version "
-              + version
-              + ", but this release reads only version "
-              + FORMAT_VERSION);
+    int version = buffer.getInt(0);
+    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+      throw new UnknownFormatException("a data directory of version " + version);
     }
-    return new DiskIdentity(buffer.getInt(), buffer.getLong());
+    return buffer;
   }
 
   /** Returns when the identity is durable. */
   public void write(FileStore files) {
+    writeFile(files, FILE_NAME);
+    files.syncDirectory();
+  }
+
+  private void writeFile(FileStore files, String name) {
     ByteBuffer buffer = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
     buffer.putInt(FORMAT_VERSION).putInt(nodeId).putLong(diskId).putInt(computeChecksum(buffer));
-    try (FileStore.File file = files.openFile(FILE_NAME)) {
+    try (FileStore.File file = files.openFile(name)) {
       file.write(0, buffer.flip());
       file.sync();
     }
-    files.syncDirectory();
   }
 
   private static int computeChecksum(ByteBuffer buffer) {

@@ -69,6 +69,7 @@ record DiskOpener(
     if (!Files.isDirectory(directory.resolve(METADATA))) {
       throw new DamagedDiskException("The metadata directory is missing");
     }
+    identity.migrateDirectory(new DiskFileStore(directory));
     return openParts(
         directory, identity, RocksStateStorage.open(directory.resolve(STATE), settings.state()));
   }

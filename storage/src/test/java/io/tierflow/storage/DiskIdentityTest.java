@@ -1,5 +1,19 @@
 package io.tierflow.storage;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tierflow.protocol.UnknownFormatException;
+
+import io.tierflow.runtime.FileStore;
+
+import java.util.zip.CRC32C;
+
+import java.util.TreeSet;
+
+import java.util.Set;
+
+import java.nio.ByteBuffer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +23,33 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class DiskIdentityTest {
+  @Test
+  void migrationLeavesVersion1Or2AfterAPowerLossAtAnyPoint() {
+    Set<Integer> versions = new TreeSet<>();
+    for (int trial = 0; trial < 200; trial++) {
+      SimulatedFileStore files = createFiles(trial, 1);
+      DiskIdentity identity = DiskIdentity.read(files);
+      files.crashAfterOperations(trial % 10);
+      Throwable crash = catchThrowable(() -> identity.migrateDirectory(files));
+      files.cancelCrash();
+      files.losePower();
+
+      assertThat(DiskIdentity.read(files)).isEqualTo(new DiskIdentity(4, 77));
+      assertThat(readVersion(files)).isBetween(crash == null ? 2 : 1, 2);
+      versions.add(readVersion(files));
+      identity.migrateDirectory(files);
+      assertThat(readVersion(files)).isEqualTo(2);
+    }
+    assertThat(versions).containsExactly(1, 2);
+  }
+
+  @Test
+  void refusesANewerVersionWithoutReportingDamage() {
+    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, 3)))
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("version 3");
+  }
+
   @Test
   void identityThatWasReadAfterAKillSurvivesAPowerLoss() {
     SimulatedFileStore files = new SimulatedFileStore(new SplittableRandom(1));
@@ -22,5 +63,26 @@ class DiskIdentityTest {
     files.dropUnsyncedWrites();
 
     assertThat(DiskIdentity.read(files)).isEqualTo(identity);
+  }
+
+  private static SimulatedFileStore createFiles(long seed, int version) {
+    ByteBuffer buffer = ByteBuffer.allocate(20).putInt(version).putInt(4).putLong(77);
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.array(), 0, 16);
+    SimulatedFileStore files = new SimulatedFileStore(new SplittableRandom(seed));
+    try (FileStore.File file = files.openFile("identity")) {
+      file.write(0, buffer.putInt((int) checksum.getValue()).flip());
+      file.sync();
+    }
+    files.syncDirectory();
+    return files;
+  }
+
+  private static int readVersion(FileStore files) {
+    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES);
+    try (FileStore.File file = files.openFile("identity")) {
+      file.read(0, buffer);
+    }
+    return buffer.getInt(0);
   }
 }

@@ -19,8 +19,12 @@ record Handshake(
 
   private static final int MAGIC = 0x54464C57; // "TFLW"
   private static final int SENTINEL_MAGIC = 0x54464C53; // "TFLS"
-  private static final int WIRE_VERSION = 1;
-  private static final int FIXED_BYTES = 24;
+
+  /** Two nodes connect if their ranges overlap. The layout up to the range never changes. */
+  private static final int MIN_WIRE_VERSION = 2;
+
+  private static final int MAX_WIRE_VERSION = 2;
+  private static final int FIXED_BYTES = 28;
 
   Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress address) {
     this(nodeId, expectedNodeId, clusterId, address, false);
@@ -34,7 +38,7 @@ record Handshake(
     byte[] addressBytes = address.toString().getBytes(US_ASCII);
     FrameType.HANDSHAKE.writeHeader(target, FIXED_BYTES + addressBytes.length);
     target.writeInt(isSentinel ? SENTINEL_MAGIC : MAGIC);
-    target.writeInt(WIRE_VERSION).writeInt(nodeId).writeInt(expectedNodeId);
+    target.writeInt(MIN_WIRE_VERSION).writeInt(MAX_WIRE_VERSION).writeInt(nodeId).writeInt(expectedNodeId);
     target.writeLong(clusterId).writeBytes(addressBytes);
   }
 
@@ -43,10 +47,13 @@ record Handshake(
     if (magic != MAGIC && magic != SENTINEL_MAGIC) {
       throw new CorruptedFrameException("the peer is not a Tierflow node");
     }
-    int version = payload.readInt();
-    if (version != WIRE_VERSION) {
+    int minVersion = payload.readInt();
+    // Version 1 sent no range.
+    int maxVersion = minVersion == 1 ? 1 : payload.readInt();
+    if (minVersion > MAX_WIRE_VERSION || maxVersion < MIN_WIRE_VERSION) {
       throw new CorruptedFrameException(
-          "the peer uses wire version " + version + ", and this node version " + WIRE_VERSION);
+          "the peer supports wire versions %d to %d, and this node versions %d to %d"
+              .formatted(minVersion, maxVersion, MIN_WIRE_VERSION, MAX_WIRE_VERSION));
     }
     return new Handshake(
         payload.readInt(),

@@ -89,10 +89,13 @@ class FramingTest {
   }
 
   @Test
-  void rejectsOtherWireVersion() {
+  void acceptsOnlyAnOverlappingRangeOfWireVersions() {
     HANDSHAKE.writeFrame(stream);
-    stream.setInt(8, 2);
-    assertThatThrownBy(() -> decodeStream(stream)).hasMessageContaining("wire version 2");
+    assertThat(decodeStream(stream.copy().setInt(12, 5))).containsExactly(HANDSHAKE);
+    assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 3).setInt(12, 5)))
+        .hasMessageContaining("wire versions 3 to 5");
+    assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 1)))
+        .hasMessageContaining("wire versions 1 to 1");
   }
 
   /** Any other throwable than a DecoderException, such as an OutOfMemoryError, fails the test. */

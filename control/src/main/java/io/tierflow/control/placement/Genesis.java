@@ -26,6 +26,7 @@ public final class Genesis {
         .editHeader()
         .setClusterId(computeClusterId(state))
         .setReplicationFactor(replicationFactor);
+    FeatureLevelRules.setInitialLevel(state);
     ReplicaLayout layout = new ReplicaLayout(state, new ClusterStatistics());
     layout.createGroup(ReplicaPlanner.getControlVoterCount(members.size()), List.of());
     for (int index = 0; index < partitionCount; index++) {

@@ -1,5 +1,7 @@
 package io.tierflow.storage.log;
 
+import io.tierflow.protocol.UnknownFormatException;
+
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
@@ -74,11 +76,7 @@ final class LogFormat {
     }
     int version = buffer.position(CHECKSUM_BYTES).getInt();
     if (version != FORMAT_VERSION) {
-      throw new DataDirectoryException(
-          "The write-ahead log has format version "
-              + version
-              + ", but this release reads only version "
-              + FORMAT_VERSION);
+      throw new UnknownFormatException("a write-ahead log of version " + version);
     }
     SegmentHeader header =
         new SegmentHeader(buffer.getLong(), buffer.getLong(), buffer.getInt(), buffer.getInt());
@@ -160,7 +158,7 @@ final class LogFormat {
         return type;
       }
     }
-    throw new DamagedDiskException("A log record has the unknown type " + code);
+    throw new UnknownFormatException("a log record of type " + code);
   }
 
   /** Returns the CRC32C from {@code start} to the limit. */

@@ -1,5 +1,7 @@
 package io.tierflow.storage.state;
 
+import java.util.regex.Pattern;
+
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.DiskFileStore;
@@ -14,6 +16,10 @@ import org.rocksdb.Status;
 record RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
   /** Opening reads few blocks, so it would not find a corrupt one again without this file. */
   static final String CORRUPTION_MARKER = "CORRUPTED";
+
+  /** A missing temporary or diagnostic file loses no data. */
+  private static final Pattern MISSING_DATA_FILE =
+      Pattern.compile("/(\\d+\\.sst|MANIFEST-\\d+|CURRENT): No such file");
 
   /** Returns false after a failed compaction, since waiting would not end. */
   boolean isCompactionBehind() {
@@ -34,7 +40,7 @@ record RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
     Status status = failure.getStatus();
     // The Java binding has no subcode for a missing file.
     if (status == null
-        || !(status.getCode() == Status.Code.Corruption || message.contains("No such file"))) {
+        || !(status.getCode() == Status.Code.Corruption || MISSING_DATA_FILE.matcher(message).find())) {
       return new UncheckedIOException(message, new IOException(failure));
     }
     DamagedDiskException damage = new DamagedDiskException(message, failure);

@@ -1,5 +1,7 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.protocol.Mutations;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.schema.Mutation;
@@ -48,6 +50,7 @@ final class WriteBuffer {
   }
 
   void applyMutation(Mutation mutation) {
+    Mutations.checkKnownFields(mutation);
     if (mutation.hasRangeEnd()) {
       deleteRange(mutation.getKey().toByteArray(), mutation.getRangeEnd().toByteArray());
     } else if (mutation.hasValue()) {

@@ -1,5 +1,7 @@
 package io.tierflow.storage.log;
 
+import io.tierflow.protocol.UnknownFormatException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -142,7 +144,7 @@ class LogDamageTest {
             fixture.readAllEntries(fixture.openGroup(1));
           });
       if (failure != null) {
-        assertThat(failure).as("trial %d", trial).isInstanceOf(DamagedDiskException.class);
+        assertThat(failure).as("trial %d", trial).isInstanceOfAny(DamagedDiskException.class, UnknownFormatException.class);
         reportedCount++;
       }
     }
