@@ -30,10 +30,9 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DataDirectoryFixtureTest {
   private static final Path HOME = Path.of(System.getProperty("tierflow.home"));
-  private static final Path ARCHIVE = HOME.resolve("cli/src/test/fixtures/data-directory.zip");
-  private static final Path MANIFEST = ARCHIVE.resolveSibling("data-directory.properties");
+  private static final FixtureArchive ARCHIVE = new FixtureArchive("data-directory.zip");
+  private static final Path MANIFEST = ARCHIVE.file().resolveSibling("data-directory.properties");
   private static final Instant WRITE_TIME = Instant.parse("2025-01-01T00:00:00Z");
-  private static final long MAX_ARCHIVE_BYTES = 300_000;
 
   @TempDir Path directory;
 
@@ -52,7 +51,7 @@ class DataDirectoryFixtureTest {
       inTables.writeState(node);
       node.stopGracefully();
     }
-    assertThat(listFiles(disk)).anyMatch(file -> file.toString().endsWith(".sst"));
+    assertThat(FixtureArchive.listFiles(disk)).anyMatch(file -> file.toString().endsWith(".sst"));
     // Closing kills the node, so these writes are in the log only.
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300))) {
       node.waitUntilServing();
@@ -60,24 +59,17 @@ class DataDirectoryFixtureTest {
     }
 
     writeManifest(disk);
-    Files.deleteIfExists(ARCHIVE);
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE, Map.of("create", true))) {
-      copyFiles(disk, archive.getPath("/disk"));
-    }
-    assertThat(Files.size(ARCHIVE)).isLessThan(MAX_ARCHIVE_BYTES);
+    ARCHIVE.writeArchive(dataDirectory);
   }
 
   @Test
   @Order(2)
   void runsTheArchivedInstancesToTheirEnd() throws Exception {
-    assumeTrue(Files.exists(ARCHIVE), ARCHIVE + " does not exist");
     try (Reader reader = Files.newBufferedReader(MANIFEST)) {
       manifest.load(reader);
     }
     Path dataDirectory = directory.resolve("data");
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
-      copyFiles(archive.getPath("/disk"), dataDirectory.resolve("disk"));
-    }
+    ARCHIVE.extractArchive(dataDirectory);
 
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(600))) {
       node.waitUntilServing();
@@ -103,33 +95,16 @@ class DataDirectoryFixtureTest {
     }
     manifest.setProperty("version.identity", readVersion(disk.resolve("identity"), 0));
     for (String part : List.of("log", "metadata")) {
-      Path firstFile = listFiles(disk.resolve(part)).getFirst();
+      Path firstFile = FixtureArchive.listFiles(disk.resolve(part)).getFirst();
       manifest.setProperty("version." + part, readVersion(firstFile, Integer.BYTES));
     }
     Files.createDirectories(MANIFEST.getParent());
     try (Writer writer = Files.newBufferedWriter(MANIFEST)) {
-      manifest.store(writer, "Describes " + ARCHIVE.getFileName() + "; see docs/storage-format.md");
+      manifest.store(writer, "Describes " + ARCHIVE.file().getFileName() + "; see docs/storage-format.md");
     }
   }
 
   private static String readVersion(Path file, int offset) throws IOException {
     return Integer.toString(ByteBuffer.wrap(Files.readAllBytes(file)).getInt(offset));
-  }
-
-  private static List<Path> listFiles(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
-    }
-  }
-
-  /** Omits RocksDB's diagnostic logs, which describe the machine. */
-  private static void copyFiles(Path sourceRoot, Path targetRoot) throws IOException {
-    for (Path source : listFiles(sourceRoot)) {
-      if (!source.getFileName().toString().startsWith("LOG")) {
-        Path target = targetRoot.resolve(sourceRoot.relativize(source).toString());
-        Files.createDirectories(target.getParent());
-        Files.copy(source, target);
-      }
-    }
   }
 }

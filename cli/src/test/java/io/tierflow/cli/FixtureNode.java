@@ -24,6 +24,10 @@ final class FixtureNode implements AutoCloseable {
   private final URI restAddress;
 
   FixtureNode(Path dataDirectory, Instant startTime) throws IOException {
+    this(dataDirectory, startTime, System.getProperty("java.class.path"));
+  }
+
+  FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
     int grpcPort = TestCluster.findFreeBasePort();
     restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
     child =
@@ -36,7 +40,7 @@ final class FixtureNode implements AutoCloseable {
                 "-XX:ActiveProcessorCount=2",
                 ClockOffsetAgent.createJvmOption(dataDirectory.getParent(), startTime),
                 "-cp",
-                System.getProperty("java.class.path"),
+classPath,
                 Main.class.getName(),
                 "node",
                 "start",
