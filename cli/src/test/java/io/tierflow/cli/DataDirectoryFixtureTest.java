@@ -1,21 +1,17 @@
 package io.tierflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -100,7 +96,8 @@ class DataDirectoryFixtureTest {
     }
     Files.createDirectories(MANIFEST.getParent());
     try (Writer writer = Files.newBufferedWriter(MANIFEST)) {
-      manifest.store(writer, "Describes " + ARCHIVE.file().getFileName() + "; see docs/storage-format.md");
+      manifest.store(
+          writer, "Describes " + ARCHIVE.file().getFileName() + "; see docs/storage-format.md");
     }
   }
 

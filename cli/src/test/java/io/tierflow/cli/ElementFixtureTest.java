@@ -38,7 +38,8 @@ class ElementFixtureTest {
       writeState(node, "tables");
       node.stopGracefully();
     }
-    try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300), classPath)) {
+    try (FixtureNode node =
+        new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300), classPath)) {
       writeState(node, "log");
     }
     ARCHIVE.writeArchive(dataDirectory);
@@ -69,7 +70,8 @@ class ElementFixtureTest {
     }
   }
 
-  private static FixtureCase createCase(FixtureNode node, String location, ElementFixtures fixture) {
+  private static FixtureCase createCase(
+      FixtureNode node, String location, ElementFixtures fixture) {
     return new FixtureCase(node, location + "-" + fixture.name().toLowerCase(Locale.ROOT));
   }
 

@@ -158,7 +158,8 @@ enum ElementFixtures {
               .message(test.setMessage("release", "remoteKey"))
               .intermediateThrowEvent("late")
               .escalation("late")
-              .scriptTask("sum", task -> task.zeebeExpression("fee + weight").zeebeResultVariable("sum"))
+              .scriptTask(
+                  "sum", task -> task.zeebeExpression("fee + weight").zeebeResultVariable("sum"))
               .done());
       var model =
           test.createProcess()
@@ -315,16 +316,27 @@ enum ElementFixtures {
       fork.sendTask("send", task -> task.zeebeJobType(type)).connectTo("join");
       fork.businessRuleTask("rule", task -> task.zeebeJobType(type)).connectTo("join");
       fork.scriptTask("script", task -> task.zeebeJobType(type)).connectTo("join");
-      fork.intermediateThrowEvent("throw", event -> event.zeebeJobType(type).messageEventDefinition())
+      fork.intermediateThrowEvent(
+              "throw", event -> event.zeebeJobType(type).messageEventDefinition())
           .connectTo("join");
       fork.endEvent("end", event -> event.zeebeJobType(type).messageEventDefinition());
       fork.userTask("user").zeebeAssigneeExpression("owner").connectTo("join");
       fork.intermediateCatchEvent("timer").timerWithDuration("PT8M").connectTo("join");
       fork.serviceTask("terminated", test.setJobType("terminated"));
       var split = fork.inclusiveGateway("split");
-      split.conditionExpression("size > 0").task("task").inclusiveGateway("merge").connectTo("join");
-      split.conditionExpression("size > 1").serviceTask("taken", task -> task.zeebeJobType(type)).connectTo("merge");
-      split.conditionExpression("size > 2").serviceTask("skipped", task -> task.zeebeJobType(type)).connectTo("merge");
+      split
+          .conditionExpression("size > 0")
+          .task("task")
+          .inclusiveGateway("merge")
+          .connectTo("join");
+      split
+          .conditionExpression("size > 1")
+          .serviceTask("taken", task -> task.zeebeJobType(type))
+          .connectTo("merge");
+      split
+          .conditionExpression("size > 2")
+          .serviceTask("skipped", task -> task.zeebeJobType(type))
+          .connectTo("merge");
       test.deployModel(
           process
               .linkCatchEvent()

@@ -40,7 +40,7 @@ final class FixtureNode implements AutoCloseable {
                 "-XX:ActiveProcessorCount=2",
                 ClockOffsetAgent.createJvmOption(dataDirectory.getParent(), startTime),
                 "-cp",
-classPath,
+                classPath,
                 Main.class.getName(),
                 "node",
                 "start",

@@ -1,10 +1,9 @@
 package io.tierflow.control;
 
-import io.tierflow.control.placement.FeatureLevelRules;
-
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.control.placement.FeatureLevelRules;
 import io.tierflow.control.placement.HotPartitionBalancer;
 import io.tierflow.control.placement.ReplicaPlanner;
 import io.tierflow.control.placement.ResizeCoordinator;

@@ -57,7 +57,9 @@ public final class ControlPlane {
             .setMembersChecksum(AddressCheck.computeChecksum(settings.initialMembers()))
             .build();
     channel = new ControlChannel(context, settings);
-    copy = new MetadataCopy(channel, metadataFiles, localMember.getFeatureLevels(), this::onMetadataPublished);
+    copy =
+        new MetadataCopy(
+            channel, metadataFiles, localMember.getFeatureLevels(), this::onMetadataPublished);
     bootstrap = new ClusterBootstrap(channel, copy, settings, localMember);
     addressCheck = new AddressCheck(channel, bootstrap, settings, localMember);
     heartbeats = new HeartbeatSender(channel, copy, localMember);

@@ -1,8 +1,7 @@
 package io.tierflow.control;
 
-import io.tierflow.protocol.FeatureLevels;
-
 import io.tierflow.control.placement.ResizeCoordinator;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.Member;
 import java.util.Collections;
 import java.util.Map;
@@ -57,7 +56,8 @@ public record ControlSettings(
         Member.newBuilder()
             .setClusterAddress(clusterAddress)
             .setGrpcAddress(grpcAddress)
-            .setHttpAddress(httpAddress).setFeatureLevels(FeatureLevels.SUPPORTED)
+            .setHttpAddress(httpAddress)
+            .setFeatureLevels(FeatureLevels.SUPPORTED)
             .build();
     return new ControlSettings(
         localMember,

@@ -1,13 +1,12 @@
 package io.tierflow.control;
 
-import io.tierflow.protocol.Mutations;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.ControlCallLog;
 import io.tierflow.protocol.schema.Deployment;
@@ -102,8 +101,8 @@ final class ControlStore {
       MutationBatch.Builder batch, MetadataTable<T> table, MetadataDelta delta) {
     table
         .getRows(delta.getRemoved())
-        .forEach(
-            row -> batch.addMutations(Mutations.createDelete(createKey(table.id(), table.getKey(row)))));
+        .forEach(row ->
+            batch.addMutations(Mutations.createDelete(createKey(table.id(), table.getKey(row)))));
     table
         .getRows(delta.getChanged())
         .forEach(row -> putRow(batch, table.id(), table.getKey(row), row));

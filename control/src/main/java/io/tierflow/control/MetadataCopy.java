@@ -1,17 +1,15 @@
 package io.tierflow.control;
 
-import io.tierflow.protocol.schema.VersionRange;
-
-import io.tierflow.protocol.FeatureLevels;
-
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MetadataDelta;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.FileStore;
 import java.util.ArrayList;
@@ -45,7 +43,11 @@ final class MetadataCopy {
   private boolean fetching;
   private long fetchDeadlineMillis;
 
-  MetadataCopy(ControlChannel channel, FileStore fileStore, VersionRange featureLevels, Consumer<Metadata> listener) {
+  MetadataCopy(
+      ControlChannel channel,
+      FileStore fileStore,
+      VersionRange featureLevels,
+      Consumer<Metadata> listener) {
     this.featureLevels = featureLevels;
     this.channel = channel;
     this.listener = listener;

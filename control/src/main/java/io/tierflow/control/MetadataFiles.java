@@ -1,12 +1,11 @@
 package io.tierflow.control;
 
-import io.tierflow.protocol.UnknownFormatException;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tierflow.control.placement.Genesis;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.FileStore;
@@ -116,7 +115,8 @@ final class MetadataFiles {
     }
     int version = buffer.getInt(Integer.BYTES);
     if (version != FORMAT_VERSION) {
-      throw new UnknownFormatException("the metadata file '%s' of version %d".formatted(name, version));
+      throw new UnknownFormatException(
+          "the metadata file '%s' of version %d".formatted(name, version));
     }
     return ControlStore.parseRecord(parser, ByteString.copyFrom(buffer.position(HEADER_BYTES)));
   }

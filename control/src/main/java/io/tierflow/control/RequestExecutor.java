@@ -1,7 +1,6 @@
 package io.tierflow.control;
 
 import io.tierflow.control.placement.FeatureLevelRules;
-
 import io.tierflow.control.placement.Membership;
 import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.placement.ResizeCoordinator;
@@ -69,7 +68,8 @@ final class RequestExecutor {
         case REMOVE_NODE_ID ->
             Membership.evacuateNode(
                 state, statistics, request.getRemoveNodeId(), Member.Intent.REMOVE);
-        case RAISE_FEATURE_LEVEL -> FeatureLevelRules.raiseLevel(state, request.getRaiseFeatureLevel());
+        case RAISE_FEATURE_LEVEL ->
+            FeatureLevelRules.raiseLevel(state, request.getRaiseFeatureLevel());
         case GET_STATUS -> response.setControlStatus(status.createStatus());
         case OPERATION_NOT_SET ->
             throw new RefusalException("the request names no known operation");

@@ -57,10 +57,11 @@ class FeatureLevelTest {
     cluster.nodes.forEach(node -> setLevels(node, 2, 3));
     TestNode node = cluster.startNodes().nodes.getLast();
 
-    assertThatThrownBy(() -> {
-          restartNode(node, 2);
-          cluster.runSeconds(5);
-        })
+    assertThatThrownBy(
+            () -> {
+              restartNode(node, 2);
+              cluster.runSeconds(5);
+            })
         .hasStackTraceContaining("the cluster at feature level 3; its highest level is 2");
   }
 
@@ -89,7 +90,8 @@ class FeatureLevelTest {
             settings.initialReplicationFactor(),
             settings.replacementDelayMillis(),
             settings.moveBytesPerSecond(),
-            settings.hotPartitionDelayMillis());
+            settings.hotPartitionDelayMillis(),
+            settings.discoveryMillis());
   }
 
   private static ControlRequest createRaise(int level) {

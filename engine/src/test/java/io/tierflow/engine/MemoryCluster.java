@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
@@ -239,6 +240,11 @@ final class MemoryCluster {
       IntStream.of(0, 1)
           .filter(half -> owners[half] == index)
           .forEach(half -> engine.onSlotsAcquired(getSlots(half)));
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return FeatureLevels.SUPPORTED.getMax();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tierflow.node;
 
-import io.tierflow.protocol.UnknownFormatException;
-
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.ClientServer;
@@ -14,6 +12,7 @@ import io.tierflow.node.monitoring.EventMetrics;
 import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
+import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
@@ -118,7 +117,10 @@ public final class NodeProcess {
           settings.httpPort(),
           settings.clusterPort());
       return node;
-    } catch (IOException | UncheckedIOException | DataDirectoryException | UnknownFormatException failure) {
+    } catch (IOException
+        | UncheckedIOException
+        | DataDirectoryException
+        | UnknownFormatException failure) {
       threads.stop();
       if (directory != null) {
         directory.close();

@@ -96,6 +96,8 @@ final class ActivePartition {
   }
 
   void onMetadataChanged() {
+    state.counters.featureLevel =
+        Math.max(state.counters.featureLevel, state.environment.metadata.getFeatureLevel());
     List<SlotMove> moves = state.environment.metadata.getMovesList();
     int partitionId = state.getPartitionId();
     outgoingMoves =

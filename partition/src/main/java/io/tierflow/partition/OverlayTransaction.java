@@ -5,6 +5,7 @@ import io.tierflow.engine.StateMiss;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.TimeOffset;
@@ -121,7 +122,7 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public void delete(ByteString key) {
-    addMutation(Mutation.newBuilder().setKey(key).build());
+    addMutation(Mutations.createDelete(key));
   }
 
   @Override

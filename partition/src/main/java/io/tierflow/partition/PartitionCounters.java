@@ -1,6 +1,7 @@
 package io.tierflow.partition;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
@@ -20,6 +21,9 @@ final class PartitionCounters {
 
   long deploymentSequence;
 
+  /** Every entry carries the header, so no record commits before the level that permitted it. */
+  int featureLevel = FeatureLevels.SUPPORTED.getMin();
+
   void loadTime(PartitionHeader stored) {
     timeMillis = stored.getTimeMillis();
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
@@ -27,6 +31,8 @@ final class PartitionCounters {
 
   /** Merges what may only grow, except the deployments, from a stored or foreign header. */
   void mergeHeader(PartitionHeader header) {
+    FeatureLevels.checkReadable("a partition", header.getFeatureLevel(), FeatureLevels.SUPPORTED);
+    featureLevel = Math.max(featureLevel, header.getFeatureLevel());
     nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
   }
 
@@ -36,6 +42,7 @@ final class PartitionCounters {
         .setTimeMillis(timeMillis)
         .addAllTimeOffsets(timeOffsets.ranges())
         .setDeploymentSequence(deploymentSequence)
+        .setFeatureLevel(featureLevel)
         .build();
   }
 }

@@ -34,6 +34,11 @@ final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return state.counters.featureLevel;
+  }
+
+  @Override
   public long getTerm() {
     return state.leader.getTerm();
   }

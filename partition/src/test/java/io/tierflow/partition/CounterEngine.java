@@ -15,7 +15,8 @@ import io.tierflow.protocol.schema.SlotRange;
 
 /**
  * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
- * The name "read" only reads, "throw" throws after its write, and a message id is one further read.
+ * The name "read" only reads, "level" answers with the feature level, "throw" throws after its
+ * write, and a message id is one further read.
  */
 record CounterEngine(EngineHost host) implements Engine {
   @Override
@@ -34,7 +35,11 @@ record CounterEngine(EngineHost host) implements Engine {
     if (message.getName().equals("throw")) {
       throw new IllegalStateException("planted failure");
     }
-    Response response = Response.newBuilder().setCallId(request.getCallId()).setKey(count).build();
+    Response response =
+        Response.newBuilder()
+            .setCallId(request.getCallId())
+            .setKey(message.getName().equals("level") ? host.getFeatureLevel() : count)
+            .build();
     transaction.runAfterSuccess(() -> host.sendResponse(gateway, response));
   }
 

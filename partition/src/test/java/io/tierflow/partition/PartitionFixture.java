@@ -89,6 +89,10 @@ final class PartitionFixture implements Network, ReportSink {
     return responses.get(callId);
   }
 
+  void publishFeatureLevel(int level) {
+    host.onMetadata(metadata.setFeatureLevel(level).build());
+  }
+
   void publishMove(SlotMove move, SlotMove.Phase phase) {
     host.onMetadata(metadata.clearMoves().addMoves(move.toBuilder().setPhase(phase)).build());
   }

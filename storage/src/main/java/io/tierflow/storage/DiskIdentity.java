@@ -1,7 +1,6 @@
 package io.tierflow.storage;
 
 import io.tierflow.protocol.UnknownFormatException;
-
 import io.tierflow.runtime.FileStore;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;

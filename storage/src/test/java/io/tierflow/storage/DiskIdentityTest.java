@@ -1,25 +1,18 @@
 package io.tierflow.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tierflow.protocol.UnknownFormatException;
-
 import io.tierflow.runtime.FileStore;
-
-import java.util.zip.CRC32C;
-
-import java.util.TreeSet;
-
-import java.util.Set;
-
-import java.nio.ByteBuffer;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.tierflow.runtime.testing.SimulatedCrash;
 import io.tierflow.runtime.testing.SimulatedFileStore;
+import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class DiskIdentityTest {

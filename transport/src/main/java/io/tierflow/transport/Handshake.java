@@ -38,7 +38,11 @@ record Handshake(
     byte[] addressBytes = address.toString().getBytes(US_ASCII);
     FrameType.HANDSHAKE.writeHeader(target, FIXED_BYTES + addressBytes.length);
     target.writeInt(isSentinel ? SENTINEL_MAGIC : MAGIC);
-    target.writeInt(MIN_WIRE_VERSION).writeInt(MAX_WIRE_VERSION).writeInt(nodeId).writeInt(expectedNodeId);
+    target
+        .writeInt(MIN_WIRE_VERSION)
+        .writeInt(MAX_WIRE_VERSION)
+        .writeInt(nodeId)
+        .writeInt(expectedNodeId);
     target.writeLong(clusterId).writeBytes(addressBytes);
   }
 

@@ -284,7 +284,9 @@ final class RequestRouter {
       case NOT_FOUND -> Outcome.NOT_FOUND;
       case ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;
       case FAILED_PRECONDITION -> Outcome.FAILED_PRECONDITION;
-      case INTERNAL, UNRECOGNIZED -> Outcome.INTERNAL;
+      case INTERNAL -> Outcome.INTERNAL;
+      // A status of a newer build does not show whether the command was applied.
+      case UNRECOGNIZED -> Outcome.UNKNOWN;
       default -> null;
     };
   }

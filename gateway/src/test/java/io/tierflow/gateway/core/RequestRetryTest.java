@@ -142,6 +142,15 @@ class RequestRetryTest {
   }
 
   @Test
+  void reportsAnUnknownOutcomeForAnUnknownStatus() {
+    cluster.responder =
+        request -> FakeCluster.createResponse(Response.Status.OK).setStatusValue(999);
+    publishMessages("a");
+    fixture.runMillis(2);
+    assertThat(getOutcomes()).containsExactly(Outcome.UNKNOWN);
+  }
+
+  @Test
   void refusesAtOnceWhenTheDiskIsFull() {
     cluster.responder = request -> FakeCluster.createResponse(Response.Status.DISK_FULL);
     publishMessages("a");

@@ -1,14 +1,12 @@
 package io.tierflow.storage.log;
 
-import io.tierflow.protocol.UnknownFormatException;
-
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.storage.DamagedDiskException;
-import io.tierflow.storage.DataDirectoryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

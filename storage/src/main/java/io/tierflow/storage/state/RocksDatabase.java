@@ -1,13 +1,12 @@
 package io.tierflow.storage.state;
 
-import java.util.regex.Pattern;
-
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.DiskFileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -40,7 +39,8 @@ record RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
     Status status = failure.getStatus();
     // The Java binding has no subcode for a missing file.
     if (status == null
-        || !(status.getCode() == Status.Code.Corruption || MISSING_DATA_FILE.matcher(message).find())) {
+        || !(status.getCode() == Status.Code.Corruption
+            || MISSING_DATA_FILE.matcher(message).find())) {
       return new UncheckedIOException(message, new IOException(failure));
     }
     DamagedDiskException damage = new DamagedDiskException(message, failure);

@@ -1,9 +1,8 @@
 package io.tierflow.storage.state;
 
-import io.tierflow.protocol.Mutations;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.schema.Mutation;
 import java.util.Arrays;
 import java.util.function.IntPredicate;

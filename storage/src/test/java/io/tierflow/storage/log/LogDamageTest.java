@@ -1,11 +1,10 @@
 package io.tierflow.storage.log;
 
-import io.tierflow.protocol.UnknownFormatException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.runtime.FileStore;
@@ -144,7 +143,9 @@ class LogDamageTest {
             fixture.readAllEntries(fixture.openGroup(1));
           });
       if (failure != null) {
-        assertThat(failure).as("trial %d", trial).isInstanceOfAny(DamagedDiskException.class, UnknownFormatException.class);
+        assertThat(failure)
+            .as("trial %d", trial)
+            .isInstanceOfAny(DamagedDiskException.class, UnknownFormatException.class);
         reportedCount++;
       }
     }

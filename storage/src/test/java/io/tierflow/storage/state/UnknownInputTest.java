@@ -57,7 +57,8 @@ class UnknownInputTest {
   }
 
   private RuntimeException translateMissingFile(String name) {
-    String message = "While open a file: %s/%s: No such file or directory".formatted(directory, name);
+    String message =
+        "While open a file: %s/%s: No such file or directory".formatted(directory, name);
     return RocksDatabase.translateFailure(
         directory,
         new RocksDBException(

@@ -1,0 +1,50 @@
+package io.tierflow.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.protocol.schema.PartitionHeader;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PartitionFeatureLevelTest {
+  private final PartitionFixture fixture = new PartitionFixture(1);
+
+  @Test
+  void storesTheLevelOfTheMetadataWithTheFirstWriteThatUsesIt() throws Exception {
+    assertThat(writeAndGetLevel()).isEqualTo(2);
+    assertThat(readStoredLevel()).isEqualTo(2);
+
+    fixture.publishFeatureLevel(3);
+
+    assertThat(writeAndGetLevel()).isEqualTo(3);
+    assertThat(readStoredLevel()).isEqualTo(3);
+  }
+
+  /** The header stops it even if its own copy of the metadata is outdated. */
+  @Test
+  void aLeaderWhoseBuildLacksTheStoredLevelStartsNoEngine() throws Exception {
+    fixture.publishFeatureLevel(3);
+    writeAndGetLevel();
+    fixture.publishFeatureLevel(2);
+
+    assertThatThrownBy(
+            () -> {
+              fixture.startNewTerm(1);
+              fixture.scheduler.runFor(Duration.ofSeconds(1));
+            })
+        .hasStackTraceContaining("a partition at feature level 3");
+  }
+
+  private long writeAndGetLevel() {
+    long level = fixture.awaitResponse(fixture.sendMessage(1, 0, "level", "key")).getKey();
+    fixture.scheduler.runFor(Duration.ofMillis(100));
+    return level;
+  }
+
+  private int readStoredLevel() throws Exception {
+    return PartitionHeader.parseFrom(
+            fixture.sessions.get(1).store.get(PartitionCounters.STORAGE_KEY))
+        .getFeatureLevel();
+  }
+}
