@@ -15,6 +15,14 @@ public interface Engine {
   /** Executes a request for an owned slot. It answers, now or later, through the host. */
   void executeRequest(GatewayId gateway, Request request, Transaction transaction);
 
+  /**
+   * Returns true if the engine will answer this executed attempt without a repeat. Otherwise the
+   * gateway repeats a call that stays unanswered.
+   */
+  default boolean isHoldingCall(GatewayId gateway, long callId) {
+    return false;
+  }
+
   /** Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot. */
   void executeSlotCommand(ByteString payload, Transaction transaction);
 

@@ -136,6 +136,7 @@ final class ActivePartition {
 
   void onTick(long cacheBytes) {
     state.clock.advanceTime();
+    state.openCalls.removeAbandonedSearches(state.environment.getMonotonicMillis());
     state.overlay.evictCells(state.session.getAppliedIndex(), cacheBytes);
     // Without a commit in sight, background work would only fill the queues.
     if (!state.session.isAcceptingProposals()) {

@@ -18,8 +18,14 @@ abstract class Command {
   /** The records that the last attempt read, while the command is parked. */
   List<StateOverlay.Cell> pinnedCells = List.of();
 
-  /** Positive only while the command waits behind another with its ordering key. */
-  int remainingPrefetchCount;
+  /** The command waits behind another with its ordering key. */
+  boolean isBlocked;
+
+  /** A discarded attempt is scheduled, or waits for its load. */
+  boolean isPrefetching;
+
+  /** The last discarded attempt found all its records. */
+  boolean isPrefetched;
 
   Command(int slot, @Nullable Object orderingKey, int sizeBytes) {
     this.slot = slot;
@@ -31,6 +37,14 @@ abstract class Command {
 
   /** {@link #executeCommand} threw, and left no mutation. */
   void onFailure(RuntimeException failure) {}
+
+  /** Returns true if nobody needs the command any more. It then ends without an attempt. */
+  boolean isAbandoned() {
+    return false;
+  }
+
+  /** The command has left the queue, for any reason. */
+  void onDequeued() {}
 
   /** The command was not executed. */
   void onSlotNotOwned() {}

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.BatchTrigger;
@@ -22,12 +23,6 @@ final class CommandScheduler {
 
   private static final int COMMANDS_PER_CLOCK_READ = 8;
 
-  /** A message can miss its mailbox, then its request record, then its deduplication record. */
-  private static final int MAX_PREFETCH_COUNT = 4;
-
-  /** Behind fewer commands, a repeated prefetch costs more than the round trips that it saves. */
-  private static final int MIN_BLOCKED_FOR_REPEAT = 4;
-
   private final EventLoop loop;
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
@@ -39,14 +34,12 @@ final class CommandScheduler {
   private final ArrayDeque<Command> newCommands = new ArrayDeque<>();
   private final ArrayDeque<Command> resumedCommands = new ArrayDeque<>();
 
-  /** Blocked commands whose prefetch has loaded, and which may miss further records. */
-  private final ArrayDeque<Command> prefetchedCommands = new ArrayDeque<>();
-
-  /** The head of each queue is parked or resumed; the others wait for it. */
-  private final Map<Object, ArrayDeque<Command>> blockedCommands = new HashMap<>();
+  private final ArrayDeque<Command> prefetchCommands = new ArrayDeque<>();
+  private final Map<Object, KeyQueue> keyQueues = new HashMap<>();
 
   private int commandCount;
   private long commandBytes;
+  private long runStartNanos;
   private boolean stopped;
 
   CommandScheduler(
@@ -75,7 +68,7 @@ final class CommandScheduler {
 
   /** Continues after the pipeline had no capacity. */
   void requestRun() {
-    if (!newCommands.isEmpty() || !resumedCommands.isEmpty() || !prefetchedCommands.isEmpty()) {
+    if (!newCommands.isEmpty() || !resumedCommands.isEmpty() || !prefetchCommands.isEmpty()) {
       runTrigger.requestRun();
     }
   }
@@ -89,6 +82,11 @@ final class CommandScheduler {
     return commandCount;
   }
 
+  /** Returns the monotonic time of the running commands, without reading the clock for each. */
+  long getRunStartMillis() {
+    return NANOSECONDS.toMillis(runStartNanos);
+  }
+
   long getCommandBytes() {
     return commandBytes;
   }
@@ -98,14 +96,15 @@ final class CommandScheduler {
       return;
     }
     clock.advanceTime();
-    long deadlineNanos = loop.getMonotonicNanos() + MAX_RUN_NANOS;
+    runStartNanos = loop.getMonotonicNanos();
+    long deadlineNanos = runStartNanos + MAX_RUN_NANOS;
     for (int count = 1; pipeline.ensureCapacity(); count++) {
       if (!resumedCommands.isEmpty()) {
-        runCommand(resumedCommands.remove());
-      } else if (!prefetchedCommands.isEmpty()) {
-        repeatPrefetch(prefetchedCommands.remove());
+        continueCommand(resumedCommands.remove());
+      } else if (!prefetchCommands.isEmpty()) {
+        prefetchRecords(prefetchCommands.remove());
       } else if (!newCommands.isEmpty()) {
-        runCommand(newCommands.remove());
+        startCommand(newCommands.remove());
       } else {
         return;
       }
@@ -116,34 +115,48 @@ final class CommandScheduler {
     }
   }
 
-  private void runCommand(Command command) {
+  private void startCommand(Command command) {
     Object orderingKey = command.orderingKey;
-    ArrayDeque<Command> blocked = orderingKey == null ? null : blockedCommands.get(orderingKey);
-    if (blocked != null && !command.equals(blocked.getFirst())) {
-      blocked.addLast(command);
-      command.remainingPrefetchCount = MAX_PREFETCH_COUNT;
-      prefetchRecords(command);
+    KeyQueue queue = orderingKey == null ? null : keyQueues.get(orderingKey);
+    if (queue != null) {
+      command.isBlocked = true;
+      queue.addCommand(command);
     } else if (tryExecute(command)) {
-      commandCount--;
-      commandBytes -= command.sizeBytes;
-      if (blocked != null) {
-        blocked.removeFirst();
-        if (blocked.isEmpty()) {
-          blockedCommands.remove(orderingKey);
-        } else {
-          resumedCommands.add(blocked.getFirst());
-        }
-      }
-    } else if (orderingKey != null && blocked == null) {
-      blockedCommands.put(orderingKey, new ArrayDeque<>(List.of(command)));
+      finishCommand(command);
+    } else if (orderingKey != null) {
+      keyQueues.put(orderingKey, new KeyQueue(command));
     }
+  }
+
+  private void continueCommand(Command command) {
+    KeyQueue queue = command.orderingKey == null ? null : keyQueues.get(command.orderingKey);
+    if (tryExecute(command)) {
+      finishCommand(command);
+      if (queue != null && queue.removeFirst()) {
+        queue.getFirst().isBlocked = false;
+        resumedCommands.add(queue.getFirst());
+      } else if (queue != null) {
+        keyQueues.remove(command.orderingKey);
+      }
+    } else if (queue != null) {
+      queue.selectPrefetches(this::schedulePrefetch);
+      command.isPrefetched = false;
+    }
+  }
+
+  private void finishCommand(Command command) {
+    commandCount--;
+    commandBytes -= command.sizeBytes;
+    command.onDequeued();
   }
 
   /** Returns false if the command was parked. */
   private boolean tryExecute(Command command) {
-    command.remainingPrefetchCount = 0;
     command.pinnedCells.forEach(StateOverlay.Cell::unpinCell);
     command.pinnedCells = List.of();
+    if (command.isAbandoned()) {
+      return true;
+    }
     if (!isExecutable(command)) {
       command.onSlotNotOwned();
       return true;
@@ -163,32 +176,25 @@ final class CommandScheduler {
     return true;
   }
 
-  /** Without this discarded attempt, a busy key would load one command's records per round trip. */
-  private void prefetchRecords(Command command) {
-    if (isExecutable(command)) {
-      OverlayTransaction transaction =
-          createTransaction(
-              command,
-              () -> {
-                prefetchedCommands.add(command);
-                runTrigger.requestRun();
-              });
-      executeCatching(command, transaction);
-      if (transaction.hasMissed()) {
-        List<StateOverlay.Cell> earlierCells = command.pinnedCells;
-        pinCells(command, transaction);
-        earlierCells.forEach(StateOverlay.Cell::unpinCell);
-      }
+  private void schedulePrefetch(Command command) {
+    if (!command.isPrefetching) {
+      command.isPrefetching = true;
+      prefetchCommands.add(command);
     }
   }
 
-  private void repeatPrefetch(Command command) {
-    ArrayDeque<Command> blocked = blockedCommands.get(command.orderingKey);
-    if (--command.remainingPrefetchCount > 0
-        && blocked != null
-        && blocked.size() >= MIN_BLOCKED_FOR_REPEAT) {
-      prefetchRecords(command);
+  private void prefetchRecords(Command command) {
+    if (!command.isBlocked || command.isAbandoned() || !isExecutable(command)) {
+      return;
     }
+    OverlayTransaction transaction =
+        createTransaction(command, () -> command.isPrefetching = false);
+    executeCatching(command, transaction);
+    command.isPrefetching = transaction.hasMissed();
+    command.isPrefetched = !transaction.hasMissed();
+    List<StateOverlay.Cell> earlierCells = command.pinnedCells;
+    pinCells(command, transaction);
+    earlierCells.forEach(StateOverlay.Cell::unpinCell);
   }
 
   private boolean isExecutable(Command command) {

@@ -38,6 +38,10 @@ final class EffectBatch {
     reserveBytes(gateway, response.getSerializedSize()).addResponses(response);
   }
 
+  void addUnknownCall(GatewayId gateway, long callId) {
+    reserveBytes(gateway, Long.BYTES).addUnknownCallIds(callId);
+  }
+
   void addJobEvent(GatewayId gateway, JobEvent event) {
     reserveBytes(gateway, event.getSerializedSize()).addJobEvents(event);
   }

@@ -98,8 +98,8 @@ final class PartitionEngineHost implements EngineHost {
     List<KeyRange> scannedRanges = List.copyOf(ranges);
     Runnable submission =
         () ->
-            state.environment.scanQueue.submitScan(
-                state, () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback);
+            state.environment.indexScans.submitScan(
+                state, () -> true, () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback);
     state.pipeline.runAfterApply(() -> {
       long delayMillis = wideScanStartMillis - getMonotonicMillis();
       if (delayMillis > 0 && scannedRanges.size() >= MIN_WIDE_SCAN_RANGES) {
@@ -111,7 +111,20 @@ final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public void scanForCall(GatewayId gateway, long callId, List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+    KeyValueReader store = state.session.getStore();
+    List<KeyRange> scannedRanges = List.copyOf(ranges);
+    state.pipeline.runAfterApply(() ->
+        state.environment.searchScans.submitScan(
+            state,
+            () -> state.openCalls.hasSearch(gateway, callId),
+            () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE),
+            callback));
+  }
+
+  @Override
   public void sendResponse(GatewayId gateway, Response response) {
+    state.openCalls.onResponse(gateway, response.getCallId());
     state.pipeline.openEffects().addResponse(gateway, response);
   }
 

@@ -23,7 +23,12 @@ final class PartitionEnvironment {
   final RecordLoader recordLoader;
   final CongestionMonitor congestion = new CongestionMonitor();
   final CopyThrottle copyThrottle = new CopyThrottle();
-  final ScanQueue scanQueue = new ScanQueue();
+
+  /** A new leader scans every slot, which must not take all cores from the waiting requests. */
+  final ScanQueue indexScans = new ScanQueue(2);
+
+  final ScanQueue searchScans = new ScanQueue(1);
+
 
   /** One trigger for all partitions, so that they share each fsync and each write to a peer. */
   final BatchTrigger proposalTrigger;

@@ -19,6 +19,7 @@ final class PartitionState {
   final StateOverlay overlay;
   final CommitPipeline pipeline;
   final CommandScheduler scheduler;
+  final OpenCalls openCalls = new OpenCalls();
 
   /** Callbacks of blocking work check it; those of the session never run after its end. */
   boolean ended;

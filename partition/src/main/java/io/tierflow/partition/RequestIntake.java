@@ -1,5 +1,7 @@
 package io.tierflow.partition;
 
+import io.tierflow.protocol.RequestKinds;
+import io.tierflow.partition.OpenCalls.OpenCall;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.GatewayId;
@@ -43,13 +45,27 @@ final class RequestIntake {
       engine.updateJobDemand(gateway, batch.getJobDemand());
     }
     List<Response> refusals = new ArrayList<>(0);
-    for (Request request : batch.getRequestsList()) {
+    long nowMillis = state.environment.getMonotonicMillis();
+    for (int index = 0; index < batch.getRequestsCount(); index++) {
+      Request request = batch.getRequests(index);
+      int timeoutMillis = index < batch.getTimeoutsMillisCount() ? batch.getTimeoutsMillis(index) : 0;
+      long deadlineMillis = timeoutMillis == 0 ? Long.MAX_VALUE : nowMillis + timeoutMillis;
+      if (state.openCalls.tryMergeRepeat(gateway, request, deadlineMillis)) {
+        continue;
+      }
       Response.Status refusal = findRefusal(request);
       if (refusal == null) {
         loadCounter.countCommand(request.getSlot());
-        state.scheduler.submitCommand(new RequestCommand(gateway, request));
+        state.scheduler.submitCommand(new RequestCommand(state.openCalls.addCall(gateway, request, deadlineMillis)));
       } else {
         refusals.add(createResponse(request, refusal).build());
+      }
+    }
+    batch.getCancelledCallIdsList().forEach(callId -> state.openCalls.cancelCall(gateway, callId));
+    for (long callId : batch.getQueriedCallIdsList()) {
+      if (!state.openCalls.isOpen(gateway, callId) && !engine.isHoldingCall(gateway, callId)) {
+        // As an effect, this follows a response that still waits for its commit.
+        state.pipeline.openEffects().addUnknownCall(gateway, callId);
       }
     }
     if (!refusals.isEmpty()) {
@@ -131,39 +147,51 @@ final class RequestIntake {
   }
 
   private final class RequestCommand extends Command {
-    private final GatewayId gateway;
-    private final Request request;
+    private final OpenCall call;
 
-    RequestCommand(GatewayId gateway, Request request) {
+    RequestCommand(OpenCall call) {
+      Request request = call.getRequest();
       super(
           request.getSlot(),
           request.hasPublishMessage() ? request.getPublishMessage().getCorrelationKey() : null,
           request.getSerializedSize());
-      this.gateway = gateway;
-      this.request = request;
+      this.call = call;
+    }
+
+    @Override
+    boolean isAbandoned() {
+      return call.isAbandoned(state.scheduler.getRunStartMillis());
+    }
+
+    @Override
+    void onDequeued() {
+      state.openCalls.dequeueCall(call);
     }
 
     @Override
     void executeCommand(Transaction transaction) {
-      engine.executeRequest(gateway, request, transaction);
+      if (RequestKinds.isSearch(call.getRequest())) {
+        transaction.runAfterSuccess(() -> state.openCalls.addSearch(call));
+      }
+      engine.executeRequest(call.gateway, call.getRequest(), transaction);
     }
 
     @Override
     void onFailure(RuntimeException failure) {
       sendResponse(
-          createResponse(request, Response.Status.INTERNAL)
+          createResponse(call.getRequest(), Response.Status.INTERNAL)
               .setErrorMessage("The command failed and was not applied: " + failure.getMessage()));
     }
 
     @Override
     void onSlotNotOwned() {
-      Response.Builder response = createResponse(request, Response.Status.SLOT_NOT_OWNED);
+      Response.Builder response = createResponse(call.getRequest(), Response.Status.SLOT_NOT_OWNED);
       SlotAssignment owner = findOtherOwner(slot);
       sendResponse(owner == null ? response : response.setSlotOwner(owner));
     }
 
     private void sendResponse(Response.Builder response) {
-      state.pipeline.openEffects().addResponse(gateway, response.build());
+      state.pipeline.openEffects().addResponse(call.gateway, response.build());
     }
   }
 

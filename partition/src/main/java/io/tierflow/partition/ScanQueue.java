@@ -2,24 +2,29 @@ package io.tierflow.partition;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Limits the concurrent index scans of all engines of a loop. A new leader scans several indexes of
- * every slot, which would otherwise take all cores from the requests that waited for it. The queue
- * is bounded because each index waits for its scan before it requests the next.
+ * Limits the concurrent scans of one class of all engines of a loop. The engines' own indexes and
+ * clients' searches have separate queues, so a timer never waits behind a search. Each index, and
+ * each search, waits for its scan before it requests the next, which bounds the queue.
  */
 final class ScanQueue {
-  private static final int MAX_RUNNING_SCANS = 2;
-
+  private final int maxRunningCount;
   private final Queue<Runnable> waitingScans = new ArrayDeque<>();
   private int runningCount;
 
-  /** Skips {@code scan} and {@code continuation} once the term of {@code state} has ended. */
-  <T> void submitScan(PartitionState state, Supplier<T> scan, Consumer<T> continuation) {
+  ScanQueue(int maxRunningCount) {
+    this.maxRunningCount = maxRunningCount;
+  }
+
+  /** Skips {@code scan} and {@code continuation} once the term or {@code isNeeded} has ended. */
+  <T> void submitScan(
+      PartitionState state, BooleanSupplier isNeeded, Supplier<T> scan, Consumer<T> continuation) {
     waitingScans.add(() -> {
-      if (!state.ended) {
+      if (!state.ended && isNeeded.getAsBoolean()) {
         runningCount++;
         var context = state.environment.context;
         context
@@ -28,7 +33,7 @@ final class ScanQueue {
                 scan,
                 result -> {
                   runningCount--;
-                  if (!state.ended) {
+                  if (!state.ended && isNeeded.getAsBoolean()) {
                     continuation.accept(result);
                   }
                   startScans();
@@ -39,7 +44,7 @@ final class ScanQueue {
   }
 
   private void startScans() {
-    while (runningCount < MAX_RUNNING_SCANS && !waitingScans.isEmpty()) {
+    while (runningCount < maxRunningCount && !waitingScans.isEmpty()) {
       waitingScans.remove().run();
     }
   }

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
@@ -16,17 +17,22 @@ import io.tierflow.protocol.schema.SlotRange;
 /**
  * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
  * The name "read" only reads, "level" answers with the feature level, "throw" throws after its
- * write, and a message id is one further read.
+ * write, and a message id is two further reads. A list request scans as often as its limit says.
  */
 record CounterEngine(EngineHost host) implements Engine {
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
+    if (request.hasListIncidents()) {
+      transaction.runAfterSuccess(() -> scanRepeatedly(gateway, request.getCallId(), request.getListIncidents().getLimit()));
+      return;
+    }
     PublishMessage message = request.getPublishMessage();
     ByteString prefix = StorageKeys.getPrefix(transaction.getSlot());
     ByteString key = prefix.concat(message.getCorrelationKeyBytes());
     ByteString stored = transaction.get(key);
     if (!message.getMessageId().isEmpty()) {
       transaction.get(prefix.concat(message.getMessageIdBytes()));
+      transaction.get(prefix.concat(message.getMessageIdBytes()).concat(prefix));
     }
     long count = stored == null ? 0 : Long.parseLong(stored.toStringUtf8());
     if (!message.getName().equals("read")) {
@@ -41,6 +47,14 @@ record CounterEngine(EngineHost host) implements Engine {
             .setKey(message.getName().equals("level") ? host.getFeatureLevel() : count)
             .build();
     transaction.runAfterSuccess(() -> host.sendResponse(gateway, response));
+  }
+
+  private void scanRepeatedly(GatewayId gateway, long callId, int scanCount) {
+    if (scanCount == 0) {
+      host.sendResponse(gateway, Response.newBuilder().setCallId(callId).build());
+    } else {
+      host.scanForCall(gateway, callId, List.of(), 1, _ -> scanRepeatedly(gateway, callId, scanCount - 1));
+    }
   }
 
   @Override

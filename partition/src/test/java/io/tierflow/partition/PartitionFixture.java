@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.engine.EngineHost;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Envelope;
@@ -29,7 +30,10 @@ final class PartitionFixture implements Network, ReportSink {
   final Map<Long, Response> responses = new LinkedHashMap<>();
   final Map<Integer, FakeSession> sessions = new TreeMap<>();
   final List<Envelope> handoffMessages = new ArrayList<>();
+  final List<Long> unknownCallIds = new ArrayList<>();
+  final List<EngineHost> engineHosts = new ArrayList<>();
   final PartitionHost host;
+  final SimulatedProcess process;
   double handoffLossProbability;
 
   private final LoopContext context;
@@ -39,11 +43,15 @@ final class PartitionFixture implements Network, ReportSink {
 
   PartitionFixture(long seed) {
     scheduler = new Scheduler(seed);
-    context = new SimulatedProcess(scheduler, 0).createLoopContext(this);
+    process = new SimulatedProcess(scheduler, 0);
+    context = process.createLoopContext(this);
     // No cache and small chunks, so that few records exercise eviction and multi-chunk copies.
     PartitionSettings settings = new PartitionSettings(1_000_000, 0, 1000, 64);
     host =
-        new PartitionHost(context, settings, this, new PartitionObserver() {}, CounterEngine::new);
+        new PartitionHost(context, settings, this, new PartitionObserver() {}, engineHost -> {
+          engineHosts.add(engineHost);
+          return new CounterEngine(engineHost);
+        });
     metadata.addGroupsBuilder().setGroupId(1).addInitialSlots(Slots.createRange(0, Slots.COUNT));
     metadata.addGroupsBuilder().setGroupId(2);
     host.start();
@@ -74,8 +82,12 @@ final class PartitionFixture implements Network, ReportSink {
   long sendMessage(int partitionId, int slot, PublishMessage.Builder message) {
     RequestBatch.Builder batch = RequestBatch.newBuilder().setPartitionId(partitionId);
     batch.addRequestsBuilder().setCallId(++lastCallId).setSlot(slot).setPublishMessage(message);
-    host.onMessage(partitionId, 0, Envelope.newBuilder().setRequests(batch).build());
+    sendBatch(batch);
     return lastCallId;
+  }
+
+  void sendBatch(RequestBatch.Builder batch) {
+    host.onMessage(batch.getPartitionId(), 0, Envelope.newBuilder().setRequests(batch).build());
   }
 
   long sendMessage(int partitionId, int slot, String name, String key) {
@@ -126,6 +138,7 @@ final class PartitionFixture implements Network, ReportSink {
         .getResponses()
         .getResponsesList()
         .forEach(each -> responses.put(each.getCallId(), each));
+    unknownCallIds.addAll(envelope.getResponses().getUnknownCallIdsList());
     if (envelope.hasHandoff()) {
       handoffMessages.add(envelope);
       if (scheduler.getRandom().nextDouble() >= handoffLossProbability) {

@@ -1,15 +1,15 @@
 package io.tierflow.gateway.core;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.protocol.RequestKinds;
+import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.schema.Request;
 import java.util.function.Consumer;
 
 /** One client call across its attempts. */
 final class Call {
-  /** A call id is {@code number << ATTEMPT_BITS | attempt}, so an answer names its attempt. */
-  private static final int ATTEMPT_BITS = 20;
-
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(2);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
 
@@ -22,9 +22,20 @@ final class Call {
   final Consumer<CallResult> callback;
   PartitionChannel channel;
   boolean isInFlight;
-  long sentNanos;
+
+  /** The attempt in flight counts toward its channel's window and its concurrency limit. */
+  boolean isInWindow;
+
+  /** An attempt has waited for another slot, so the call's latency is not its leader's. */
+  boolean wasHeld;
+
+  /** When the attempt in flight was sent, or the leader was last asked about it. */
+  long lastContactNanos;
+
   long notBeforeNanos;
-  int timeoutCount;
+
+  /** The attempts that the leader has reported as unknown. */
+  int lostAttemptCount;
 
   /** Reported if the deadline passes and no attempt went unanswered. */
   Outcome refusalOutcome = Outcome.UNAVAILABLE;
@@ -53,10 +64,6 @@ final class Call {
     this.channel = channel;
   }
 
-  static long getNumber(long callId) {
-    return callId >>> ATTEMPT_BITS;
-  }
-
   Request.CommandCase getCommand() {
     return request.getCommandCase();
   }
@@ -72,6 +79,20 @@ final class Call {
   /** Returns whether the answer comes only when an instance ends, however late that is. */
   boolean isResultWait() {
     return request.hasAwaitResult();
+  }
+
+  boolean isSearch() {
+    return RequestKinds.isSearch(request);
+  }
+
+  /**
+   * Returns the time after which the leader may drop an attempt, or 0 for a command that ends
+   * accepted work. Dropping a completion would make a worker repeat the job.
+   */
+  int getTimeoutMillis(long nowNanos) {
+    return getPriority() == Priority.COMPLETION
+        ? 0
+        : (int) NANOSECONDS.toMillis(deadlineNanos - nowNanos) + 1;
   }
 
   boolean hasAttempts() {
@@ -107,7 +128,7 @@ final class Call {
   }
 
   long getLatestCallId() {
-    return number << ATTEMPT_BITS | attempt;
+    return CallIds.createCallId(number, attempt);
   }
 
   /**
@@ -118,7 +139,7 @@ final class Call {
   boolean isFinalRejection(long callId) {
     return callId == getLatestCallId()
         || !request.hasRequestId()
-        || callId > (number << ATTEMPT_BITS | firstAbandonedAttempt);
+        || callId > CallIds.createCallId(number, firstAbandonedAttempt);
   }
 
   void delayNextAttempt(long nowNanos) {

@@ -11,6 +11,7 @@ final class CoreContext {
   final LoopContext node;
   final GatewaySettings settings;
   final long incarnation;
+  int gatewayCount = 1;
   long submittedCallCount;
   long refusedCallCount;
   long resentCallCount;

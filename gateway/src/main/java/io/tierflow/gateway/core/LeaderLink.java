@@ -23,6 +23,7 @@ final class LeaderLink {
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(250);
   private static final long MIN_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(5_000);
   private static final long NOT_WAITING = -1;
 
   /** A read-only query. A leader answers it, and any other replica refuses it with a hint. */
@@ -42,6 +43,9 @@ final class LeaderLink {
   private long suspendedNanos;
   private long nextProbeNanos;
   private long waitingSinceNanos = NOT_WAITING;
+
+  /** The sum of the intervals of the probes since another node last answered. It omits pauses. */
+  private long unansweredProbeNanos;
 
   /** Probes are sent only while {@code isNeeded} holds. */
   LeaderLink(CoreContext context, int partitionId, BooleanSupplier isNeeded) {
@@ -65,10 +69,6 @@ final class LeaderLink {
     return leader.getTerm() != 0 && leader.getNodeId() == nodeId;
   }
 
-  long getSuspendedNanos() {
-    return suspendedNanos;
-  }
-
   boolean isRetired() {
     return group.getRetired();
   }
@@ -84,6 +84,7 @@ final class LeaderLink {
 
   void resumeSending() {
     isServing = true;
+    unansweredProbeNanos = 0;
     waitingSinceNanos = NOT_WAITING;
   }
 
@@ -93,6 +94,20 @@ final class LeaderLink {
       suspendedNanos = context.getNanos();
       nextProbeNanos = suspendedNanos;
     }
+  }
+
+  void recordAnswer(int nodeId) {
+    if (!isServing && (nodeId != context.node.nodeId() || getReplicaNodeIds().size() == 1)) {
+      unansweredProbeNanos = 0;
+    }
+  }
+
+  /**
+   * Returns whether the other replicas have long ignored all probes. This node is then probably cut
+   * off, and a client is served sooner if it tries another node.
+   */
+  boolean isUnreachable() {
+    return unansweredProbeNanos > UNREACHABLE_NANOS;
   }
 
   /** Starts the response timeout unless it is running. {@link #resumeSending} stops it. */
@@ -125,7 +140,7 @@ final class LeaderLink {
 
   /** Probes now if a probe is due, and keeps probing while the link is suspended and needed. */
   void probeReplicas() {
-    if (isServing || isRetired() || !isNeeded.getAsBoolean()) {
+    if (isServing || isRetired() || !(isUnreachable() || isNeeded.getAsBoolean())) {
       return;
     }
     long nowNanos = context.getNanos();
@@ -133,12 +148,10 @@ final class LeaderLink {
       Envelope probe = Envelope.newBuilder().setRequests(createBatch().addRequests(PROBE)).build();
       getReplicaNodeIds().forEach(nodeId -> context.node.network().send(nodeId, probe));
       // Proportional to the outage so far: a lost announcement prolongs it by a quarter at most.
-      nextProbeNanos =
-          nowNanos
-              + Math.clamp(
-                  (nowNanos - suspendedNanos) / 4,
-                  MIN_PROBE_INTERVAL_NANOS,
-                  MAX_PROBE_INTERVAL_NANOS);
+      long intervalNanos =
+          Math.clamp((nowNanos - suspendedNanos) / 4, MIN_PROBE_INTERVAL_NANOS, MAX_PROBE_INTERVAL_NANOS);
+      nextProbeNanos = nowNanos + intervalNanos;
+      unansweredProbeNanos += intervalNanos;
     }
     probeTimer.runWithin(nextProbeNanos - nowNanos);
   }

@@ -1,5 +1,9 @@
 package io.tierflow.gateway.core;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.RequestBatch;
@@ -25,6 +29,15 @@ final class PartitionChannel {
   /** Without a pause, many gateways keep an overloaded leader busy with refusing their calls. */
   private static final long OVERLOAD_PAUSE_NANOS = 100_000_000;
 
+  /** The calls in flight for one slot, from all gateways together. */
+  private static final int MAX_CLUSTER_CALLS_PER_SLOT = 2048;
+
+  private static final int MIN_CALLS_PER_SLOT = 64;
+  private static final int MAX_SEARCHES = 8;
+
+  /** The key of the searches' concurrency limit. All other keys are slots. */
+  private static final int SEARCH_LIMIT_KEY = -1;
+
   final int partitionId;
   final LeaderLink link;
   final PartitionClock clock = new PartitionClock();
@@ -36,17 +49,18 @@ final class PartitionChannel {
   /** Whether job demand is registered here, so that a lost leader must be looked for. */
   boolean hasJobSession;
 
-  /** When the newest attempt or probe that has been answered was sent. */
-  long latestAnsweredSendNanos;
-
   private final CoreContext context;
   private final DeadlineTimer backoffTimer;
   private final NavigableSet<Call> queued =
       new TreeSet<>(Comparator.comparingLong((Call call) -> call.number));
   private final Set<Call> inFlight = new LinkedHashSet<>();
 
-  /** In-flight calls, without result waits. */
+  /** In-flight calls that the leader can answer by itself, without searches. */
   private final CallBudget window = new CallBudget();
+
+  private final Map<Integer, ConcurrencyLimit> concurrencyLimits = new HashMap<>();
+  private final List<Long> queriedCallIds = new ArrayList<>();
+  private final List<Long> cancelledCallIds = new ArrayList<>();
 
   private long pausedUntilNanos;
   private int windowCalls = MAX_WINDOW_CALLS;
@@ -78,8 +92,11 @@ final class PartitionChannel {
   void removeCall(Call call) {
     if (call.isInFlight) {
       endAttempt(call);
+    } else if (queued.remove(call)) {
+      // It may have been released from its limit, whose free capacity another call can now use.
+      queueWaitingCall(call);
     } else {
-      queued.remove(call);
+      requireNonNull(concurrencyLimits.get(getLimitKey(call))).removeWaiting(call);
     }
     if (!call.isResultWait()) {
       pending.removeCall(call);
@@ -88,7 +105,7 @@ final class PartitionChannel {
 
   /** Returns the calls that have never been sent, except those that overload control exempts. */
   List<Call> listRefusableCalls() {
-    return queued.stream()
+    return Stream.concat(queued.stream(), concurrencyLimits.values().stream().flatMap(ConcurrencyLimit::streamWaiting))
         .filter(call ->
             !call.hasAttempts()
                 && !call.isResultWait()
@@ -103,13 +120,30 @@ final class PartitionChannel {
     context.requestFlush();
   }
 
-  void recordAnsweredSend(long sentNanos) {
-    latestAnsweredSendNanos = Math.max(latestAnsweredSendNanos, sentNanos);
+  /** The attempt stays in flight, but waits for another slot and no longer loads this leader. */
+  void holdCall(Call call) {
+    call.wasHeld = true;
+    leaveWindow(call);
+  }
+
+  /** Asks the leader whether it still has the attempt in flight. */
+  void queryCall(Call call) {
+    queriedCallIds.add(call.getLatestCallId());
+    context.requestFlush();
+  }
+
+  /** Tells the leader that nobody waits for the attempt in flight. */
+  void cancelAttempt(Call call) {
+    if (link.isServing()) {
+      cancelledCallIds.add(call.getLatestCallId());
+      context.requestFlush();
+    }
   }
 
   /** Gives up the attempts in flight, and queues their calls again. */
   void abandonAttempts() {
     pausedUntilNanos = 0;
+    queriedCallIds.clear();
     for (Call call : List.copyOf(inFlight)) {
       call.abandonAttempt();
       requeueCall(call);
@@ -119,9 +153,58 @@ final class PartitionChannel {
   private void endAttempt(Call call) {
     call.isInFlight = false;
     inFlight.remove(call);
-    if (!call.isResultWait()) {
-      window.removeCall(call);
+    leaveWindow(call);
+  }
+
+  /** Returns false if {@code call} must wait for its concurrency limit, which then has it. */
+  private boolean tryEnterWindow(Call call) {
+    int maxCount =
+        call.isSearch()
+            ? MAX_SEARCHES
+            : Math.max(MIN_CALLS_PER_SLOT, MAX_CLUSTER_CALLS_PER_SLOT / context.gatewayCount);
+    call.isInWindow =
+        concurrencyLimits
+            .computeIfAbsent(getLimitKey(call), _ -> new ConcurrencyLimit())
+            .tryAcquire(call, maxCount);
+    if (call.isInWindow) {
+      link.expectAnswer();
+      context.resentCallCount += call.hasAttempts() ? 1 : 0;
+      if (!call.isSearch()) {
+        window.addCall(call);
+      }
     }
+    return call.isInWindow;
+  }
+
+  private void leaveWindow(Call call) {
+    if (call.isInWindow) {
+      call.isInWindow = false;
+      if (!call.isSearch()) {
+        window.removeCall(call);
+      }
+      requireNonNull(concurrencyLimits.get(getLimitKey(call))).releaseCall();
+      queueWaitingCall(call);
+    }
+  }
+
+  /** Queues the first call that waits for the concurrency limit of {@code endedCall}. */
+  private void queueWaitingCall(Call endedCall) {
+    ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(endedCall));
+    if (limit == null) {
+      return;
+    }
+    Call next = limit.pollWaiting();
+    if (next != null) {
+      queued.add(next);
+      context.requestFlush();
+    }
+    if (limit.isUnused()) {
+      concurrencyLimits.remove(getLimitKey(endedCall));
+    }
+  }
+
+  private static int getLimitKey(Call call) {
+    return call.isSearch() ? SEARCH_LIMIT_KEY : call.getSlot();
   }
 
   /** Called after the answers of one batch, of which {@code isOverloaded} if any said so. */
@@ -156,10 +239,14 @@ final class PartitionChannel {
       link.probeReplicas();
       return;
     }
-    if (queued.isEmpty() && demand == null) {
+    if (queued.isEmpty() && demand == null && queriedCallIds.isEmpty() && cancelledCallIds.isEmpty()) {
       return;
     }
-    RequestBatch.Builder batch = link.createBatch();
+    RequestBatch.Builder batch =
+        link.createBatch().addAllQueriedCallIds(queriedCallIds).addAllCancelledCallIds(cancelledCallIds);
+    boolean isNeeded = demand != null || !queriedCallIds.isEmpty() || !cancelledCallIds.isEmpty();
+    queriedCallIds.clear();
+    cancelledCallIds.clear();
     if (demand != null) {
       batch.setJobDemand(demand);
       if (demand.getRequestSync()) {
@@ -177,9 +264,10 @@ final class PartitionChannel {
       batch.addRequests(
           call.startAttempt(
               clock.hasSample() ? clock.getSlotMillis(call.getSlot(), nowNanos) : fallbackMillis));
+      batch.addTimeoutsMillis(call.getTimeoutMillis(nowNanos));
       batchBytes += call.sizeBytes;
     }
-    if (batch.getRequestsCount() > 0 || batch.hasJobDemand()) {
+    if (batch.getRequestsCount() > 0 || isNeeded) {
       link.sendToLeader(batch);
     }
   }
@@ -202,15 +290,12 @@ final class PartitionChannel {
         backoffTimer.runWithin(call.notBeforeNanos - nowNanos);
       } else if (!delayedSlots.get(call.getSlot()) && call.deadlineNanos > nowNanos) {
         calls.remove();
-        call.isInFlight = true;
-        call.sentNanos = nowNanos;
-        inFlight.add(call);
-        if (!call.isResultWait()) {
-          window.addCall(call);
-          link.expectAnswer();
-          context.resentCallCount += call.hasAttempts() ? 1 : 0;
+        if (call.isResultWait() || tryEnterWindow(call)) {
+          call.isInFlight = true;
+          call.lastContactNanos = nowNanos;
+          inFlight.add(call);
+          due.add(call);
         }
-        due.add(call);
       }
     }
     return due;

@@ -2,6 +2,7 @@ package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Group;
@@ -48,6 +49,11 @@ final class RequestRouter {
   private static final CallResult NOT_JOINED =
       CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
 
+  private static final CallResult UNREACHABLE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This node cannot reach the replicas for this request. It was not applied; try another node");
+
   private final CoreContext context;
   private final long startNanos;
   private final Consumer<PartitionChannel> linkListener;
@@ -90,6 +96,10 @@ final class RequestRouter {
       return;
     }
     PartitionChannel channel = getChannelOfSlot(request.getSlot());
+    if (channel.link.isUnreachable()) {
+      context.deferCallback(() -> callback.accept(UNREACHABLE));
+      return;
+    }
     Priority priority = Priority.getPriority(request);
     boolean addsResultWait = request.getCreateInstance().getStoreResult();
     if (pending.hasRoomFor(channel.pending, priority, context.settings)
@@ -166,6 +176,7 @@ final class RequestRouter {
   }
 
   void mergeMetadata(Metadata metadata) {
+    context.gatewayCount = Math.max(1, metadata.getMembersCount());
     boolean hasChanged = routingTable.mergeMetadata(metadata);
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() != RoutingTable.UNKNOWN_PARTITION) {
@@ -206,6 +217,7 @@ final class RequestRouter {
   void handleResponses(int fromNodeId, ResponseBatch batch) {
     PartitionChannel channel = getChannel(batch.getPartitionId());
     long nowNanos = context.getNanos();
+    channel.link.recordAnswer(fromNodeId);
     if (batch.getPartitionTimeMillis() != 0) {
       channel.clock.addSample(batch.getPartitionTimeMillis(), batch.getTimeOffsetsList(), nowNanos);
       latestClock = channel.clock;
@@ -224,15 +236,15 @@ final class RequestRouter {
       if (response.getSlotOwner().getPartitionId() != RoutingTable.UNKNOWN_PARTITION) {
         hasSlotMoved |= routingTable.mergeSlotOwner(response.getSlotOwner());
       }
-      Call call = calls.get(Call.getNumber(response.getCallId()));
+      Call call = calls.get(CallIds.getCallNumber(response.getCallId()));
       if (call != null) {
-        if (response.getCallId() == call.getLatestCallId()) {
-          channel.recordAnsweredSend(call.sentNanos);
-        }
         handleResponse(call, response, nowNanos);
-      } else if (response.getCallId() == LeaderLink.PROBE_CALL_ID
-          && channel.link.isLeader(fromNodeId)) {
-        channel.recordAnsweredSend(channel.link.getSuspendedNanos());
+      }
+    }
+    for (long callId : batch.getUnknownCallIdsList()) {
+      Call call = calls.get(CallIds.getCallNumber(callId));
+      if (call != null && call.isInFlight && call.getLatestCallId() == callId) {
+        repeatLostCall(call);
       }
     }
     routingTable.mergeLeader(batch.getLeader());
@@ -258,7 +270,7 @@ final class RequestRouter {
     } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {
       PartitionChannel channel = call.channel;
       boolean hasOverloadBegun =
-          !call.isResultWait()
+          !call.isResultWait() && !call.wasHeld && !call.isSearch()
               && channel.adaptiveLimit.recordAnswer(
                   nowNanos - call.submittedNanos, context.submittedCallCount, nowNanos);
       finishCall(call, new CallResult(outcome, response));
@@ -268,7 +280,14 @@ final class RequestRouter {
     }
   }
 
-  /** These calls would otherwise be sent just before their deadlines, and executed in vain. */
+  /** The attempt in flight will get no response, and may have been executed. */
+  private static void repeatLostCall(Call call) {
+    call.lostAttemptCount++;
+    call.abandonAttempt();
+    call.channel.requeueCall(call);
+  }
+
+  /** These calls would otherwise be sent just before their deadlines. */
   private void refuseBacklog(PartitionChannel channel) {
     for (Call call : channel.listRefusableCalls()) {
       context.refusedCallCount++;
@@ -375,10 +394,11 @@ final class RequestRouter {
       if (nowNanos >= call.deadlineNanos) {
         expireCall(call);
       } else if (call.isInFlight
-          && nowNanos - call.sentNanos >= resendNanos << getResendDoublings(call)) {
-        call.timeoutCount++;
-        call.abandonAttempt();
-        call.channel.requeueCall(call);
+          && call.channel.link.isServing()
+          && nowNanos - call.lastContactNanos >= resendNanos << Math.min(call.lostAttemptCount, MAX_RESEND_DOUBLINGS)) {
+        // A repeat would add to the load of a leader that is only slow.
+        call.lastContactNanos = nowNanos;
+        call.channel.queryCall(call);
       }
     }
     boolean isAwaitingAnswer = false;
@@ -393,13 +413,6 @@ final class RequestRouter {
     if (isAwaitingAnswer || !calls.isEmpty()) {
       tickTimer.runWithin(TICK_NANOS);
     }
-  }
-
-  /** Until something sent after it is answered, an attempt is more likely queued than lost. */
-  private static int getResendDoublings(Call call) {
-    return call.channel.latestAnsweredSendNanos > call.sentNanos
-        ? Math.min(call.timeoutCount, MAX_RESEND_DOUBLINGS)
-        : MAX_RESEND_DOUBLINGS;
   }
 
   void expireCalls() {

@@ -3,6 +3,9 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.GetInstance;
+import io.tierflow.protocol.schema.FindInstances;
+import java.util.stream.IntStream;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.CreateInstance;
@@ -87,6 +90,54 @@ class RequestRetryTest {
     publishMessages("a");
     fixture.runMillis(320);
     assertThat(getOutcomes()).containsExactly(Outcome.OK);
+  }
+
+  @Test
+  void refusesAtOnceWhileNoReplicaIsReachableAndRecoversWithoutCalls() {
+    IntStream.range(0, FakeCluster.NODE_COUNT).forEach(id -> fixture.setResponsesCut(id, true));
+    publishMessages("first");
+    fixture.runMillis(6_000);
+    publishMessages("refused");
+    fixture.runMillis(2);
+    assertThat(getOutcomes()).containsExactly(Outcome.UNAVAILABLE);
+
+    fixture.runMillis(TIMEOUT_MILLIS);
+    IntStream.range(0, FakeCluster.NODE_COUNT).forEach(id -> fixture.setResponsesCut(id, false));
+    fixture.runMillis(300);
+    publishMessages("last");
+    fixture.runMillis(5);
+    assertThat(fixture.getAppliedMessageIds()).containsExactly("first", "last");
+  }
+
+  @Test
+  void repeatsACallOnlyAfterTheLeaderReportsItAsUnknown() {
+    fixture.setResponsesCut(0, true);
+    publishMessages("lost response");
+    fixture.runMillis(5);
+    fixture.setResponsesCut(0, false);
+    fixture.runMillis(900);
+    assertThat(core.getStats().resentCallCount()).isZero();
+    fixture.runMillis(200);
+    assertThat(getOutcomes()).containsExactly(Outcome.OK);
+    assertThat(core.getStats().resentCallCount()).isOne();
+    assertThat(fixture.getAppliedMessageIds()).containsExactly("lost response");
+  }
+
+  @Test
+  void callsOfABusySlotLeaveCapacityForOtherSlots() {
+    cluster.responder = request -> request.getSlot() == 0 ? null : Response.newBuilder();
+    Request query = Request.newBuilder().setFindInstances(FindInstances.getDefaultInstance()).build();
+    Request lookup = Request.newBuilder().setGetInstance(GetInstance.newBuilder().setInstanceKey(1)).build();
+    for (int index = 0; index < 10_000; index++) {
+      core.submitRequest(index % 2 == 0 ? query : lookup, TIMEOUT_MILLIS, null, _ -> {});
+    }
+    core.submitRequest(CoreFixture.createPublication(1, "other"), TIMEOUT_MILLIS, null, results::add);
+    fixture.runMillis(5);
+    assertThat(getOutcomes()).containsExactly(Outcome.OK);
+
+    cluster.responder = _ -> Response.newBuilder();
+    fixture.runMillis(5_000);
+    assertThat(core.isIdle()).isTrue();
   }
 
   @Test

@@ -159,7 +159,11 @@ public final class FakeCluster {
         answer.addResponses(response.setCallId(request.getCallId()));
       }
     }
-    if (!isLeader || answer.getResponsesCount() > 0) {
+    if (isLeader) {
+      // Every attempt that has arrived has been executed.
+      answer.addAllUnknownCallIds(batch.getQueriedCallIdsList());
+    }
+    if (!isLeader || answer.getResponsesCount() + answer.getUnknownCallIdsCount() > 0) {
       sender.send(
           nodeId,
           gatewayNodeId,

@@ -1,0 +1,16 @@
+package io.tierflow.protocol;
+
+import io.tierflow.protocol.schema.RequestOrBuilder;
+
+/** Properties of commands on which gateways and partitions must agree. */
+public final class RequestKinds {
+  private RequestKinds() {}
+
+  /** Returns whether the command may scan an index, which is slow and has the lowest priority. */
+  public static boolean isSearch(RequestOrBuilder request) {
+    return switch (request.getCommandCase()) {
+      case FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS -> true;
+      default -> false;
+    };
+  }
+}
