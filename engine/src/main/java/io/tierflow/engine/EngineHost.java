@@ -58,7 +58,12 @@ public interface EngineHost {
    * Scans for the search {@code callId}, like {@link #scanRanges} but without delaying those scans.
    * {@code callback} is not called if the gateway no longer waits for this attempt.
    */
-  default void scanForCall(GatewayId gateway, long callId, List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+  default void scanForCall(
+      GatewayId gateway,
+      long callId,
+      List<KeyRange> ranges,
+      int maxCount,
+      Consumer<List<List<KeyValue>>> callback) {
     scanRanges(ranges, maxCount, callback);
   }
 

@@ -1,6 +1,7 @@
 package io.tierflow.partition;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.BatchTrigger;

@@ -84,8 +84,7 @@ final class OpenCalls {
 
   boolean isOpen(GatewayId gateway, long callId) {
     OpenCall queued = calls.get(createKey(gateway, callId));
-    return (queued != null && queued.request.getCallId() == callId)
-        || hasSearch(gateway, callId);
+    return (queued != null && queued.request.getCallId() == callId) || hasSearch(gateway, callId);
   }
 
   void cancelCall(GatewayId gateway, long callId) {

@@ -99,7 +99,10 @@ final class PartitionEngineHost implements EngineHost {
     Runnable submission =
         () ->
             state.environment.indexScans.submitScan(
-                state, () -> true, () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE), callback);
+                state,
+                () -> true,
+                () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE),
+                callback);
     state.pipeline.runAfterApply(() -> {
       long delayMillis = wideScanStartMillis - getMonotonicMillis();
       if (delayMillis > 0 && scannedRanges.size() >= MIN_WIDE_SCAN_RANGES) {
@@ -111,7 +114,12 @@ final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
-  public void scanForCall(GatewayId gateway, long callId, List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+  public void scanForCall(
+      GatewayId gateway,
+      long callId,
+      List<KeyRange> ranges,
+      int maxCount,
+      Consumer<List<List<KeyValue>>> callback) {
     KeyValueReader store = state.session.getStore();
     List<KeyRange> scannedRanges = List.copyOf(ranges);
     state.pipeline.runAfterApply(() ->

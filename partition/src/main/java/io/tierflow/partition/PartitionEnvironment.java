@@ -29,7 +29,6 @@ final class PartitionEnvironment {
 
   final ScanQueue searchScans = new ScanQueue(1);
 
-
   /** One trigger for all partitions, so that they share each fsync and each write to a peer. */
   final BatchTrigger proposalTrigger;
 

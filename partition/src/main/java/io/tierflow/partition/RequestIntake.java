@@ -1,11 +1,11 @@
 package io.tierflow.partition;
 
-import io.tierflow.protocol.RequestKinds;
-import io.tierflow.partition.OpenCalls.OpenCall;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
+import io.tierflow.partition.OpenCalls.OpenCall;
+import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -48,7 +48,8 @@ final class RequestIntake {
     long nowMillis = state.environment.getMonotonicMillis();
     for (int index = 0; index < batch.getRequestsCount(); index++) {
       Request request = batch.getRequests(index);
-      int timeoutMillis = index < batch.getTimeoutsMillisCount() ? batch.getTimeoutsMillis(index) : 0;
+      int timeoutMillis =
+          index < batch.getTimeoutsMillisCount() ? batch.getTimeoutsMillis(index) : 0;
       long deadlineMillis = timeoutMillis == 0 ? Long.MAX_VALUE : nowMillis + timeoutMillis;
       if (state.openCalls.tryMergeRepeat(gateway, request, deadlineMillis)) {
         continue;
@@ -56,7 +57,8 @@ final class RequestIntake {
       Response.Status refusal = findRefusal(request);
       if (refusal == null) {
         loadCounter.countCommand(request.getSlot());
-        state.scheduler.submitCommand(new RequestCommand(state.openCalls.addCall(gateway, request, deadlineMillis)));
+        state.scheduler.submitCommand(
+            new RequestCommand(state.openCalls.addCall(gateway, request, deadlineMillis)));
       } else {
         refusals.add(createResponse(request, refusal).build());
       }

@@ -1,6 +1,5 @@
 package io.tierflow.partition;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
@@ -13,6 +12,7 @@ import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
+import java.util.List;
 
 /**
  * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
@@ -23,7 +23,8 @@ record CounterEngine(EngineHost host) implements Engine {
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
     if (request.hasListIncidents()) {
-      transaction.runAfterSuccess(() -> scanRepeatedly(gateway, request.getCallId(), request.getListIncidents().getLimit()));
+      transaction.runAfterSuccess(() ->
+          scanRepeatedly(gateway, request.getCallId(), request.getListIncidents().getLimit()));
       return;
     }
     PublishMessage message = request.getPublishMessage();
@@ -53,7 +54,8 @@ record CounterEngine(EngineHost host) implements Engine {
     if (scanCount == 0) {
       host.sendResponse(gateway, Response.newBuilder().setCallId(callId).build());
     } else {
-      host.scanForCall(gateway, callId, List.of(), 1, _ -> scanRepeatedly(gateway, callId, scanCount - 1));
+      host.scanForCall(
+          gateway, callId, List.of(), 1, _ -> scanRepeatedly(gateway, callId, scanCount - 1));
     }
   }
 

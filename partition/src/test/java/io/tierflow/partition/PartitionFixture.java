@@ -48,10 +48,15 @@ final class PartitionFixture implements Network, ReportSink {
     // No cache and small chunks, so that few records exercise eviction and multi-chunk copies.
     PartitionSettings settings = new PartitionSettings(1_000_000, 0, 1000, 64);
     host =
-        new PartitionHost(context, settings, this, new PartitionObserver() {}, engineHost -> {
-          engineHosts.add(engineHost);
-          return new CounterEngine(engineHost);
-        });
+        new PartitionHost(
+            context,
+            settings,
+            this,
+            new PartitionObserver() {},
+            engineHost -> {
+              engineHosts.add(engineHost);
+              return new CounterEngine(engineHost);
+            });
     metadata.addGroupsBuilder().setGroupId(1).addInitialSlots(Slots.createRange(0, Slots.COUNT));
     metadata.addGroupsBuilder().setGroupId(2);
     host.start();

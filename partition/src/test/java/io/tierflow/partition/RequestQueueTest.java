@@ -69,7 +69,9 @@ class RequestQueueTest {
     for (int index = 0; index < messageCount; index++) {
       lastCallId =
           fixture.sendMessage(
-              1, 0, PublishMessage.newBuilder().setCorrelationKey("key").setMessageId("id" + index));
+              1,
+              0,
+              PublishMessage.newBuilder().setCorrelationKey("key").setMessageId("id" + index));
     }
     // Each message has two dependent reads of its own.
     runMillis(2 * READ_MILLIS * messageCount / 25);
@@ -105,7 +107,11 @@ class RequestQueueTest {
 
   private static RequestBatch.Builder createIncrement(long callId) {
     RequestBatch.Builder batch = createBatch();
-    batch.addRequestsBuilder().setCallId(callId).getPublishMessageBuilder().setCorrelationKey("key");
+    batch
+        .addRequestsBuilder()
+        .setCallId(callId)
+        .getPublishMessageBuilder()
+        .setCorrelationKey("key");
     return batch;
   }
 

@@ -184,9 +184,6 @@ class FailoverTest {
     scenario.runForMillis(2_000);
 
     scenario.waitForRecord(broken);
-    // This node's gateway can answer nothing. With a third of the calls, the client timeouts alone
-    // of a stream of 200 messages would exceed the time for the remaining cases.
-    scenario.cluster.markBroken(broken.getNodeId());
     scenario.finishAndVerify(broken);
   }
 

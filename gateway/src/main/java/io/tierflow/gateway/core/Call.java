@@ -1,10 +1,10 @@
 package io.tierflow.gateway.core;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.CallIds;
+import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.Request;
 import java.util.function.Consumer;
 

@@ -1,10 +1,11 @@
 package io.tierflow.gateway.core;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
+
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

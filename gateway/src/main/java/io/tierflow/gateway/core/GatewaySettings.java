@@ -4,7 +4,8 @@ package io.tierflow.gateway.core;
  * The tunable limits of a gateway.
  *
  * @param batchIntervalNanos the least time between two request batches to one partition
- * @param resendTimeoutMillis how long an attempt stays unanswered before the leader is asked about it
+ * @param resendTimeoutMillis how long an attempt stays unanswered before the leader is asked about
+ *     it
  * @param maxPendingCalls the most calls that are held or in flight
  * @param maxPendingBytes the total size of those calls
  * @param targetLatencyMillis the latency at which a persistently overloaded partition is kept

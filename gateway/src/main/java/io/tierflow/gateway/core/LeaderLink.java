@@ -149,7 +149,8 @@ final class LeaderLink {
       getReplicaNodeIds().forEach(nodeId -> context.node.network().send(nodeId, probe));
       // Proportional to the outage so far: a lost announcement prolongs it by a quarter at most.
       long intervalNanos =
-          Math.clamp((nowNanos - suspendedNanos) / 4, MIN_PROBE_INTERVAL_NANOS, MAX_PROBE_INTERVAL_NANOS);
+          Math.clamp(
+              (nowNanos - suspendedNanos) / 4, MIN_PROBE_INTERVAL_NANOS, MAX_PROBE_INTERVAL_NANOS);
       nextProbeNanos = nowNanos + intervalNanos;
       unansweredProbeNanos += intervalNanos;
     }

@@ -1,21 +1,22 @@
 package io.tierflow.gateway.core;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
+
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.RequestBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls of one partition, queued or in flight, and their batching. */
@@ -105,7 +106,9 @@ final class PartitionChannel {
 
   /** Returns the calls that have never been sent, except those that overload control exempts. */
   List<Call> listRefusableCalls() {
-    return Stream.concat(queued.stream(), concurrencyLimits.values().stream().flatMap(ConcurrencyLimit::streamWaiting))
+    return Stream.concat(
+            queued.stream(),
+            concurrencyLimits.values().stream().flatMap(ConcurrencyLimit::streamWaiting))
         .filter(call ->
             !call.hasAttempts()
                 && !call.isResultWait()
@@ -124,6 +127,11 @@ final class PartitionChannel {
   void holdCall(Call call) {
     call.wasHeld = true;
     leaveWindow(call);
+  }
+
+  /** Returns the number of pending calls that wait for this partition itself. */
+  int getLoadCallCount() {
+    return queued.size() + window.callCount;
   }
 
   /** Asks the leader whether it still has the attempt in flight. */
@@ -239,11 +247,16 @@ final class PartitionChannel {
       link.probeReplicas();
       return;
     }
-    if (queued.isEmpty() && demand == null && queriedCallIds.isEmpty() && cancelledCallIds.isEmpty()) {
+    if (queued.isEmpty()
+        && demand == null
+        && queriedCallIds.isEmpty()
+        && cancelledCallIds.isEmpty()) {
       return;
     }
     RequestBatch.Builder batch =
-        link.createBatch().addAllQueriedCallIds(queriedCallIds).addAllCancelledCallIds(cancelledCallIds);
+        link.createBatch()
+            .addAllQueriedCallIds(queriedCallIds)
+            .addAllCancelledCallIds(cancelledCallIds);
     boolean isNeeded = demand != null || !queriedCallIds.isEmpty() || !cancelledCallIds.isEmpty();
     queriedCallIds.clear();
     cancelledCallIds.clear();

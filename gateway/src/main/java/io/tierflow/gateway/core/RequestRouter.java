@@ -103,7 +103,7 @@ final class RequestRouter {
     Priority priority = Priority.getPriority(request);
     boolean addsResultWait = request.getCreateInstance().getStoreResult();
     if (pending.hasRoomFor(channel.pending, priority, context.settings)
-        && channel.adaptiveLimit.admitCall(channel.pending.callCount, priority)
+        && channel.adaptiveLimit.admitCall(channel.getLoadCallCount(), priority)
         && !(addsResultWait && calls.size() >= context.settings.maxPendingCalls() / 2)) {
       startCall(request, timeoutMillis, callback);
     } else {
@@ -270,7 +270,9 @@ final class RequestRouter {
     } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {
       PartitionChannel channel = call.channel;
       boolean hasOverloadBegun =
-          !call.isResultWait() && !call.wasHeld && !call.isSearch()
+          !call.isResultWait()
+              && !call.wasHeld
+              && !call.isSearch()
               && channel.adaptiveLimit.recordAnswer(
                   nowNanos - call.submittedNanos, context.submittedCallCount, nowNanos);
       finishCall(call, new CallResult(outcome, response));
@@ -395,7 +397,8 @@ final class RequestRouter {
         expireCall(call);
       } else if (call.isInFlight
           && call.channel.link.isServing()
-          && nowNanos - call.lastContactNanos >= resendNanos << Math.min(call.lostAttemptCount, MAX_RESEND_DOUBLINGS)) {
+          && nowNanos - call.lastContactNanos
+              >= resendNanos << Math.min(call.lostAttemptCount, MAX_RESEND_DOUBLINGS)) {
         // A repeat would add to the load of a leader that is only slow.
         call.lastContactNanos = nowNanos;
         call.channel.queryCall(call);

@@ -59,7 +59,8 @@ final class CoreFixture {
     for (int start = 0; serviceNanos > 0 && start < batch.getRequestsCount(); start += 50) {
       List<Request> requests =
           batch.getRequestsList().subList(start, Math.min(start + 50, batch.getRequestsCount()));
-      RequestBatch part = batch.toBuilder().clearQueriedCallIds().clearRequests().addAllRequests(requests).build();
+      RequestBatch part =
+          batch.toBuilder().clearQueriedCallIds().clearRequests().addAllRequests(requests).build();
       long startNanos = Math.max(busyUntilNanos, scheduler.getNowNanos());
       double factor = startNanos < slowdownEndNanos ? slowdownFactor : 1;
       busyUntilNanos = startNanos + (long) (factor * serviceNanos * requests.size());
@@ -73,7 +74,9 @@ final class CoreFixture {
       // Answered behind the queued requests, since a real leader does not report those as unknown.
       scheduler.schedule(
           Math.max(0, busyUntilNanos - scheduler.getNowNanos()),
-          () -> cluster.receiveBatch(nodeId, gatewayNodeId, batch.toBuilder().clearRequests().build()));
+          () ->
+              cluster.receiveBatch(
+                  nodeId, gatewayNodeId, batch.toBuilder().clearRequests().build()));
     }
   }
 

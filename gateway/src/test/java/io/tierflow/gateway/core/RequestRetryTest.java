@@ -3,12 +3,11 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.protocol.schema.GetInstance;
-import io.tierflow.protocol.schema.FindInstances;
-import java.util.stream.IntStream;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.FindInstances;
+import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.ListRecords;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RequestRetryTest {
@@ -126,12 +126,15 @@ class RequestRetryTest {
   @Test
   void callsOfABusySlotLeaveCapacityForOtherSlots() {
     cluster.responder = request -> request.getSlot() == 0 ? null : Response.newBuilder();
-    Request query = Request.newBuilder().setFindInstances(FindInstances.getDefaultInstance()).build();
-    Request lookup = Request.newBuilder().setGetInstance(GetInstance.newBuilder().setInstanceKey(1)).build();
+    Request query =
+        Request.newBuilder().setFindInstances(FindInstances.getDefaultInstance()).build();
+    Request lookup =
+        Request.newBuilder().setGetInstance(GetInstance.newBuilder().setInstanceKey(1)).build();
     for (int index = 0; index < 10_000; index++) {
       core.submitRequest(index % 2 == 0 ? query : lookup, TIMEOUT_MILLIS, null, _ -> {});
     }
-    core.submitRequest(CoreFixture.createPublication(1, "other"), TIMEOUT_MILLIS, null, results::add);
+    core.submitRequest(
+        CoreFixture.createPublication(1, "other"), TIMEOUT_MILLIS, null, results::add);
     fixture.runMillis(5);
     assertThat(getOutcomes()).containsExactly(Outcome.OK);
 
