@@ -63,6 +63,7 @@ final class PartitionChannel {
   private final List<Long> queriedCallIds = new ArrayList<>();
   private final List<Long> cancelledCallIds = new ArrayList<>();
 
+  private int heldCallCount;
   private long pausedUntilNanos;
   private int windowCalls = MAX_WINDOW_CALLS;
   private @Nullable JobDemand demand;
@@ -126,12 +127,13 @@ final class PartitionChannel {
   /** The attempt stays in flight, but waits for another slot and no longer loads this leader. */
   void holdCall(Call call) {
     call.wasHeld = true;
+    heldCallCount += call.isInWindow ? 1 : 0;
     leaveWindow(call);
   }
 
   /** Returns the number of pending calls that wait for this partition itself. */
   int getLoadCallCount() {
-    return queued.size() + window.callCount;
+    return pending.callCount - heldCallCount;
   }
 
   /** Asks the leader whether it still has the attempt in flight. */
@@ -161,6 +163,7 @@ final class PartitionChannel {
   private void endAttempt(Call call) {
     call.isInFlight = false;
     inFlight.remove(call);
+    heldCallCount -= call.isInWindow || call.isResultWait() ? 0 : 1;
     leaveWindow(call);
   }
 
