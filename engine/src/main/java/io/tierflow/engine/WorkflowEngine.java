@@ -87,6 +87,7 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
+    services.jobDispatcher().recordContact(gateway);
     if (!request.hasPublishMessage()
         || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
       new RequestExecutor(new Execution(services, transaction), gateway, request).executeRequest();

@@ -48,6 +48,9 @@ final class TestClient {
   final List<JobEvent> jobEvents = new ArrayList<>();
   long extraDemandTimeoutMillis;
 
+  /** By default, demands acknowledge any number of pushed bytes. */
+  long receivedJobBytes = Long.MAX_VALUE;
+
   private final Map<String, Integer> versions = new HashMap<>();
   private final Map<String, ExecutableProcess> latestProcesses = new HashMap<>();
   private long sequence;
@@ -261,6 +264,7 @@ final class TestClient {
             .setRegistration(registration)
             .setSequence(++sequence)
             .setExtraTimeoutMillis(extraDemandTimeoutMillis)
+            .setReceivedBytes(receivedJobBytes)
             .setRequestSync(true);
     Arrays.stream(subscriptions).forEach(demand::addSubscriptions);
     for (MemoryCluster.Partition partition : cluster.partitions) {

@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -129,7 +130,7 @@ public final class ClientServer {
             .permitKeepAliveTime(MIN_CLIENT_PING_SECONDS, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .keepAliveTime(SERVER_PING_SECONDS, SECONDS)
-            .addService(new GatewayService(api, deployer).createDefinition())
+            .addService(new GatewayService(api, deployer, connectionLimiter).createDefinition())
             .addService(feed.createDefinition())
             .addService(QueryService.createDefinition(api))
             .addServices(settings.grpcServices());
@@ -199,6 +200,23 @@ public final class ClientServer {
 
   public int getHttpPort() {
     return httpServer.getPort();
+  }
+
+  /**
+   * Stops delivering jobs, and waits up to {@code timeoutMillis} until the delivered ones have
+   * ended. All other calls are still served, since a worker may know only this node. Blocks.
+   *
+   * @return the number of jobs that have not ended
+   */
+  public int drainJobs(long timeoutMillis) {
+    long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    bridge.runOnCore(GatewayCore::stopJobDelivery);
+    AtomicInteger jobCount = new AtomicInteger(-1);
+    do {
+      bridge.runOnCore(core -> jobCount.set(core.getUnfinishedJobCount()));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
+    } while (jobCount.get() != 0 && System.nanoTime() - deadlineNanos < 0);
+    return Math.max(0, jobCount.get());
   }
 
   /**

@@ -12,6 +12,7 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.job.JobConsumer;
 import io.tierflow.engine.job.JobDispatcher;
+import io.tierflow.engine.schema.BacklogEntry;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.JobRecord;
@@ -82,13 +83,25 @@ public final class Jobs {
 
   /** Ends the job's lease, backoff or failure, and offers the job to workers again. */
   public void activateJob(Element element) {
+    changeState(element, JobRecord.State.ACTIVATABLE).clearWaitingSinceMillis();
+    activatable.add(element);
+  }
+
+  /** Ends a lease that no worker has got. The job keeps its age in the backlog. */
+  public void revokeLease(Element element) {
     changeState(element, JobRecord.State.ACTIVATABLE);
     activatable.add(element);
   }
 
   public void delayJob(Element element, long backoffMillis) {
     long dueMillis = addDuration(backoffMillis);
-    changeState(element, JobRecord.State.BACKING_OFF).setDeadlineMillis(dueMillis);
+    changeState(element, JobRecord.State.BACKING_OFF)
+        .setDeadlineMillis(dueMillis)
+        .setWaitingSinceMillis(execution.getServices().host().getTimeMillis());
+    execution
+        .getServices()
+        .jobDispatcher()
+        .addBackoff(execution.getTransaction(), element.getKey());
     execution.getDueTasks().scheduleJobBackoff(element, dueMillis);
   }
 
@@ -100,6 +113,8 @@ public final class Jobs {
   /** Moves the deadline of the job's lease, which is then no longer offered to its gateway. */
   public void extendLease(Element element, long timeoutMillis) {
     long leaseId = element.getDetails().getJob().getSequence();
+    // The lease continues, so this does not go through changeState, which would report its end.
+    execution.getServices().leases().delete(execution.getTransaction(), createLeaseKey(element));
     putLease(element, LeaseRecord.newBuilder().setLeaseId(leaseId), timeoutMillis);
   }
 
@@ -120,6 +135,7 @@ public final class Jobs {
         && isInState(element, JobRecord.State.LEASED, lease.getLeaseId())
         && element.getDetails().getJob().getDeadlineMillis()
             == DueIndex.getDueMillis(entry.key())) {
+      // It queues behind the others, or a job that always times out would keep them waiting.
       activateJob(element);
     }
   }
@@ -137,10 +153,6 @@ public final class Jobs {
     if (element.getDetails().hasJob()) {
       deleteIndexEntry(element);
       element.editDetails().clearJob();
-      execution
-          .getServices()
-          .jobDispatcher()
-          .removeJobLocation(execution.getTransaction(), element.getKey());
     }
   }
 
@@ -156,15 +168,35 @@ public final class Jobs {
       JobConsumer consumer =
           mayLease && element.isLive() ? dispatcher.selectConsumer(job.getType(), reserved) : null;
       if (consumer == null) {
-        Transaction transaction = execution.getTransaction();
-        job.setSequence(transaction.generateKey());
-        dispatcher.addToBacklog(transaction, job.getType(), job.getSequence(), element.getRef());
+        addToBacklog(element);
       } else {
         leaseCount++;
         reserved.add(consumer);
         leaseJob(element, consumer);
       }
     }
+  }
+
+  private void addToBacklog(Element element) {
+    Transaction transaction = execution.getTransaction();
+    JobRecord.Builder job = element.editDetails().getJobBuilder();
+    if (job.getWaitingSinceMillis() == 0) {
+      job.setSequence(transaction.generateKey())
+          .setWaitingSinceMillis(execution.getServices().host().getTimeMillis());
+    } else {
+      // The job's key precedes the sequences of all jobs that were created after it.
+      job.setSequence(element.getKey());
+    }
+    BacklogEntry entry =
+        BacklogEntry.newBuilder()
+            .setInstance(element.getRef().getInstance())
+            .setElementKey(element.getRef().getElementKey())
+            .setSinceMillis(job.getWaitingSinceMillis())
+            .build();
+    execution
+        .getServices()
+        .jobDispatcher()
+        .addToBacklog(transaction, job.getType(), job.getSequence(), entry);
   }
 
   private void leaseJob(Element element, JobConsumer consumer) {
@@ -197,6 +229,7 @@ public final class Jobs {
             .setLeaseId(execution.getTransaction().generateKey())
             .setGatewayNodeId(consumer.getGateway().nodeId())
             .setGatewayIncarnation(consumer.getGateway().incarnation());
+    changeState(element, JobRecord.State.LEASED);
     putLease(element, lease, subscription.getTimeoutMillis());
     job.getLeaseBuilder()
         .setJobKey(element.getKey())
@@ -209,7 +242,9 @@ public final class Jobs {
   }
 
   private void putLease(Element element, LeaseRecord.Builder lease, long timeoutMillis) {
-    changeState(element, JobRecord.State.LEASED)
+    element
+        .editDetails()
+        .getJobBuilder()
         .setSequence(lease.getLeaseId())
         .setDeadlineMillis(addDuration(timeoutMillis));
     lease.setJob(element.getRef());
@@ -229,18 +264,25 @@ public final class Jobs {
 
   private void deleteIndexEntry(Element element) {
     Transaction transaction = execution.getTransaction();
+    JobDispatcher dispatcher = execution.getServices().jobDispatcher();
     JobRecord job = element.getDetails().getJob();
     switch (job.getState()) {
       case ACTIVATABLE -> {
         if (!activatable.remove(element)) {
-          transaction.delete(
-              JobDispatcher.createBacklogKey(
-                  transaction.getSlot(), job.getType(), job.getSequence()));
+          dispatcher.removeFromBacklog(transaction, job.getType(), job.getSequence());
         }
       }
-      case LEASED -> execution.getServices().leases().delete(transaction, createLeaseKey(element));
-      case BACKING_OFF ->
-          execution.getDueTasks().cancelJobBackoff(element, job.getDeadlineMillis());
+      case LEASED -> {
+        execution.getServices().leases().delete(transaction, createLeaseKey(element));
+        dispatcher.endLease(transaction, element.getKey());
+      }
+      case BACKING_OFF -> {
+        execution.getDueTasks().cancelJobBackoff(element, job.getDeadlineMillis());
+        // A backoff of directory version 1 has neither this time nor an entry.
+        if (job.getWaitingSinceMillis() != 0) {
+          dispatcher.removeBackoff(transaction, element.getKey());
+        }
+      }
       default -> {}
     }
   }

@@ -5,17 +5,29 @@ import io.tierflow.protocol.schema.JobBacklog;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.WorkerMix;
 
 /** A gateway's subscription to one job type, with the credit that it has used. */
 public final class JobConsumer {
+  /** The oldest job's time is reported again once it has moved by this, plus 1/16 of its age. */
+  private static final long MIN_AGE_CHANGE_MILLIS = 100;
+
   final GatewayRegistration registration;
   JobSubscription subscription;
 
-  /** The value of its queue's lease counter when it last got a job. */
-  long lastLeaseNumber;
+  /** Whether its queue may lease jobs to it. */
+  boolean isAttached;
+
+  /** The jobs per worker that it has got, on the scale of its {@link ConsumerSelector}. */
+  double servedRounds;
+
+  /** The submitted lease tasks for this consumer. */
+  int reservedCount;
 
   private long issuedCount;
   private boolean hasReportedBacklog;
+  private long reportedOldestMillis;
+  private WorkerMix reportedMix = WorkerMix.getDefaultInstance();
 
   JobConsumer(GatewayRegistration registration, JobSubscription subscription) {
     this.registration = registration;
@@ -30,24 +42,65 @@ public final class JobConsumer {
     return subscription;
   }
 
+  /** Returns the credit that is neither used nor reserved. */
   int getCredit() {
-    return Math.clamp(subscription.getIssueLimit() - issuedCount, 0, Integer.MAX_VALUE);
+    return Math.clamp(
+        subscription.getIssueLimit() - issuedCount - reservedCount, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether a task that has reserved credit may still use it. */
+  boolean canTakeReservedJob() {
+    return isAttached && subscription.getIssueLimit() > issuedCount && registration.hasByteCredit();
+  }
+
+  /** Returns whether the gateway has jobs that it has neither delivered nor returned. */
+  boolean hasUnsettledJobs() {
+    return subscription.getSettledCount() < issuedCount;
+  }
+
+  int getWorkerCount() {
+    return Math.max(1, subscription.getFreeWorkerCount());
+  }
+
+  /** One worker's stream and polls have equal selections, but may use different gateways. */
+  boolean hasSelectionOf(JobConsumer other) {
+    return subscription.getTimeoutMillis() == other.subscription.getTimeoutMillis()
+        && subscription.getFetchVariablesList().equals(other.subscription.getFetchVariablesList());
+  }
+
+  boolean hasReportedBacklog() {
+    return hasReportedBacklog;
   }
 
   void pushJob(LeasedJob.Builder job) {
     issuedCount++;
-    job.setSubscriptionId(subscription.getSubscriptionId());
-    registration.sendEvent(JobEvent.newBuilder().setLeased(job));
+    registration.sendJob(job.setSubscriptionId(subscription.getSubscriptionId()).build());
   }
 
-  void reportBacklog(boolean hasBacklog) {
-    if (hasBacklog != hasReportedBacklog) {
+  void reportBacklog(boolean hasBacklog, long oldestMillis, long nowMillis) {
+    long toleranceMillis = MIN_AGE_CHANGE_MILLIS + (nowMillis - oldestMillis) / 16;
+    if (hasBacklog != hasReportedBacklog
+        || (hasBacklog && Math.abs(oldestMillis - reportedOldestMillis) > toleranceMillis)) {
       hasReportedBacklog = hasBacklog;
+      reportedOldestMillis = oldestMillis;
       JobBacklog.Builder backlog =
           JobBacklog.newBuilder()
               .setSubscriptionId(subscription.getSubscriptionId())
-              .setHasBacklog(hasBacklog);
+              .setHasBacklog(hasBacklog)
+              .setOldestMillis(hasBacklog ? oldestMillis : 0);
       registration.sendEvent(JobEvent.newBuilder().setBacklog(backlog));
+    }
+  }
+
+  void reportOtherWorkers(WorkerMix mix) {
+    if (!mix.equals(reportedMix)) {
+      reportedMix = mix;
+      JobEvent.Builder event = JobEvent.newBuilder();
+      event
+          .getOtherWorkersBuilder()
+          .setSubscriptionId(subscription.getSubscriptionId())
+          .setMix(mix);
+      registration.sendEvent(event);
     }
   }
 }

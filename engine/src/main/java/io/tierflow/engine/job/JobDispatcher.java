@@ -6,7 +6,7 @@ import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.SlotProbe;
-import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.BacklogEntry;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
@@ -17,21 +17,17 @@ import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Matches the gateways' demand with jobs. Only job types with recent demand have a queue, so the
- * heap does not grow with the types that models compute.
- */
+/** Matches the gateways' demand with jobs, and maintains the backlog index. */
 public final class JobDispatcher implements SlotProbe.ProbedIndex {
-  private static final long QUEUE_RETENTION_MILLIS = 300_000;
-  private static final int MAX_LOCATION_COUNT = 16_384;
-  private static final int MAX_UNSERVED_TYPES = 1_024;
+  /** An expired registration is kept this long, in case its gateway was only cut off. */
+  private static final long REGISTRATION_RETENTION_MILLIS = 300_000;
 
   /** Leases the job of a backlog entry to {@code consumer}, unless the entry is stale. */
   @FunctionalInterface
@@ -42,89 +38,94 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final EngineHost host;
   private final BacklogHandler handler;
   private final LeaseOffers leaseOffers;
+  private final Progress progress = new Progress();
+  private final BacklogDirectory directory;
+  private final JobQueues queues = new JobQueues(this::createQueue);
+  private final PushedJobs pushedJobs = new PushedJobs();
   private final Map<GatewayId, GatewayRegistration> registrations = new LinkedHashMap<>();
-  private final Map<String, JobQueue> queues = new LinkedHashMap<>();
 
-  /** The owned slots that have had a backlog of any type. A new queue scans only these. */
-  private final BitSet backlogSlots = new BitSet();
+  /** The queues that the next tick dispatches, in case a ping has timed out. */
+  private final Set<JobQueue> pingingQueues = new LinkedHashSet<>();
 
-  /** For metrics: the backlog of types without a queue, as far as this term has seen it. */
-  private final Map<String, Integer> unservedJobCounts = new HashMap<>();
-
-  /** The instances of recently pushed jobs by job key, which saves their commands a cold read. */
-  private final SequencedMap<Long, InstanceRef> jobLocations = new LinkedHashMap<>();
-
-  /** The acquired slots for which {@link #backlogSlots} is not yet known. */
+  /** The acquired slots of which it is not yet known whether they have a backlog. */
   private final BitSet unprobedSlots = new BitSet();
 
   public JobDispatcher(EngineHost host, DueIndex leases, BacklogHandler handler) {
     this.host = host;
     this.handler = handler;
     this.leaseOffers = new LeaseOffers(host, leases);
-  }
-
-  public static ByteString createBacklogKey(int slot, String type, long sequence) {
-    return RecordKind.BACKLOG.startKey(slot).addString(type).addLong(sequence).build();
+    this.directory = new BacklogDirectory(host, progress);
   }
 
   /**
-   * Returns a consumer for a job that would otherwise join the backlog, or null if the backlog
-   * needs all credit.
+   * Returns a consumer for a job that would otherwise join the backlog, or null if older jobs need
+   * all credit or no gateway is known to be alive.
    *
    * @param reserved the consumers to which the current transaction has leased jobs of this type
    */
   public @Nullable JobConsumer selectConsumer(String type, List<JobConsumer> reserved) {
-    JobQueue queue = queues.get(type);
-    return queue == null || queue.getSpareCredit() <= reserved.size()
-        ? null
-        : queue.selectConsumer(reserved);
+    JobQueue queue = queues.findQueue(type);
+    return queue == null ? null : queue.selectConsumer(reserved);
   }
 
   /** Spends one credit and pushes the job once {@code transaction} has succeeded. */
   public void pushJob(
       Transaction transaction, JobConsumer consumer, LeasedJob.Builder job, InstanceRef instance) {
+    job.setTimeOffsetMillis(host.getTimeOffsetMillis(transaction.getSlot()));
     transaction.runAfterSuccess(() -> {
-      jobLocations.put(job.getLease().getJobKey(), instance);
-      if (jobLocations.size() > MAX_LOCATION_COUNT) {
-        jobLocations.pollFirstEntry();
-      }
-      getQueue(consumer.subscription.getJobType()).pushJob(consumer, job);
+      pushedJobs.addJob(job.getLease(), instance, consumer.registration);
+      queues.getQueue(consumer).pushJob(consumer, job);
     });
   }
 
   /** Returns the instance of a job that this engine pushed recently, or null. */
   public @Nullable InstanceRef findJobLocation(long jobKey) {
-    return jobLocations.get(jobKey);
+    return pushedJobs.findInstance(jobKey);
   }
 
-  public void removeJobLocation(Transaction transaction, long jobKey) {
-    transaction.runAfterSuccess(() -> jobLocations.remove(jobKey));
+  /** Tells the job's gateway that its lease has ended, once {@code transaction} has succeeded. */
+  public void endLease(Transaction transaction, long jobKey) {
+    transaction.runAfterSuccess(() -> pushedJobs.endLease(jobKey));
   }
 
-  /** Appends a job to the backlog of its type. {@code sequence} is a newly generated key. */
-  public void addToBacklog(Transaction transaction, String type, long sequence, ElementRef job) {
+  /** Adds a job to the backlog of its type. {@code sequence} is a public key of the slot. */
+  public void addToBacklog(Transaction transaction, String type, long sequence, BacklogEntry job) {
     int slot = transaction.getSlot();
-    KeyValue entry = new KeyValue(createBacklogKey(slot, type, sequence), job.toByteString());
+    KeyValue entry = new KeyValue(BacklogKeys.createKey(slot, type, sequence), job.toByteString());
     transaction.put(entry.key(), entry.value());
     transaction.runAfterSuccess(() -> {
-      backlogSlots.set(slot);
-      JobQueue queue = queues.get(type);
+      directory.addEntry(entry.key());
+      JobQueue queue = queues.findQueue(type);
       if (queue != null) {
-        queue.addEntry(slot, entry);
-      } else {
-        countUnservedJobs(type, 1);
+        queue.addEntry(entry);
       }
     });
   }
 
-  public long estimateBacklog() {
-    return queues.values().stream().mapToLong(JobQueue::estimateBacklog).sum()
-        + unservedJobCounts.values().stream().mapToLong(Integer::longValue).sum();
+  public void removeFromBacklog(Transaction transaction, String type, long sequence) {
+    ByteString key = BacklogKeys.createKey(transaction.getSlot(), type, sequence);
+    transaction.delete(key);
+    transaction.runAfterSuccess(() -> directory.removeEntry(key));
   }
 
-  private void countUnservedJobs(String type, int jobCount) {
-    if (jobCount > 0 && unservedJobCounts.size() < MAX_UNSERVED_TYPES) {
-      unservedJobCounts.merge(type, jobCount, Integer::sum);
+  /** Counts a job in backoff as part of the backlog. No worker gets it. */
+  public void addBackoff(Transaction transaction, long jobKey) {
+    addToBacklog(transaction, BacklogKeys.BACKOFF_TYPE, jobKey, BacklogEntry.getDefaultInstance());
+  }
+
+  public void removeBackoff(Transaction transaction, long jobKey) {
+    removeFromBacklog(transaction, BacklogKeys.BACKOFF_TYPE, jobKey);
+  }
+
+  public long estimateBacklog() {
+    return directory.getEntryCount();
+  }
+
+  /** Notes that {@code gateway} has sent a request, and so was alive a moment ago. */
+  public void recordContact(GatewayId gateway) {
+    GatewayRegistration registration = registrations.get(gateway);
+    if (registration != null) {
+      registration.recordContact();
     }
   }
 
@@ -140,13 +141,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
         || demand.getSequence() < registration.demandSequence) {
       return;
     }
-    registration.demandSequence = demand.getSequence();
-    registration.recordRefresh(demand.getExtraTimeoutMillis());
-    registration.isSyncRequested |= demand.getRequestSync();
+    registration.recordDemand(demand);
     replaceConsumers(registration, demand.getSubscriptionsList());
-    for (JobConsumer consumer : registration.consumers.values()) {
-      getQueue(consumer.subscription.getJobType()).dispatchJobs();
-    }
+    registration.consumers.values().forEach(consumer -> queues.getQueue(consumer).dispatchJobs());
     answerSyncRequest(registration);
   }
 
@@ -165,22 +162,21 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   public void onSlotProbed(int slot, ByteString firstKey) {
     unprobedSlots.clear(slot);
     if (SlotProbe.mayHaveEntries(firstKey, RecordKind.BACKLOG)) {
-      backlogSlots.set(slot);
-      queues.values().forEach(queue -> queue.addSlot(slot));
+      directory.discoverSlot(slot);
     }
   }
 
   @Override
   public void onBatchProbed() {
     leaseOffers.startPass();
-    queues.values().forEach(JobQueue::dispatchJobs);
+    directory.scanSlots();
     answerSyncRequests();
   }
 
   public void releaseSlots(SlotRange slots) {
-    backlogSlots.clear(slots.getStart(), slots.getEnd());
+    directory.releaseSlots(slots);
     unprobedSlots.clear(slots.getStart(), slots.getEnd());
-    queues.values().forEach(queue -> queue.releaseSlots(slots));
+    queues.getQueues().forEach(queue -> queue.releaseSlots(slots));
   }
 
   public void onTick() {
@@ -191,20 +187,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
         dropDemand(registration);
       }
     }
-    for (JobQueue queue : queues.values()) {
-      if (!queue.consumers.isEmpty()) {
-        queue.lastUsedMillis = nowMillis;
-      }
-    }
-    queues
-        .entrySet()
-        .removeIf(entry -> {
-          boolean isExpired = nowMillis - entry.getValue().lastUsedMillis > QUEUE_RETENTION_MILLIS;
-          if (isExpired) {
-            countUnservedJobs(entry.getKey(), entry.getValue().estimateBacklog());
-          }
-          return isExpired;
-        });
+    List<JobQueue> due = List.copyOf(pingingQueues);
+    pingingQueues.clear();
+    due.forEach(JobQueue::dispatchJobs);
     answerSyncRequests();
   }
 
@@ -213,8 +198,8 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
       // A late demand of a dead incarnation must not evict the node's live one.
       if (old.gateway.equals(gateway)
           || (old.isExpired && old.gateway.nodeId() == gateway.nodeId() && isAbandoned(old))) {
-        detachConsumers(old);
         old.isReplaced = true;
+        detachConsumers(old);
         registrations.remove(old.gateway);
       }
     }
@@ -225,24 +210,31 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   private boolean isAbandoned(GatewayRegistration registration) {
-    return host.getMonotonicMillis() - registration.refreshedAtMillis > QUEUE_RETENTION_MILLIS;
+    return host.getMonotonicMillis() - registration.refreshedAtMillis
+        > REGISTRATION_RETENTION_MILLIS;
   }
 
   private void replaceConsumers(
       GatewayRegistration registration, List<JobSubscription> subscriptions) {
-    detachConsumers(registration);
     registration.isExpired = false;
-    Map<Long, JobConsumer> previous = new HashMap<>(registration.consumers);
-    registration.consumers.clear();
+    Map<Long, JobConsumer> removed = new LinkedHashMap<>(registration.consumers);
     for (JobSubscription subscription : subscriptions) {
-      JobConsumer consumer = previous.get(subscription.getSubscriptionId());
+      JobConsumer consumer = removed.remove(subscription.getSubscriptionId());
       if (consumer == null) {
         consumer = new JobConsumer(registration, subscription);
+        registration.consumers.put(subscription.getSubscriptionId(), consumer);
+      }
+      if (!consumer.isAttached) {
+        queues.attachConsumer(consumer);
+      } else if (!subscription.getMix().equals(consumer.subscription.getMix())) {
+        queues.getQueue(consumer).markMixChanged();
       }
       consumer.subscription = subscription;
-      registration.consumers.put(subscription.getSubscriptionId(), consumer);
-      getQueue(subscription.getJobType()).consumers.add(consumer);
     }
+    registration.consumers.keySet().removeAll(removed.keySet());
+    removed.values().stream()
+        .filter(consumer -> consumer.isAttached)
+        .forEach(queues::detachConsumer);
   }
 
   private void dropDemand(GatewayRegistration registration) {
@@ -253,21 +245,13 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private void detachConsumers(GatewayRegistration registration) {
     if (!registration.isExpired) {
       registration.isExpired = true;
-      for (JobConsumer consumer : registration.consumers.values()) {
-        getQueue(consumer.subscription.getJobType()).consumers.remove(consumer);
-      }
+      registration.consumers.values().forEach(queues::detachConsumer);
     }
   }
 
-  private JobQueue getQueue(String type) {
-    JobQueue queue = queues.get(type);
-    if (queue == null) {
-      queue = new JobQueue(host, type, handler, this::answerSyncRequests);
-      queue.lastUsedMillis = host.getMonotonicMillis();
-      backlogSlots.stream().forEach(queue::addSlot);
-      queues.put(type, queue);
-      unservedJobCounts.remove(type);
-    }
+  private JobQueue createQueue(String type) {
+    JobQueue queue = new JobQueue(host, type, handler, progress);
+    directory.findSlots(queue.typeHash, queue::addSlot);
     return queue;
   }
 
@@ -276,15 +260,45 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   private void answerSyncRequest(GatewayRegistration registration) {
-    if (!registration.isSyncRequested || registration.isExpired || !unprobedSlots.isEmpty()) {
+    if (!registration.isSyncRequested
+        || registration.isExpired
+        || !unprobedSlots.isEmpty()
+        || !directory.isComplete()) {
       return;
     }
     for (JobConsumer consumer : registration.consumers.values()) {
-      if (!getQueue(consumer.subscription.getJobType()).isBacklogKnown()) {
+      if (!queues.getQueue(consumer).isBacklogKnown()) {
         return;
       }
     }
     registration.isSyncRequested = false;
     registration.sendEvent(JobEvent.newBuilder().setSynced(registration.demandSequence));
+  }
+
+  private final class Progress implements BacklogDirectory.Listener, JobQueue.Listener {
+    @Override
+    public void onSlotDiscovered(int slot) {
+      for (JobQueue queue : queues.getQueues()) {
+        if (directory.mayHaveType(slot, queue.typeHash)) {
+          queue.addSlot(slot);
+        }
+      }
+    }
+
+    @Override
+    public void onBatchDiscovered() {
+      queues.getQueues().forEach(JobQueue::dispatchJobs);
+      answerSyncRequests();
+    }
+
+    @Override
+    public void onScanFinished() {
+      answerSyncRequests();
+    }
+
+    @Override
+    public void onGatewayPinged(JobQueue queue) {
+      pingingQueues.add(queue);
+    }
   }
 }

@@ -3,223 +3,261 @@ package io.tierflow.engine.job;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
-import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
-import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.SlotRange;
-import io.tierflow.runtime.KeyRange;
+import io.tierflow.protocol.schema.WorkerMix;
 import io.tierflow.runtime.KeyValue;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The consumers of one job type, and a bounded window onto that type's backlog in all owned slots.
- */
+/** Leases the backlog of one job type to its consumers, and tells them what they need to know. */
 final class JobQueue {
   private static final Logger LOG = LoggerFactory.getLogger(JobQueue.class);
 
-  private static final int WINDOW_SIZE = 1_024;
-  private static final int MAX_SLOTS_PER_SCAN = 256;
   private static final int MAX_OUTSTANDING_TASKS = 32;
 
-  final List<JobConsumer> consumers = new ArrayList<>();
+  /** Learns of the progress that other queues or registrations wait for. */
+  interface Listener {
+    void onScanFinished();
 
-  /** The last monotonic time at which the queue had a consumer. */
-  long lastUsedMillis;
+    /** {@code queue} waits for a gateway's answer. Dispatch it again if none arrives. */
+    void onGatewayPinged(JobQueue queue);
+  }
+
+  final long typeHash;
 
   private final EngineHost host;
-  private final String type;
   private final JobDispatcher.BacklogHandler handler;
-  private final Runnable onScanFinished;
+  private final Listener listener;
+  private final BacklogWindow window;
+  private final List<JobConsumer> consumers = new ArrayList<>();
+  private final ConsumerSelector selector = new ConsumerSelector(consumers);
 
-  /** Backlog entries that wait for credit. They are hints: their jobs may have ended. */
-  private final Deque<KeyValue> window = new ArrayDeque<>();
+  /** The submitted lease tasks by the keys of their entries. */
+  private final Map<ByteString, LeaseTask> tasks = new LinkedHashMap<>();
 
-  /** The keys of the entries whose lease task is submitted. */
-  private final Set<ByteString> leasingKeys = new LinkedHashSet<>();
+  private boolean hasMixChanged;
 
-  /** The slots with entries beyond the window, in round-robin order. */
-  private final Map<Integer, SlotCursor> cursors = new LinkedHashMap<>();
-
-  private boolean isScanning;
-  private long leaseCount;
-
-  private static final class SlotCursor {
-    final int slot;
-    KeyRange range;
-    boolean hasGrownDuringScan;
-
-    SlotCursor(int slot, KeyRange range) {
-      this.slot = slot;
-      this.range = range;
-    }
-  }
-
-  JobQueue(
-      EngineHost host, String type, JobDispatcher.BacklogHandler handler, Runnable onScanFinished) {
+  JobQueue(EngineHost host, String type, JobDispatcher.BacklogHandler handler, Listener listener) {
     this.host = host;
-    this.type = type;
     this.handler = handler;
-    this.onScanFinished = onScanFinished;
+    this.listener = listener;
+    typeHash = BacklogDirectory.hashType(BacklogKeys.encodeType(type));
+    window =
+        new BacklogWindow(
+            host,
+            type,
+            () -> {
+              dispatchJobs();
+              listener.onScanFinished();
+            });
   }
 
-  /** Returns the number of jobs that the consumers' credit covers beyond the known backlog. */
-  long getSpareCredit() {
-    return getCredit() - window.size() - leasingKeys.size();
+  boolean hasConsumers() {
+    return !consumers.isEmpty();
   }
 
-  /** Returns the consumer with credit beyond {@code reserved} that has waited longest, or null. */
+  void attachConsumer(JobConsumer consumer) {
+    consumer.isAttached = true;
+    consumers.add(consumer);
+    selector.addConsumer(consumer);
+    hasMixChanged = true;
+  }
+
+  void detachConsumer(JobConsumer consumer) {
+    consumer.isAttached = false;
+    consumers.remove(consumer);
+    hasMixChanged = true;
+  }
+
+  void markMixChanged() {
+    hasMixChanged = true;
+  }
+
+  /** Returns the consumer for a new job, or null if the job must join the backlog. */
   @Nullable JobConsumer selectConsumer(List<JobConsumer> reserved) {
-    JobConsumer selected = null;
-    long selectedRank = Long.MAX_VALUE;
-    for (JobConsumer consumer : consumers) {
-      int lastIndex = reserved.lastIndexOf(consumer);
-      long rank = lastIndex < 0 ? consumer.lastLeaseNumber : leaseCount + 1 + lastIndex;
-      if (rank < selectedRank && consumer.getCredit() > Collections.frequency(reserved, consumer)) {
-        selected = consumer;
-        selectedRank = rank;
-      }
+    long nowMillis = host.getMonotonicMillis();
+    if (window.hasOverflow()
+        || (window.getSize() > 0 && getCredit(nowMillis) <= window.getSize() + reserved.size())) {
+      return null;
     }
-    return selected;
+    JobConsumer consumer = selector.selectConsumer(reserved, nowMillis);
+    return consumer != null && consumer.registration.isResponsive(nowMillis) ? consumer : null;
   }
 
   void pushJob(JobConsumer consumer, LeasedJob.Builder job) {
-    consumer.lastLeaseNumber = ++leaseCount;
+    selector.recordLease(consumer);
     consumer.pushJob(job);
   }
 
-  /** Notes a new entry, which follows all others of its slot. */
-  void addEntry(int slot, KeyValue entry) {
-    SlotCursor cursor = cursors.get(slot);
-    if (cursor != null) {
-      cursor.hasGrownDuringScan = true;
-    } else if (window.size() < WINDOW_SIZE / 2) {
-      window.add(entry);
-    } else {
-      cursors.put(slot, new SlotCursor(slot, new KeyRange(entry.key(), getRange(slot).end())));
-    }
+  void addEntry(KeyValue entry) {
+    window.addEntry(entry);
     dispatchJobs();
   }
 
   /** Schedules a scan of the slot's whole backlog of this type. */
   void addSlot(int slot) {
-    cursors.put(slot, new SlotCursor(slot, getRange(slot)));
+    window.addSlot(slot);
   }
 
   void releaseSlots(SlotRange slots) {
-    window.removeIf(
-        entry -> Slots.containsSlot(slots, StorageKeys.getSlotOrNamespace(entry.key())));
-    leasingKeys.removeIf(key -> Slots.containsSlot(slots, StorageKeys.getSlotOrNamespace(key)));
-    cursors.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
+    window.releaseSlots(slots);
+    for (LeaseTask task : List.copyOf(tasks.values())) {
+      if (Slots.containsSlot(slots, BacklogKeys.getSlot(task.entry.key()))) {
+        task.removeTask();
+      }
+    }
     dispatchJobs();
-  }
-
-  /** Counts one job for each slot with entries beyond the window. */
-  int estimateBacklog() {
-    return window.size() + leasingKeys.size() + cursors.size();
   }
 
   /** Returns whether the consumers know if there is a backlog. */
   boolean isBacklogKnown() {
-    return !window.isEmpty() || !leasingKeys.isEmpty() || cursors.isEmpty();
+    return hasBacklog() || !window.hasUnreadSlots();
   }
 
-  /** Spends credit on the window, refills the window, and reports changes of the backlog. */
+  private boolean hasBacklog() {
+    return window.getSize() > 0 || window.hasOverflow() || !tasks.isEmpty();
+  }
+
+  /** Spends credit on the window, refills the window, and reports changes to the consumers. */
   void dispatchJobs() {
-    long taskLimit = Math.min(getCredit(), MAX_OUTSTANDING_TASKS);
-    while (!window.isEmpty() && leasingKeys.size() < taskLimit) {
-      submitLeaseTask(window.removeFirst());
+    if (consumers.isEmpty()) {
+      return;
     }
-    if (!isScanning && !cursors.isEmpty() && window.size() < WINDOW_SIZE / 2) {
-      refillWindow();
+    if (hasMixChanged) {
+      hasMixChanged = false;
+      consumers.forEach(consumer -> consumer.reportOtherWorkers(describeOtherWorkers(consumer)));
     }
+    long nowMillis = host.getMonotonicMillis();
+    while (window.hasNextEntry() && tasks.size() < MAX_OUTSTANDING_TASKS) {
+      JobConsumer consumer = selector.selectConsumer(List.of(), nowMillis);
+      if (consumer == null) {
+        break;
+      }
+      if (!consumer.registration.isResponsive(nowMillis)) {
+        pingGateway(consumer);
+        break;
+      }
+      submitLeaseTask(window.takeNextEntry(), consumer);
+    }
+    window.refillWindow();
     if (isBacklogKnown()) {
-      boolean hasBacklog = !window.isEmpty() || !leasingKeys.isEmpty();
-      consumers.forEach(consumer -> consumer.reportBacklog(hasBacklog));
+      reportBacklog(nowMillis);
     }
   }
 
-  private long getCredit() {
+  private void reportBacklog(long nowMillis) {
+    boolean hasBacklog = hasBacklog();
+    // Reporting jobs for which credit exists would only make the gateways move more of it here.
+    boolean needsCredit =
+        window.hasOverflow() || (window.getSize() > 0 && window.getSize() > getCredit(nowMillis));
+    long timeMillis = host.getTimeMillis();
+    long oldestMillis = window.getOldestMillis(timeMillis);
+    for (JobConsumer consumer : consumers) {
+      boolean isReported;
+      if (consumer.subscription.getHasShortPoll()) {
+        isReported = hasBacklog || checkUnsettledJobs(consumer, nowMillis);
+      } else if (consumer.hasReportedBacklog() || consumer.registration.isSyncRequested) {
+        isReported = hasBacklog;
+      } else {
+        isReported = needsCredit;
+      }
+      consumer.reportBacklog(isReported, oldestMillis, timeMillis);
+    }
+  }
+
+  /** Returns whether another consumer may still return a job, and asks it for its counts. */
+  private boolean checkUnsettledJobs(JobConsumer asking, long nowMillis) {
+    boolean hasUnsettledJobs = false;
+    for (JobConsumer consumer : consumers) {
+      if (!consumer.equals(asking)
+          && consumer.hasUnsettledJobs()
+          && !consumer.registration.isSuspect(nowMillis)) {
+        pingGateway(consumer);
+        hasUnsettledJobs = true;
+      }
+    }
+    return hasUnsettledJobs;
+  }
+
+  private void pingGateway(JobConsumer consumer) {
+    consumer.registration.sendPing();
+    listener.onGatewayPinged(this);
+  }
+
+  private WorkerMix describeOtherWorkers(JobConsumer asking) {
+    WorkerMix.Builder total = WorkerMix.newBuilder();
+    for (JobConsumer consumer : consumers) {
+      if (!consumer.equals(asking) && consumer.hasSelectionOf(asking)) {
+        WorkerMix mix = consumer.subscription.getMix();
+        total
+            .setHasStreams(total.getHasStreams() || mix.getHasStreams())
+            .setPollSize(Math.max(total.getPollSize(), mix.getPollSize()));
+      }
+    }
+    return total.build();
+  }
+
+  private long getCredit(long nowMillis) {
     long credit = 0;
     for (JobConsumer consumer : consumers) {
-      credit += consumer.getCredit();
+      credit += consumer.registration.isSuspect(nowMillis) ? 0 : consumer.getCredit();
     }
     return credit;
   }
 
-  private void submitLeaseTask(KeyValue entry) {
-    if (!leasingKeys.add(entry.key())) {
-      return;
-    }
-    host.submitTask(
-        StorageKeys.getSlotOrNamespace(entry.key()),
-        new EngineHost.Task() {
-          @Override
-          public void executeTransaction(Transaction transaction) {
-            JobConsumer consumer = selectConsumer(List.of());
-            if (consumer != null) {
-              handler.leaseJob(transaction, entry, consumer);
-            }
-            transaction.runAfterSuccess(() -> {
-              if (leasingKeys.remove(entry.key()) && consumer == null) {
-                window.addFirst(entry);
-              }
-              dispatchJobs();
-            });
-          }
-
-          @Override
-          public void onFailure(RuntimeException failure) {
-            LOG.error("Leasing a job failed; it stays in the backlog until the next term", failure);
-            leasingKeys.remove(entry.key());
-            dispatchJobs();
-          }
-        });
-  }
-
-  private void refillWindow() {
-    List<SlotCursor> batch = cursors.values().stream().limit(MAX_SLOTS_PER_SCAN).toList();
-    batch.forEach(cursor -> cursor.hasGrownDuringScan = false);
-    int pageSize = WINDOW_SIZE / 2 / batch.size();
-    isScanning = true;
-    host.scanRanges(
-        batch.stream().map(cursor -> cursor.range).toList(),
-        pageSize,
-        pages -> {
-          isScanning = false;
-          for (int index = 0; index < batch.size(); index++) {
-            addPage(batch.get(index), pages.get(index), pageSize);
-          }
-          dispatchJobs();
-          onScanFinished.run();
-        });
-  }
-
-  private void addPage(SlotCursor cursor, List<KeyValue> page, int pageSize) {
-    if (!cursors.remove(cursor.slot, cursor)) {
-      return;
-    }
-    window.addAll(page);
-    if (!page.isEmpty()) {
-      cursor.range = cursor.range.getRangeAfter(page.getLast().key());
-    }
-    if (page.size() == pageSize || cursor.hasGrownDuringScan) {
-      cursors.put(cursor.slot, cursor);
+  private void submitLeaseTask(KeyValue entry, JobConsumer consumer) {
+    LeaseTask task = new LeaseTask(entry, consumer);
+    if (tasks.putIfAbsent(entry.key(), task) == null) {
+      consumer.reservedCount++;
+      host.submitTask(BacklogKeys.getSlot(entry.key()), task);
     }
   }
 
-  private KeyRange getRange(int slot) {
-    return RecordKind.BACKLOG.startKey(slot).addString(type).buildRange();
+  /**
+   * Its consumer is chosen at submission, so a long queue cannot make every gateway look silent.
+   */
+  private final class LeaseTask implements EngineHost.Task {
+    final KeyValue entry;
+    private final JobConsumer consumer;
+
+    LeaseTask(KeyValue entry, JobConsumer consumer) {
+      this.entry = entry;
+      this.consumer = consumer;
+    }
+
+    @Override
+    public void executeTransaction(Transaction transaction) {
+      boolean isLeasing = consumer.canTakeReservedJob();
+      // First, because the handler may put the entry back, and that may submit another task.
+      transaction.runAfterSuccess(() -> {
+        if (removeTask() && !isLeasing) {
+          window.addEntry(entry);
+        }
+      });
+      if (isLeasing) {
+        handler.leaseJob(transaction, entry, consumer);
+      }
+      transaction.runAfterSuccess(JobQueue.this::dispatchJobs);
+    }
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      LOG.error("Leasing a job failed; it stays in the backlog until the next term", failure);
+      removeTask();
+      dispatchJobs();
+    }
+
+    boolean removeTask() {
+      boolean isRemoved = tasks.remove(entry.key(), this);
+      consumer.reservedCount -= isRemoved ? 1 : 0;
+      return isRemoved;
+    }
   }
 }

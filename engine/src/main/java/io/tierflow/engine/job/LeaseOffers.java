@@ -68,7 +68,8 @@ final class LeaseOffers {
     for (; slot >= 0 && batch.size() < MAX_SLOTS_PER_SCAN; slot = slots.nextSetBit(slot)) {
       slots.clear(slot);
       if (leases.mayHaveEntries(slot)) {
-        ByteString start = leases.startKey(slot, host.getTimeMillis()).build();
+        ByteString start =
+            leases.startKey(slot, host.getTimeMillis() + host.getTimeOffsetMillis(slot)).build();
         batch.add(new KeyRange(start, leases.startKey(slot, Long.MAX_VALUE).build()));
       }
     }

@@ -38,7 +38,7 @@ final class JobCommands {
   }
 
   Response failJob(FailJob command) throws Rejection {
-    Element element = getLeasedJob("fail", command.getJobKey());
+    Element element = getActiveJob("fail", command.getJobKey());
     element.getVariables().setLocal(Records.splitVariables(command.getVariables()));
     element.editDetails().getJobBuilder().setRetries(command.getRetries());
     if (command.getRetries() <= 0) {
@@ -54,7 +54,7 @@ final class JobCommands {
   }
 
   Response throwError(ThrowError command) throws Rejection {
-    Element element = getLeasedJob("throw an error for", command.getJobKey());
+    Element element = getActiveJob("throw an error for", command.getJobKey());
     List<JsonVariable> variables = Records.splitVariables(command.getVariables());
     if (!execution.getEvents().throwError(element, command.getErrorCode(), variables)) {
       String message =
@@ -77,6 +77,11 @@ final class JobCommands {
         command.hasRetries() && !command.hasTimeoutMillis()
             ? getJob("update", command.getJobKey())
             : getLeasedJob("update", command.getJobKey());
+    if (command.hasLeaseId()
+        && !Jobs.isInState(element, JobRecord.State.LEASED, command.getLeaseId())) {
+      throw Rejection.createInvalidState(
+          "update", ENTITY, element.getKey(), "it has another lease");
+    }
     if (command.hasRetries()) {
       element.editDetails().getJobBuilder().setRetries(command.getRetries());
     }
@@ -89,7 +94,7 @@ final class JobCommands {
   Response returnJob(ReturnJob command) {
     Element element = execution.getJobs().findJob(command.getJobKey());
     if (element != null && Jobs.isInState(element, JobRecord.State.LEASED, command.getLeaseId())) {
-      execution.getJobs().activateJob(element);
+      execution.getJobs().revokeLease(element);
     }
     return OK;
   }
@@ -98,6 +103,16 @@ final class JobCommands {
     Element element = execution.getJobs().findJob(jobKey);
     if (element == null) {
       throw Rejection.createNotFound(intent, ENTITY, jobKey);
+    }
+    return element;
+  }
+
+  /** Also accepts a job whose lease has expired: its worker's result is still the first. */
+  private Element getActiveJob(String intent, long jobKey) throws Rejection {
+    Element element = getJob(intent, jobKey);
+    JobRecord.State state = element.getDetails().getJob().getState();
+    if (state != JobRecord.State.LEASED && state != JobRecord.State.ACTIVATABLE) {
+      throw createStateRejection(intent, element);
     }
     return element;
   }

@@ -10,6 +10,7 @@ import io.tierflow.gateway.core.IdempotencyKeys;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
@@ -114,18 +115,20 @@ public final class ClientApi {
   public WorkerCall pollJobs(
       ActivateJobsRequest request, long maxWaitMillis, JobListener listener) {
     JobSelection selection = Commands.selectJobs(request);
-    long waitMillis =
-        Math.min(
-            request.getRequestTimeout() == 0 ? DEFAULT_POLL_MILLIS : request.getRequestTimeout(),
+    long timeoutMillis =
+        request.getRequestTimeout() == 0 ? DEFAULT_POLL_MILLIS : request.getRequestTimeout();
+    PollRequest poll =
+        new PollRequest(
+            request.getMaxJobsToActivate(),
+            Math.min(timeoutMillis, GatewayCore.MAX_WAIT_MILLIS),
             maxWaitMillis);
-    return new WorkerCall(bridge, listener)
-        .start((core, receiver) ->
-            core.pollJobs(selection, request.getMaxJobsToActivate(), waitMillis, receiver));
+    return new WorkerCall(bridge, listener, poll.getMaxDurationMillis())
+        .start((core, receiver) -> core.pollJobs(selection, poll, receiver));
   }
 
   public WorkerCall streamJobs(StreamActivatedJobsRequest request, JobListener listener) {
     JobSelection selection = Commands.selectJobs(request);
-    return new WorkerCall(bridge, listener)
+    return new WorkerCall(bridge, listener, Long.MAX_VALUE)
         .start((core, receiver) -> core.openJobStream(selection, receiver));
   }
 

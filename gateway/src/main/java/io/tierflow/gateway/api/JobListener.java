@@ -6,9 +6,23 @@ import java.util.List;
 
 /** A client's poll or stream. Its methods run on the I/O thread that opened it. */
 public interface JobListener {
-  /** Returns false only if the jobs certainly were not written. They are then returned. */
-  boolean writeJobs(List<LeasedJob> jobs);
+  /**
+   * Writes {@code jobs}, and reports to {@code worker} when they have left the node, or that they
+   * certainly cannot reach the client.
+   */
+  void writeJobs(List<LeasedJob> jobs, WorkerCall worker);
 
   /** The gateway refused the call, or ended the stream. */
   void onFailure(CallResult failure);
+
+  /** Makes the client open a new connection for its next call. Calls in progress continue. */
+  void retireConnection();
+
+  /** Returns false for a client that would not open its stream again. Thread-safe. */
+  default boolean canReconnect() {
+    return true;
+  }
+
+  /** Closes the connection at once, which frees what it has buffered. */
+  void resetConnection();
 }

@@ -1,8 +1,11 @@
 package io.tierflow.gateway.api;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.jobs.JobBroker;
 import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -14,13 +17,31 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerCall {
   private static final CallResult TOO_MANY_WORKERS =
       CallResult.createFailure(
-          Outcome.OVERLOADED, "The gateway has too many workers or job types; use another node");
-  private static final CallResult SHUTTING_DOWN =
-      CallResult.createFailure(Outcome.UNAVAILABLE, "The gateway is shutting down; reconnect");
+          Outcome.OVERLOADED,
+          "The node has reached its limit of workers, or of %d combinations of job type, timeout and variables. Use another node"
+              .formatted(JobBroker.MAX_SUBSCRIPTIONS));
+  private static final CallResult RECONNECT =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "The node is shutting down or has too many of the workers; reconnect");
+
+  /**
+   * Smaller writes are not worth a task on the core's loop. gRPC's readiness has this threshold.
+   */
+  private static final int MIN_REPORTED_BYTES = 32 << 10;
+
+  /** A poll's client may give up this long after the poll should have ended. */
+  private static final long MAX_ANSWER_DELAY_MILLIS = 150;
 
   private final CoreBridge bridge;
   private final ReplyQueue replies;
   private final JobListener listener;
+
+  private final long startNanos = System.nanoTime();
+  private final long maxDurationMillis;
+
+  /** Confined to the I/O thread. */
+  private long bufferedBytes;
 
   /** Confined to the core's loop. */
   private @Nullable JobHandle handle;
@@ -30,8 +51,9 @@ public final class WorkerCall {
     @Nullable JobHandle openWorker(GatewayCore core, JobReceiver receiver);
   }
 
-  WorkerCall(CoreBridge bridge, JobListener listener) {
+  WorkerCall(CoreBridge bridge, JobListener listener, long maxDurationMillis) {
     this.bridge = bridge;
+    this.maxDurationMillis = maxDurationMillis;
     this.listener = listener;
     replies = bridge.getReplyQueue();
   }
@@ -42,7 +64,7 @@ public final class WorkerCall {
             0,
             core -> {
               handle = opener.openWorker(core, new Receiver());
-              if (handle == null) {
+              if (handle == null && !core.isJobDeliveryStopped()) {
                 replies.addReply(() -> listener.onFailure(TOO_MANY_WORKERS));
               }
             });
@@ -55,10 +77,32 @@ public final class WorkerCall {
   /** The client has disconnected or cancelled the call. */
   public void close() {
     runWithHandle(JobHandle::close);
+    reportFlushed();
   }
 
-  public void setReady(boolean isReady) {
-    runWithHandle(open -> open.setReady(isReady));
+  /** {@code jobs} were written, and wait in the node until {@link #reportFlushed}. */
+  public void reportBuffered(List<LeasedJob> jobs, boolean isClientBlocked) {
+    long sizeBytes = bufferedBytes + jobs.stream().mapToLong(LeasedJob::getSerializedSize).sum();
+    if (isClientBlocked || sizeBytes >= MIN_REPORTED_BYTES) {
+      bufferedBytes = sizeBytes;
+      runWithHandle(open -> open.setBufferedBytes(sizeBytes));
+    }
+  }
+
+  public void reportFlushed() {
+    if (bufferedBytes > 0) {
+      bufferedBytes = 0;
+      runWithHandle(open -> open.setBufferedBytes(0));
+    }
+  }
+
+  /**
+   * Makes {@code jobs} available again. They certainly have not reached the client, and will not.
+   */
+  public void returnJobs(List<LeasedJob> jobs) {
+    if (!jobs.isEmpty()) {
+      bridge.runOnCore(core -> core.returnJobs(jobs));
+    }
   }
 
   private void runWithHandle(Consumer<JobHandle> action) {
@@ -73,15 +117,36 @@ public final class WorkerCall {
     @Override
     public void onJobs(List<LeasedJob> jobs) {
       replies.addReply(() -> {
-        if (!listener.writeJobs(jobs)) {
-          bridge.runOnCore(core -> core.returnJobs(jobs));
+        long durationMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        if (durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
+          // Jobs in an answer that the client no longer reads would wait for their timeout.
+          returnJobs(jobs);
+          listener.writeJobs(List.of(), WorkerCall.this);
+        } else {
+          listener.writeJobs(jobs, WorkerCall.this);
         }
       });
     }
 
     @Override
     public void onStreamClosed() {
-      replies.addReply(() -> listener.onFailure(SHUTTING_DOWN));
+      onRelocation();
+      replies.addReply(() -> listener.onFailure(RECONNECT));
+    }
+
+    @Override
+    public void onRelocation() {
+      replies.addReply(listener::retireConnection);
+    }
+
+    @Override
+    public boolean canReconnect() {
+      return listener.canReconnect();
+    }
+
+    @Override
+    public void onStalled() {
+      replies.addReply(listener::resetConnection);
     }
   }
 }

@@ -47,9 +47,15 @@ public final class ClientConnection {
     return idleSinceNanos;
   }
 
+  /** Sends GOAWAY on a gRPC connection, which is closed once its calls have ended. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void closeGracefully() {
+    channel.close();
+  }
+
   /** Bypasses TLS and HTTP/2, which would keep the descriptor while they wait for the client. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void closeChannel() {
+  public void closeChannel() {
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first != null) {
       first.close();

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.connections;
 
+import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
@@ -73,11 +74,7 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
 
       @Override
       public void serverCallStarted(ServerCallInfo<?, ?> call) {
-        connection =
-            connectionByAddresses.get(
-                new Addresses(
-                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
-                    call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+        connection = findConnection(call.getAttributes());
         if (connection != null) {
           connection.countCalls(1);
         }
@@ -90,6 +87,14 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
         }
       }
     };
+  }
+
+  /** Returns the connection of a gRPC call with {@code attributes}, or null if it is closed. */
+  public @Nullable ClientConnection findConnection(Attributes attributes) {
+    return connectionByAddresses.get(
+        new Addresses(
+            attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR),
+            attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
   }
 
   private synchronized boolean admitChannel(Channel channel) {

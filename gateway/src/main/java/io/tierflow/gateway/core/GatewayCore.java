@@ -8,6 +8,7 @@ import io.tierflow.gateway.jobs.JobHost;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.JobSettings;
+import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -196,7 +197,13 @@ public final class GatewayCore {
    */
   public @Nullable JobHandle pollJobs(
       JobSelection selection, int maxJobs, long timeoutMillis, JobReceiver receiver) {
-    return jobs.openPoll(selection, maxJobs, Math.min(timeoutMillis, MAX_WAIT_MILLIS), receiver);
+    return pollJobs(selection, new PollRequest(maxJobs, timeoutMillis, MAX_WAIT_MILLIS), receiver);
+  }
+
+  /** Opens a poll whose client has a deadline. Returns null if there are too many workers. */
+  public @Nullable JobHandle pollJobs(
+      JobSelection selection, PollRequest request, JobReceiver receiver) {
+    return jobs.openPoll(selection, request, receiver);
   }
 
   /** Returns jobs that were passed to a receiver and that certainly did not reach its client. */
@@ -204,9 +211,31 @@ public final class GatewayCore {
     jobs.returnJobs(undeliveredJobs);
   }
 
-  /** Answers all polls, closes all streams and withdraws all demand. Calls are still served. */
+  /**
+   * Answers all polls, closes all streams and withdraws all demand. Calls are still served. A later
+   * worker is refused through its receiver.
+   */
   public void stopJobDelivery() {
     jobs.shutDown();
+  }
+
+  public int getStreamCount() {
+    return jobs.getStreamCount();
+  }
+
+  /** Makes streams and polls reconnect, so that a load balancer can send them to other nodes. */
+  public void relocateWorkers(int streamCount, int pollCount) {
+    jobs.relocateWorkers(true, streamCount);
+    jobs.relocateWorkers(false, pollCount);
+  }
+
+  public boolean isJobDeliveryStopped() {
+    return jobs.isShutDown();
+  }
+
+  /** Returns the jobs that this gateway has delivered, and that are not known to have ended. */
+  public int getUnfinishedJobCount() {
+    return jobs.getUnfinishedJobCount();
   }
 
   /** Ends every pending call as if its timeout had expired. */

@@ -24,6 +24,7 @@ import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.Commands;
 import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.api.ReplyQueue;
+import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -34,10 +35,12 @@ import java.util.function.Function;
 public final class GatewayService {
   private final ClientApi api;
   private final Deployer deployer;
+  private final ConnectionLimiter connections;
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(GatewayGrpc.SERVICE_NAME);
 
-  public GatewayService(ClientApi api, Deployer deployer) {
+  public GatewayService(ClientApi api, Deployer deployer, ConnectionLimiter connections) {
+    this.connections = connections;
     this.api = api;
     this.deployer = deployer;
   }
@@ -81,10 +84,13 @@ public final class GatewayService {
   private void addJobMethods() {
     service.addMethod(
         GatewayGrpc.getActivateJobsMethod(),
-        (call, headers) -> new JobCalls.PollListener(api, call));
+        (call, headers) ->
+            new JobCalls.PollListener(api, call, connections.findConnection(call.getAttributes())));
     service.addMethod(
         GatewayGrpc.getStreamActivatedJobsMethod(),
-        (call, headers) -> new JobCalls.StreamListener(api, call));
+        (call, headers) ->
+            new JobCalls.StreamListener(
+                api, call, connections.findConnection(call.getAttributes()), headers));
     addCommand(
         GatewayGrpc.getCompleteJobMethod(),
         Commands::completeJob,

@@ -54,7 +54,7 @@ final class GrpcCalls {
    */
   static <Q, R> ServerCallHandler<Q, R> preventNodeRetries(ServerCallHandler<Q, R> handler) {
     return (call, headers) -> {
-      if (!String.valueOf(headers.get(USER_AGENT)).contains("grpc-node-js")) {
+      if (!isNodeClient(headers)) {
         return handler.startCall(call, headers);
       }
       return handler.startCall(
@@ -70,6 +70,10 @@ final class GrpcCalls {
           },
           headers);
     };
+  }
+
+  static boolean isNodeClient(Metadata headers) {
+    return String.valueOf(headers.get(USER_AGENT)).contains("grpc-node-js");
   }
 
   /** Returns the time that the current call has left. */

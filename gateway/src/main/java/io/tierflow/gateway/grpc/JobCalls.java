@@ -10,6 +10,7 @@ import io.grpc.Status;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.JobListener;
 import io.tierflow.gateway.api.WorkerCall;
+import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
@@ -27,8 +28,11 @@ final class JobCalls {
     /** The fields that all jobs of this call share. */
     ActivatedJob template = ActivatedJob.getDefaultInstance();
 
-    WorkerListener(ServerCall<Q, R> call) {
+    private final @Nullable ClientConnection connection;
+
+    WorkerListener(ServerCall<Q, R> call, @Nullable ClientConnection connection) {
       super(call);
+      this.connection = connection;
     }
 
     @Override
@@ -39,8 +43,29 @@ final class JobCalls {
     }
 
     @Override
+    public final void onComplete() {
+      if (worker != null) {
+        worker.reportFlushed();
+      }
+    }
+
+    @Override
     public final void onFailure(CallResult failure) {
       GrpcCalls.sendFailure(call, failure);
+    }
+
+    @Override
+    public final void retireConnection() {
+      if (connection != null) {
+        connection.closeGracefully();
+      }
+    }
+
+    @Override
+    public final void resetConnection() {
+      if (connection != null) {
+        connection.closeChannel();
+      }
     }
   }
 
@@ -48,8 +73,11 @@ final class JobCalls {
       extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
     private final ClientApi api;
 
-    PollListener(ClientApi api, ServerCall<ActivateJobsRequest, ActivateJobsResponse> call) {
-      super(call);
+    PollListener(
+        ClientApi api,
+        ServerCall<ActivateJobsRequest, ActivateJobsResponse> call,
+        @Nullable ClientConnection connection) {
+      super(call, connection);
       this.api = api;
     }
 
@@ -60,9 +88,10 @@ final class JobCalls {
     }
 
     @Override
-    public boolean writeJobs(List<LeasedJob> jobs) {
+    public void writeJobs(List<LeasedJob> jobs, WorkerCall source) {
       if (call.isCancelled()) {
-        return false;
+        source.returnJobs(jobs);
+        return;
       }
       ActivateJobsResponse.Builder response = ActivateJobsResponse.newBuilder();
       jobs.forEach(job -> response.addJobs(Responses.describeJob(template, job)));
@@ -70,20 +99,32 @@ final class JobCalls {
         call.close(Status.OK, new Metadata());
       } else {
         GrpcCalls.sendResponse(call, response.build());
+        source.reportBuffered(jobs, false);
       }
-      return true;
     }
   }
 
   static final class StreamListener
       extends WorkerListener<StreamActivatedJobsRequest, ActivatedJob> {
     private final ClientApi api;
-    private boolean isPaused;
     private boolean hasSentHeaders;
 
-    StreamListener(ClientApi api, ServerCall<StreamActivatedJobsRequest, ActivatedJob> call) {
-      super(call);
+    private final boolean canReconnect;
+
+    StreamListener(
+        ClientApi api,
+        ServerCall<StreamActivatedJobsRequest, ActivatedJob> call,
+        @Nullable ClientConnection connection,
+        Metadata headers) {
+      super(call, connection);
       this.api = api;
+      // The Node.js SDK only logs the end of a stream.
+      canReconnect = !GrpcCalls.isNodeClient(headers);
+    }
+
+    @Override
+    public boolean canReconnect() {
+      return canReconnect;
     }
 
     @Override
@@ -94,10 +135,11 @@ final class JobCalls {
     }
 
     @Override
-    public boolean writeJobs(List<LeasedJob> jobs) {
-      // Jobs assigned before a pause are still written. The stream's cap bounds them.
+    public void writeJobs(List<LeasedJob> jobs, WorkerCall source) {
+      // Jobs assigned before a pause are still written. The stream's window bounds them.
       if (call.isCancelled()) {
-        return false;
+        source.returnJobs(jobs);
+        return;
       }
       if (!hasSentHeaders) {
         hasSentHeaders = true;
@@ -105,20 +147,14 @@ final class JobCalls {
       }
       jobs.forEach(job -> call.sendMessage(Responses.describeJob(template, job)));
       if (!call.isReady()) {
-        setPaused(true);
+        source.reportBuffered(jobs, true);
       }
-      return true;
     }
 
     @Override
     public void onReady() {
-      setPaused(false);
-    }
-
-    private void setPaused(boolean newIsPaused) {
-      if (isPaused != newIsPaused && worker != null) {
-        isPaused = newIsPaused;
-        worker.setReady(!isPaused);
+      if (worker != null && call.isReady()) {
+        worker.reportFlushed();
       }
     }
   }

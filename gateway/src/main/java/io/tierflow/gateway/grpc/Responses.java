@@ -34,7 +34,7 @@ final class Responses {
   static ActivatedJob describeJob(ActivatedJob template, LeasedJob job) {
     return template.toBuilder()
         .setKey(job.getLease().getJobKey())
-        .setDeadline(job.getLease().getDeadlineMillis())
+        .setDeadline(job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis())
         .setProcessInstanceKey(job.getInstanceKey())
         .setBpmnProcessId(job.getDefinition().getProcessId())
         .setProcessDefinitionVersion(job.getDefinition().getVersion())

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request and the means to answer it. */
@@ -17,9 +18,10 @@ public final class HttpCall {
   private final HttpHeaders headers;
   private final byte[] body;
   private final AtomicBoolean isAnswered = new AtomicBoolean();
-  final boolean isKeepAlive;
+  boolean isKeepAlive;
   List<String> pathParameters = List.of();
   Runnable disconnectListener = () -> {};
+  Consumer<Boolean> writeListener = _ -> {};
 
   /** Throws IllegalArgumentException if the URI is malformed. */
   HttpCall(HttpConnection connection, FullHttpRequest request) {
@@ -63,6 +65,21 @@ public final class HttpCall {
   /** Call on the I/O thread. The listener runs there if the client leaves before the response. */
   public void setDisconnectListener(Runnable listener) {
     disconnectListener = listener;
+  }
+
+  /** Call on the I/O thread. The listener learns there whether the whole response was sent. */
+  public void setWriteListener(Consumer<Boolean> listener) {
+    writeListener = listener;
+  }
+
+  /** Call on the I/O thread. The connection is closed after the response. */
+  public void disableKeepAlive() {
+    isKeepAlive = false;
+  }
+
+  /** Closes the connection without sending what is buffered. */
+  public void resetConnection() {
+    connection.resetChannel();
   }
 
   /** Thread-safe. Only the first call has an effect. */

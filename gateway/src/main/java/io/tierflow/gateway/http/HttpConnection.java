@@ -39,6 +39,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return channel.isActive();
   }
 
+  void resetChannel() {
+    channel.close();
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     HttpCall call = parseCall(request);
@@ -89,7 +93,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     HttpUtil.setKeepAlive(response, isKeepAlive);
     channel
         .writeAndFlush(response)
-        .addListener(write -> finishCall(write.isSuccess() && isKeepAlive));
+        .addListener(write -> {
+          call.writeListener.accept(write.isSuccess());
+          finishCall(write.isSuccess() && isKeepAlive);
+        });
   }
 
   private void finishCall(boolean isKeepAlive) {

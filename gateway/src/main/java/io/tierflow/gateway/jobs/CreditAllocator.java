@@ -5,13 +5,16 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Splits a subscription's free capacity among the serving partitions. Credit is moved without
- * waiting for its revocation to be confirmed, so a failed partition withholds none. A job that is
- * leased in excess is returned.
+ * Splits a subscription's free capacity among the serving partitions, oldest backlog first. Credit
+ * is moved without waiting for its revocation to be confirmed, so a failed partition withholds
+ * none. A job that is leased in excess is returned.
  */
 final class CreditAllocator {
   /** Keeps the shares constant while a large capacity fluctuates, which saves updates. */
   private static final int MAX_PARTITION_CREDIT = 256;
+
+  /** Backlogs whose oldest jobs differ by this, plus 1/8 of their age, count as equally old. */
+  private static final long AGE_TOLERANCE_MILLIS = 250;
 
   /** Indivisible credit stays where it is, and otherwise goes to the least recently served. */
   private static final Comparator<JobSession.Credit> REMAINDER_ORDER =
@@ -32,9 +35,19 @@ final class CreditAllocator {
     if (backlogged.isEmpty()) {
       return splitCapacity(standing, capacity, mayKeepExcess);
     }
-    long standingCapacity = capacity / 2 / credits.size() * standing.size();
+    long maxAgeMillis =
+        backlogged.stream().mapToLong(JobSession.Credit::getBacklogAgeMillis).max().orElseThrow();
+    long minAgeMillis = maxAgeMillis - maxAgeMillis / 8 - AGE_TOLERANCE_MILLIS;
+    List<JobSession.Credit> oldest = new ArrayList<>();
+    List<JobSession.Credit> newer = new ArrayList<>();
+    backlogged.forEach(
+        credit -> (credit.getBacklogAgeMillis() >= minAgeMillis ? oldest : newer).add(credit));
+    // The other partitions keep a part, so that a slow one with old jobs cannot stop the workers.
+    long standingCapacity = capacity / 4 / credits.size() * standing.size();
+    long newerCapacity = capacity / 4 * newer.size() / credits.size();
     splitCapacity(standing, standingCapacity, false);
-    splitCapacity(backlogged, capacity - standingCapacity, false);
+    splitCapacity(newer, newerCapacity, false);
+    splitCapacity(oldest, capacity - standingCapacity - newerCapacity, false);
     return false;
   }
 

@@ -1,7 +1,6 @@
 package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.gateway.jobs.JobHost.CommandResult;
 import io.tierflow.protocol.schema.FailJob;
@@ -9,6 +8,7 @@ import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.protocol.schema.WorkerMix;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,17 +23,20 @@ import org.jspecify.annotations.Nullable;
 /** Registers the workers' demand with every leader, and passes the leased jobs to subscriptions. */
 public final class JobBroker {
   /** Every demand lists all subscriptions, so their number bounds its size. */
-  private static final int MAX_SUBSCRIPTIONS = 2_000;
+  public static final int MAX_SUBSCRIPTIONS = 2_000;
 
   /** The Java client's inbound limit of 5 MiB, minus space for the fields that the gateway adds. */
   private static final int MAX_JOB_BYTES = (5 << 20) - (16 << 10);
 
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-  private static final long IDLE_SUBSCRIPTION_NANOS = SECONDS.toNanos(2);
+  private static final int TICKS_PER_STREAM_REVIEW = 50;
+
+  final LeaseLedger ledger;
+  final Deliveries deliveries;
+  final WriteBudget writeBudget;
 
   private final JobHost host;
   private final JobSettings settings;
-  private final LeaseLedger ledger;
   private final JobHost.EarliestTimer tickTimer;
   private final Map<Integer, JobSession> sessions = new TreeMap<>();
   private final Map<JobSelection, Subscription> subscriptions = new LinkedHashMap<>();
@@ -49,25 +52,50 @@ public final class JobBroker {
   /** Whether any session may have to send or register in the next flush. */
   private boolean needsUpdate;
 
-  long deliveredJobCount;
+  private long tickCount;
 
   public JobBroker(JobHost host, JobSettings settings) {
     this.host = host;
     this.settings = settings;
     ledger = new LeaseLedger(host, settings);
+    deliveries = new Deliveries(host, ledger, settings.maxRememberedLeases());
+    writeBudget = new WriteBudget(host);
     tickTimer = host.createTimer(this::runTick);
   }
 
   public long getDeliveredJobCount() {
-    return deliveredJobCount;
+    return deliveries.getTotalCount();
   }
 
   public long getReturnedJobCount() {
     return ledger.returnedJobCount;
   }
 
+  /** Returns the delivered jobs whose leases are not known to have ended. */
+  public int getUnfinishedJobCount() {
+    return deliveries.getUnfinishedCount();
+  }
+
   public int getWorkerCount() {
     return workerCount;
+  }
+
+  public int getStreamCount() {
+    return subscriptions.values().stream().mapToInt(Subscription::getStreamCount).sum();
+  }
+
+  /** Makes {@code count} streams or polls reconnect, the same fraction of each subscription's. */
+  public void relocateWorkers(boolean isStreaming, int count) {
+    List<Worker> candidates =
+        subscriptions.values().stream()
+            .flatMap(subscription -> subscription.getWorkers().stream())
+            .filter(worker -> worker.account.isStreaming() == isStreaming)
+            .filter(worker -> worker.receiver.canReconnect())
+            .toList();
+    int relocatedCount = Math.min(count, candidates.size());
+    for (long index = 0; index < relocatedCount; index++) {
+      candidates.get((int) (index * candidates.size() / relocatedCount)).relocate();
+    }
   }
 
   void countWorkers(int difference) {
@@ -79,60 +107,89 @@ public final class JobBroker {
         .anyMatch(session -> session.isServing() && session.isUnsettled());
   }
 
+  /** Returns null if there are too many workers or selections, or after {@link #shutDown}. */
   public @Nullable JobHandle openStream(JobSelection selection, JobReceiver receiver) {
-    Subscription subscription = openSubscription(selection);
+    Subscription subscription = openSubscription(selection, receiver);
     if (subscription == null) {
       return null;
     }
-    return addWorker(new StreamWorker(host, settings, ledger, subscription, receiver));
+    StreamWorker stream =
+        new StreamWorker(host, settings.maxJobsPerStream(), subscription, receiver);
+    subscription.addStream(stream);
+    return stream;
   }
 
+  /** Returns null as {@link #openStream} does. */
   public @Nullable JobHandle openPoll(
-      JobSelection selection, int maxJobs, long timeoutMillis, JobReceiver receiver) {
-    Subscription subscription = openSubscription(selection);
+      JobSelection selection, PollRequest request, JobReceiver receiver) {
+    Subscription subscription = openSubscription(selection, receiver);
     if (subscription == null) {
       return null;
     }
-    long requiredSequence = timeoutMillis < 0 ? nextSequence : subscription.firstSequence;
-    PollWorker poll =
-        new PollWorker(host, subscription, receiver, maxJobs, timeoutMillis, requiredSequence);
-    if (timeoutMillis < 0) {
-      subscription.addImmediatePoll(poll);
-      requestSyncOnAllPartitions();
-    }
-    return addWorker(poll);
+    PollWorker poll = new PollWorker(host, subscription, receiver, request);
+    subscription.addPoll(poll);
+    return poll;
   }
 
-  private JobHandle addWorker(Worker worker) {
-    worker.subscription.addWorker(worker);
+  private @Nullable Subscription openSubscription(JobSelection selection, JobReceiver receiver) {
     if (isShutDown) {
-      worker.shutDown();
-    } else {
-      worker.subscription.dispatchJobs();
-    }
-    return worker;
-  }
-
-  private @Nullable Subscription openSubscription(JobSelection selection) {
-    Subscription subscription = subscriptions.get(selection);
-    if (workerCount >= settings.maxWorkers()
-        || (subscription == null && subscriptions.size() >= MAX_SUBSCRIPTIONS)) {
+      host.deferCallback(receiver::onStreamClosed);
       return null;
     }
-    if (subscription == null) {
-      subscription =
-          new Subscription(host, this, ledger, ++lastSubscriptionId, selection, nextSequence);
-      subscriptions.put(selection, subscription);
-      subscriptionsById.put(subscription.id, subscription);
-      requestSyncOnAllPartitions();
-      tickTimer.runWithin(TICK_NANOS);
+    if (workerCount >= settings.maxWorkers()) {
+      return null;
     }
+    Subscription subscription = subscriptions.get(selection);
+    if (subscription != null) {
+      return subscription;
+    }
+    if (subscriptions.size() >= MAX_SUBSCRIPTIONS) {
+      List.copyOf(subscriptions.values()).stream()
+          .filter(candidate -> !candidate.hasWorkersOrJobs())
+          .forEach(this::removeSubscription);
+      if (subscriptions.size() >= MAX_SUBSCRIPTIONS) {
+        return null;
+      }
+    }
+    subscription = new Subscription(host, this, ++lastSubscriptionId, selection, requestSync());
+    subscriptions.put(selection, subscription);
+    subscriptionsById.put(subscription.id, subscription);
+    tickTimer.runWithin(TICK_NANOS);
     return subscription;
   }
 
-  private void requestSyncOnAllPartitions() {
+  /** Asks all partitions to confirm the next demand, and returns its sequence. */
+  long requestSync() {
     sessions.values().forEach(session -> session.requestUpdate(true));
     requestUpdate();
+    return nextSequence;
+  }
+
+  /** Sends all partitions the next demand, even if their credit has not changed. */
+  void requestDemands() {
+    sessions.values().forEach(session -> session.requestUpdate(false));
+    requestUpdate();
+  }
+
+  /** Returns {@code mix} with the workers that the partitions have reported for the selection. */
+  WorkerMix addOtherWorkers(Subscription subscription, WorkerMix mix) {
+    boolean hasStreams = mix.getHasStreams();
+    int pollSize = mix.getPollSize();
+    for (JobSession session : sessions.values()) {
+      if (!session.link.isRetired()) {
+        WorkerMix others = session.getCredit(subscription).otherWorkers;
+        hasStreams |= others.getHasStreams();
+        pollSize = Math.max(pollSize, others.getPollSize());
+      }
+    }
+    return WorkerMix.newBuilder().setHasStreams(hasStreams).setPollSize(pollSize).build();
+  }
+
+  void recordBufferedBytes(Worker worker, long sizeBytes) {
+    if (writeBudget.setBufferedBytes(worker, sizeBytes)) {
+      subscriptions.values().forEach(Subscription::updateCapacities);
+    }
+    tickTimer.runWithin(TICK_NANOS);
   }
 
   private void requestUpdate() {
@@ -142,15 +199,20 @@ public final class JobBroker {
 
   /** The next flush dispatches the subscription's jobs and allocates its credit again. */
   void markChanged(Subscription subscription) {
-    changed.add(subscription);
-    requestUpdate();
+    if (subscriptionsById.containsKey(subscription.id)) {
+      changed.add(subscription);
+      requestUpdate();
+    }
   }
 
   /** Returns whether a serving partition has a backlog, or has not confirmed {@code sequence}. */
   boolean mayHaveBacklog(Subscription subscription, long sequence) {
     for (JobSession session : sessions.values()) {
+      JobSession.Credit credit = session.getCredit(subscription);
       if (session.isServing()
-          && (session.syncedSequence < sequence || session.getCredit(subscription.id).hasBacklog)) {
+          && (session.syncedSequence < sequence
+              || credit.hasBacklog
+              || credit.returningCount > 0)) {
         return true;
       }
     }
@@ -182,14 +244,28 @@ public final class JobBroker {
         case BACKLOG -> {
           Subscription subscription = subscriptionsById.get(event.getBacklog().getSubscriptionId());
           if (subscription != null) {
-            session.getCredit(subscription.id).hasBacklog = event.getBacklog().getHasBacklog();
+            JobSession.Credit credit = session.getCredit(subscription);
+            credit.hasBacklog = event.getBacklog().getHasBacklog();
+            credit.oldestJobMillis = event.getBacklog().getOldestMillis();
             markChanged(subscription);
             affected.add(subscription);
           }
         }
         case OFFER -> event.getOffer().getLeasesList().forEach(ledger::settleOffer);
         case SYNCED -> affected.addAll(subscriptions.values());
-        default -> {}
+        case ENDED -> deliveries.endLease(event.getEnded());
+        case OTHER_WORKERS -> {
+          Subscription subscription =
+              subscriptionsById.get(event.getOtherWorkers().getSubscriptionId());
+          if (subscription != null) {
+            session.getCredit(subscription).otherWorkers = event.getOtherWorkers().getMix();
+            subscription.updateTotalMix();
+          }
+        }
+        case EVENT_NOT_SET -> {
+          session.requestUpdate(false);
+          requestUpdate();
+        }
       }
     }
     affected.forEach(Subscription::dispatchJobs);
@@ -199,24 +275,26 @@ public final class JobBroker {
   }
 
   private void receiveJob(JobSession session, LeasedJob job, Set<Subscription> affected) {
+    boolean isDeliverable = ledger.receiveLease(job.getLease());
     Subscription subscription = subscriptionsById.get(job.getSubscriptionId());
-    if (subscription != null) {
-      JobSession.Credit credit = session.getCredit(subscription.id);
-      credit.receivedCount++;
-      credit.lastLeaseNanos = host.getNanos();
-      markChanged(subscription);
-      affected.add(subscription);
-    }
-    LeaseLedger.Entry entry = ledger.receiveLease(job.getLease());
-    if (entry == null) {
+    if (subscription == null) {
+      if (isDeliverable) {
+        ledger.returnLease(job.getLease(), () -> {});
+      }
       return;
     }
-    if (subscription == null) {
-      ledger.returnLease(job.getLease());
+    JobSession.Credit credit = session.getCredit(subscription);
+    credit.receivedCount++;
+    credit.lastLeaseNanos = host.getNanos();
+    markChanged(subscription);
+    affected.add(subscription);
+    if (!isDeliverable) {
+      credit.settledCount++;
     } else if (job.getSerializedSize() > MAX_JOB_BYTES) {
+      credit.settledCount++;
       failOversizedJob(job);
     } else {
-      subscription.holdJob(job, entry, session.link);
+      subscription.heldJobs.addJob(job, credit);
     }
   }
 
@@ -232,7 +310,10 @@ public final class JobBroker {
   }
 
   public void returnJobs(List<LeasedJob> jobs) {
-    jobs.forEach(job -> ledger.returnLease(job.getLease()));
+    for (LeasedJob job : jobs) {
+      deliveries.forgetLease(job.getLease());
+      ledger.returnLease(job.getLease(), () -> {});
+    }
     tickTimer.runWithin(TICK_NANOS);
   }
 
@@ -242,8 +323,8 @@ public final class JobBroker {
    */
   public @Nullable Consumer<CommandResult> trackJobEnd(Request request, long jobKey) {
     // Looked up now, because a failed job can have a new lease when the answer arrives.
-    LeaseLedger.Entry entry = ledger.findLatestLease(jobKey);
-    if (entry == null) {
+    Deliveries.Delivery delivery = deliveries.findDelivery(jobKey);
+    if (delivery == null) {
       return null;
     }
     // The stored result of a client's earlier call may refer to an earlier lease.
@@ -251,9 +332,9 @@ public final class JobBroker {
     return result -> {
       boolean isApplied = result == CommandResult.APPLIED;
       if (result == CommandResult.JOB_NOT_FOUND || (isApplied && !mayBeReplayed)) {
-        ledger.removeDelivery(entry);
+        deliveries.endLease(delivery.lease);
       } else if (isApplied) {
-        LeaseLedger.releaseStream(entry);
+        deliveries.forgetLease(delivery.lease);
       }
     };
   }
@@ -271,15 +352,14 @@ public final class JobBroker {
         serving.add(session);
         if (session.renewRegistration(nowNanos)) {
           changed.addAll(subscriptions.values());
+          subscriptions.values().forEach(Subscription::updateTotalMix);
         }
       }
     }
     for (Subscription subscription : List.copyOf(changed)) {
       subscription.dispatchJobs();
-      if (subscriptionsById.containsKey(subscription.id)) {
-        subscription.allocateCredit(
-            serving.stream().map(session -> session.getCredit(subscription.id)).toList());
-      }
+      subscription.allocateCredit(
+          serving.stream().map(session -> session.getCredit(subscription)).toList());
       changed.remove(subscription);
     }
     serving.forEach(session ->
@@ -289,18 +369,25 @@ public final class JobBroker {
   }
 
   private void updateSessionActivity(JobSession session) {
-    session.isActive = !subscriptions.isEmpty() || session.isUnsettled();
+    session.isActive =
+        !subscriptions.isEmpty() || deliveries.getUnfinishedCount() > 0 || session.isUnsettled();
     session.link.setHasJobSession(session.isActive);
   }
 
   private void runTick() {
     long nowNanos = host.getNanos();
+    boolean isReviewDue = ++tickCount % TICKS_PER_STREAM_REVIEW == 0;
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
-      if (subscription.isUnusedSince(nowNanos - IDLE_SUBSCRIPTION_NANOS)) {
+      subscription.runTick();
+      if (!subscription.hasWorkersOrJobs() && subscription.polling.getPollSize() == 0) {
         removeSubscription(subscription);
+      } else if (isReviewDue) {
+        subscription.recordPollSize();
       }
     }
-    boolean isActive = !subscriptions.isEmpty() || !ledger.isEmpty();
+    deliveries.startDueChecks();
+    writeBudget.disconnectStalledWorkers();
+    boolean isActive = !subscriptions.isEmpty() || !ledger.isEmpty() || !writeBudget.isEmpty();
     long earliestTimeMillis = Long.MAX_VALUE;
     for (JobSession session : sessions.values()) {
       updateSessionActivity(session);
@@ -323,12 +410,18 @@ public final class JobBroker {
   private void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription.selection);
     subscriptionsById.remove(subscription.id);
+    changed.remove(subscription);
     sessions.values().forEach(session -> session.removeCredit(subscription.id));
     requestUpdate();
   }
 
+  public boolean isShutDown() {
+    return isShutDown;
+  }
+
   public void shutDown() {
     isShutDown = true;
+    deliveries.startDraining();
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       subscription.shutDown();
       removeSubscription(subscription);

@@ -5,6 +5,9 @@ public interface JobHandle {
   /** Stops assigning jobs. Those already assigned still reach the receiver. Idempotent. */
   void close();
 
-  /** Flow control: a worker that is not ready is assigned no jobs. It is ready initially. */
-  void setReady(boolean isReady);
+  /**
+   * Flow control: the size of the written jobs that wait for the client to read. A worker is
+   * assigned jobs only while that is 0. Set it to 0 when the connection ends, even after a close.
+   */
+  void setBufferedBytes(long sizeBytes);
 }

@@ -12,6 +12,17 @@ public interface JobReceiver {
    */
   void onJobs(List<LeasedJob> jobs);
 
-  /** The gateway ended a stream, because it is shutting down. */
+  /** The gateway ended a stream or refused a new worker. The worker should use another node. */
   default void onStreamClosed() {}
+
+  /** The poll continues, but the worker's next one should use another node. */
+  default void onRelocation() {}
+
+  /** Returns false if the stream must not be ended only to spread the workers. */
+  default boolean canReconnect() {
+    return true;
+  }
+
+  /** The client does not read, and others need its memory. Its connection must be reset. */
+  default void onStalled() {}
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.WorkerMix;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,13 +26,37 @@ final class JobSession {
     final JobSession session;
     long issueLimit;
     long receivedCount;
+    long settledCount;
     boolean hasBacklog;
+    long oldestJobMillis;
+    WorkerMix otherWorkers = WorkerMix.getDefaultInstance();
+
+    /** The jobs that are on their way back to the partition's backlog. */
+    int returningCount;
+
+    private final Runnable onReturned;
 
     /** Orders partitions by their last lease, so that scarce credit goes to each in turn. */
     long lastLeaseNanos;
 
-    Credit(JobSession session) {
+    Credit(JobSession session, Runnable onReturned) {
       this.session = session;
+      this.onReturned = onReturned;
+    }
+
+    /** Returns what to run when the partition has answered the return of a pushed job. */
+    Runnable startReturn() {
+      returningCount++;
+      return () -> {
+        returningCount--;
+        settledCount++;
+        onReturned.run();
+      };
+    }
+
+    /** Requires a backlog. */
+    long getBacklogAgeMillis() {
+      return session.link.getPartitionTimeMillis() - oldestJobMillis;
     }
 
     /** Negative if leases in flight were issued before a revocation arrived. */
@@ -48,7 +73,7 @@ final class JobSession {
 
   final PartitionLink link;
 
-  /** Whether demand is registered, or a push may still arrive. */
+  /** Whether demand is registered, a push may still arrive, or a worker has a job. */
   boolean isActive;
 
   /** The newest demand that the engine has confirmed. */
@@ -58,6 +83,7 @@ final class JobSession {
   private long registration;
   private long term;
   private long eventSequence;
+  private long receivedBytes;
   private long sentNanos;
   private long syncedNanos;
   private boolean needsRegistration = true;
@@ -85,8 +111,13 @@ final class JobSession {
     return lastActiveSequence != 0 && syncedSequence <= lastActiveSequence && !link.isRetired();
   }
 
-  Credit getCredit(long subscriptionId) {
-    return creditBySubscriptionId.computeIfAbsent(subscriptionId, id -> new Credit(this));
+  Credit getCredit(Subscription subscription) {
+    Credit credit = creditBySubscriptionId.get(subscription.id);
+    if (credit == null) {
+      credit = new Credit(this, () -> subscription.broker.markChanged(subscription));
+      creditBySubscriptionId.put(subscription.id, credit);
+    }
+    return credit;
   }
 
   void removeCredit(long subscriptionId) {
@@ -118,6 +149,7 @@ final class JobSession {
     registration++;
     term = link.getTerm();
     eventSequence = 0;
+    receivedBytes = 0;
     syncedSequence = 0;
     syncedNanos = nowNanos;
     creditBySubscriptionId.clear();
@@ -140,10 +172,10 @@ final class JobSession {
             .setTerm(term)
             .setSequence(sequence)
             .setExtraTimeoutMillis(NANOSECONDS.toMillis(idleRefreshNanos - REFRESH_NANOS))
+            .setReceivedBytes(receivedBytes)
             .setRequestSync(needsSync);
     for (Subscription subscription : subscriptions) {
-      demand.addSubscriptions(
-          subscription.createJobSubscription(getCredit(subscription.id).issueLimit));
+      demand.addSubscriptions(subscription.createJobSubscription(getCredit(subscription)));
       lastActiveSequence = sequence;
     }
     link.setDemand(demand.build());
@@ -164,6 +196,7 @@ final class JobSession {
       return false;
     }
     eventSequence++;
+    receivedBytes += event.hasLeased() ? event.getLeased().getSerializedSize() : 0;
     isIdle = event.hasSynced() && event.getSynced() >= sentSequence;
     if (event.hasSynced()) {
       syncedSequence = Math.max(syncedSequence, event.getSynced());

@@ -4,12 +4,10 @@ import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ReturnJob;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.NavigableSet;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Settles each lease once: a lease that may have reached a worker is never returned, and one that
@@ -17,21 +15,9 @@ import org.jspecify.annotations.Nullable;
  * or below an evicted deadline is left to expire.
  */
 final class LeaseLedger {
-  /** A lease that the gateway has received or returned. */
-  static final class Entry {
-    final long deadlineMillis;
-    final long jobKey;
-    final long leaseId;
-
-    /** The stream whose capacity the job occupies. */
-    @Nullable StreamWorker stream;
-
-    boolean isReturnInFlight;
-
+  private record Entry(long deadlineMillis, long jobKey, long leaseId) {
     Entry(Lease lease) {
-      deadlineMillis = lease.getDeadlineMillis();
-      jobKey = lease.getJobKey();
-      leaseId = lease.getLeaseId();
+      this(lease.getDeadlineMillis(), lease.getJobKey(), lease.getLeaseId());
     }
   }
 
@@ -46,8 +32,10 @@ final class LeaseLedger {
   /** Leases that are held for a worker, or were delivered and are not known to have ended. */
   private final NavigableSet<Entry> received = new TreeSet<>(DEADLINE_ORDER);
 
-  private final Map<Long, Entry> receivedByJobKey = new HashMap<>();
-  private final TreeMap<Entry, Entry> returned = new TreeMap<>(DEADLINE_ORDER);
+  /** Offered leases that were returned before their push arrived. A lease is pushed only once. */
+  private final NavigableSet<Entry> returned = new TreeSet<>(DEADLINE_ORDER);
+
+  private final Set<Entry> runningReturns = new HashSet<>();
 
   /** The highest deadline of an evicted received lease. Offers up to it are ignored. */
   private long receivedWatermarkMillis;
@@ -66,87 +54,71 @@ final class LeaseLedger {
     return received.isEmpty() && returned.isEmpty();
   }
 
-  /** Records a pushed lease. Returns null if it must not be delivered. */
-  @Nullable Entry receiveLease(Lease lease) {
+  /** Records a pushed lease. Returns false if it must not be delivered. */
+  boolean receiveLease(Lease lease) {
     Entry entry = new Entry(lease);
     if (entry.deadlineMillis <= returnedWatermarkMillis
-        || returned.containsKey(entry)
+        || returned.contains(entry)
         || !received.add(entry)) {
-      return null;
-    }
-    Entry previous = receivedByJobKey.put(entry.jobKey, entry);
-    if (previous != null) {
-      // It stays in `received`: after a slot move, pushes of two leases can arrive in either order.
-      releaseStream(previous);
+      return false;
     }
     if (received.size() > settings.maxRememberedLeases()) {
       evictEarliestDelivery();
     }
-    return entry;
+    return true;
   }
 
   /** Returns an offered lease, unless its push arrived or may have arrived. */
   void settleOffer(Lease lease) {
-    if (lease.getDeadlineMillis() > receivedWatermarkMillis
-        && !received.contains(new Entry(lease))) {
-      returnLease(lease);
-    }
-  }
-
-  /** Returns a lease that certainly was not delivered, and never will be. */
-  void returnLease(Lease lease) {
     Entry entry = new Entry(lease);
-    Entry stored = received.ceiling(entry);
-    if (stored != null && DEADLINE_ORDER.compare(stored, entry) == 0) {
-      removeDelivery(stored);
-    }
-    if (returned.size() < settings.maxRememberedLeases()) {
-      returned.putIfAbsent(entry, entry);
-    }
-    Entry returnedEntry = returned.get(entry);
-    if (returnedEntry != null && !returnedEntry.isReturnInFlight) {
-      returnedEntry.isReturnInFlight = true;
-      returnedJobCount++;
-      ReturnJob.Builder command =
-          ReturnJob.newBuilder().setJobKey(entry.jobKey).setLeaseId(entry.leaseId);
-      host.startCommand(
-          Request.newBuilder().setReturnJob(command),
-          result -> returnedEntry.isReturnInFlight = false);
+    if (entry.deadlineMillis > receivedWatermarkMillis
+        && !received.contains(entry)
+        && (returned.contains(entry) || returned.size() < settings.maxRememberedLeases())) {
+      returned.add(entry);
+      returnLease(lease, () -> {});
     }
   }
 
-  @Nullable Entry findLatestLease(long jobKey) {
-    return receivedByJobKey.get(jobKey);
+  /**
+   * Returns a lease that certainly was not delivered, and never will be. {@code onAnswer} runs in a
+   * later task, once the partition has answered or if no command is sent.
+   */
+  void returnLease(Lease lease, Runnable onAnswer) {
+    Entry entry = new Entry(lease);
+    received.remove(entry);
+    if (runningReturns.size() >= settings.maxRememberedLeases() || !runningReturns.add(entry)) {
+      host.deferCallback(onAnswer);
+      return;
+    }
+    returnedJobCount++;
+    ReturnJob.Builder command =
+        ReturnJob.newBuilder().setJobKey(entry.jobKey).setLeaseId(entry.leaseId);
+    host.startCommand(
+        Request.newBuilder().setReturnJob(command),
+        _ -> {
+          runningReturns.remove(entry);
+          onAnswer.run();
+        });
   }
 
   /** Removes a lease that has ended. If a late offer names it, its return has no effect. */
-  void removeDelivery(Entry entry) {
-    received.remove(entry);
-    receivedByJobKey.remove(entry.jobKey, entry);
-    releaseStream(entry);
+  void removeLease(Lease lease) {
+    received.remove(new Entry(lease));
   }
 
+  /** No slot's time is behind {@code partitionTimeMillis}, which is calendar time. */
   void removeExpiredLeases(long partitionTimeMillis) {
     while (!received.isEmpty() && received.getFirst().deadlineMillis <= partitionTimeMillis) {
       evictEarliestDelivery();
     }
-    while (!returned.isEmpty() && returned.firstKey().deadlineMillis <= partitionTimeMillis) {
+    while (!returned.isEmpty() && returned.getFirst().deadlineMillis <= partitionTimeMillis) {
       returnedWatermarkMillis =
-          Math.max(returnedWatermarkMillis, returned.pollFirstEntry().getKey().deadlineMillis);
+          Math.max(returnedWatermarkMillis, returned.removeFirst().deadlineMillis);
     }
   }
 
   private void evictEarliestDelivery() {
-    Entry earliest = received.getFirst();
-    receivedWatermarkMillis = Math.max(receivedWatermarkMillis, earliest.deadlineMillis);
-    removeDelivery(earliest);
-  }
-
-  /** Frees the capacity that the job occupies in a stream. */
-  static void releaseStream(Entry entry) {
-    if (entry.stream != null) {
-      entry.stream.releaseLease(entry);
-      entry.stream = null;
-    }
+    receivedWatermarkMillis =
+        Math.max(receivedWatermarkMillis, received.removeFirst().deadlineMillis);
   }
 }

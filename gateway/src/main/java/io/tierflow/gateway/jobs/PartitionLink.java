@@ -22,6 +22,6 @@ public interface PartitionLink {
 
   boolean hasPartitionTime();
 
-  /** Estimates partition time. Requires {@link #hasPartitionTime}. */
+  /** Estimates the partition's calendar time. Requires {@link #hasPartitionTime}. */
   long getPartitionTimeMillis();
 }

@@ -8,67 +8,94 @@ import java.util.List;
 
 /** A poll, which ends with its first delivery or at its timeout. */
 final class PollWorker extends Worker {
-  /** Bounds a poll that returns immediately if a leader is slow to confirm its backlog. */
-  private static final long IMMEDIATE_TIMEOUT_MILLIS = 500;
+  final PollRequest request;
 
-  /** The first demand whose confirmation shows the backlog that this poll should see. */
-  final long requiredSequence;
+  /** The first demand whose confirmation shows the backlog that this poll must see. */
+  long requiredSequence;
 
   private final JobHost host;
-  private final int maxJobs;
-  private final EventLoop.Timer timeout;
+  private EventLoop.Timer timer;
 
-  /** A negative {@code timeoutMillis} asks only for the existing backlog. */
-  PollWorker(
-      JobHost host,
-      Subscription subscription,
-      JobReceiver receiver,
-      int maxJobs,
-      long timeoutMillis,
-      long requiredSequence) {
-    super(subscription, receiver);
+  PollWorker(JobHost host, Subscription subscription, JobReceiver receiver, PollRequest request) {
+    super(subscription, receiver, false);
     this.host = host;
-    this.maxJobs = maxJobs;
-    this.requiredSequence = requiredSequence;
-    long waitMillis = timeoutMillis < 0 ? IMMEDIATE_TIMEOUT_MILLIS : timeoutMillis;
-    timeout = host.scheduleTask(MILLISECONDS.toNanos(waitMillis), this::answerPoll);
+    this.request = request;
+    requiredSequence = subscription.firstSequence;
+    timer =
+        request.isShort() && !request.isImmediate()
+            ? scheduleTask(request.timeoutMillis(), this::startFinalCheck)
+            : scheduleTask(request.getMaxDurationMillis(), this::answerPoll);
+  }
+
+  private void startFinalCheck() {
+    timer =
+        scheduleTask(request.getMaxDurationMillis() - request.timeoutMillis(), this::answerPoll);
+    subscription.addShortPoll(this);
+  }
+
+  private EventLoop.Timer scheduleTask(long delayMillis, Runnable task) {
+    return host.scheduleTask(MILLISECONDS.toNanos(Math.max(0, delayMillis)), task);
+  }
+
+  /**
+   * The stock Java worker polls for its capacity minus its polled jobs, once these are down to 30%.
+   * With half of that it holds 65% at most, which leaves room for its {@link StreamWindow}.
+   */
+  @Override
+  int getFreeCapacity() {
+    return subscription.hasStreams() && !request.isImmediate()
+        ? Math.ceilDiv(request.maxJobs(), 2)
+        : request.maxJobs();
   }
 
   @Override
-  int getFreeCapacity() {
-    return maxJobs;
+  boolean isIdle() {
+    return true;
   }
 
   @Override
   boolean takeJobs() {
-    if (subscription.shouldGatherJobs(maxJobs, requiredSequence)) {
+    if (subscription.shouldGatherJobs(getFreeCapacity(), requiredSequence)) {
       return false;
     }
-    List<LeasedJob> jobs = subscription.takeHeldJobs(maxJobs, null);
+    int jobCount = Math.min(getFreeCapacity(), subscription.getPollShare());
+    List<LeasedJob> jobs = subscription.takeHeldJobs(jobCount, this);
     if (!jobs.isEmpty()) {
       finishPoll(jobs);
     }
     return true;
   }
 
+  @Override
+  void finishJob(long durationNanos) {
+    subscription.polling.removeJob(request);
+  }
+
   /** Ends the poll with the held jobs, if any. */
   void answerPoll() {
-    finishPoll(subscription.takeHeldJobs(getCapacity(), null));
+    finishPoll(subscription.takeHeldJobs(getCapacity(), this));
+  }
+
+  @Override
+  void relocate() {
+    host.deferCallback(receiver::onRelocation);
   }
 
   @Override
   void shutDown() {
-    answerPoll();
+    relocate();
+    finishPoll(List.of());
   }
 
   private void finishPoll(List<LeasedJob> jobs) {
+    subscription.polling.addJobs(request, jobs.size());
     close();
     host.deferCallback(() -> receiver.onJobs(jobs));
   }
 
   @Override
   public void close() {
-    timeout.cancel();
+    timer.cancel();
     super.close();
   }
 }

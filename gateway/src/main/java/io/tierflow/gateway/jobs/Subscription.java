@@ -4,14 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
+import io.tierflow.protocol.schema.WorkerMix;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The workers that have one selection, and the jobs that are briefly held for them. */
 final class Subscription {
@@ -24,54 +21,47 @@ final class Subscription {
   /** Standing credit outlasts its capacity by this much, to span the gap between polls. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Below the 4 MiB that gRPC clients accept by default. A larger job is sent alone. */
-  private static final int MAX_RESPONSE_BYTES = 3 << 20;
-
-  /** Covers the job type, the worker name and the field names of a REST response. */
-  private static final int JOB_OVERHEAD_BYTES = 2500;
-
   private static final long NO_EXCESS = -1;
-
-  private record HeldJob(
-      LeasedJob job, LeaseLedger.Entry entry, PartitionLink link, long receivedNanos) {}
 
   final long id;
   final JobSelection selection;
+  final JobBroker broker;
+  final PollActivity polling;
+  final HeldJobs heldJobs;
 
   /** The first demand that includes this subscription. */
   final long firstSequence;
 
   private final JobHost host;
-  private final JobBroker broker;
-  private final LeaseLedger ledger;
   private final JobSubscription description;
   private final JobHost.EarliestTimer deadlineTimer;
   private final Set<Worker> workers = new LinkedHashSet<>();
+  private final Set<StreamWorker> streams = new LinkedHashSet<>();
+  private final WorkerPool pool = new WorkerPool();
 
-  /** The workers that have capacity, in round-robin order. */
-  private final SequencedSet<Worker> available = new LinkedHashSet<>();
+  /** Streams whose workers may not have sent their first poll yet, oldest first. */
+  private final SequencedSet<StreamWorker> newStreams = new LinkedHashSet<>();
 
   /** Polls that end as soon as no backlog is left, oldest first. */
-  private final SequencedSet<PollWorker> immediatePolls = new LinkedHashSet<>();
+  private final SequencedSet<PollWorker> shortPolls = new LinkedHashSet<>();
 
-  private final Deque<HeldJob> heldJobs = new ArrayDeque<>();
-  private long totalCapacity;
+  private WorkerMix localMix = WorkerMix.getDefaultInstance();
+
+  /** Includes the workers of other gateways. */
+  private WorkerMix totalMix = WorkerMix.getDefaultInstance();
+
+  private boolean hasStreamAwaitingBacklog;
   private long excessSinceNanos = NO_EXCESS;
-  private long lastUsedNanos;
 
   Subscription(
-      JobHost host,
-      JobBroker broker,
-      LeaseLedger ledger,
-      long id,
-      JobSelection selection,
-      long firstSequence) {
+      JobHost host, JobBroker broker, long id, JobSelection selection, long firstSequence) {
     this.host = host;
     this.broker = broker;
-    this.ledger = ledger;
     this.id = id;
     this.selection = selection;
     this.firstSequence = firstSequence;
+    polling = new PollActivity(host);
+    heldJobs = new HeldJobs(host, broker.ledger);
     description =
         JobSubscription.newBuilder()
             .setSubscriptionId(id)
@@ -82,107 +72,177 @@ final class Subscription {
     deadlineTimer = host.createTimer(() -> broker.markChanged(this));
   }
 
-  JobSubscription createJobSubscription(long issueLimit) {
-    return description.toBuilder().setIssueLimit(issueLimit).build();
+  JobSubscription createJobSubscription(JobSession.Credit credit) {
+    return description.toBuilder()
+        .setIssueLimit(credit.issueLimit)
+        .setSettledCount(credit.settledCount)
+        .setFreeWorkerCount(pool.getWorkerCount())
+        .setMix(localMix)
+        .setHasShortPoll(!shortPolls.isEmpty())
+        .build();
   }
 
-  boolean isUnusedSince(long cutoffNanos) {
-    return workers.isEmpty() && heldJobs.isEmpty() && lastUsedNanos <= cutoffNanos;
+  boolean hasWorkersOrJobs() {
+    return !workers.isEmpty() || !heldJobs.isEmpty();
   }
 
-  void addWorker(Worker worker) {
+  Set<Worker> getWorkers() {
+    return workers;
+  }
+
+  int getStreamCount() {
+    return streams.size();
+  }
+
+  boolean hasStreams() {
+    return totalMix.getHasStreams();
+  }
+
+  void addStream(StreamWorker stream) {
+    streams.add(stream);
+    newStreams.add(stream);
+    hasStreamAwaitingBacklog = true;
+    stream.window.recordPollSize(totalMix.getPollSize(), host.getNanos());
+    addWorker(stream);
+  }
+
+  void addPoll(PollWorker poll) {
+    polling.addPoll(poll.request);
+    if (poll.request.isImmediate()) {
+      stopAwaitingPolls(Long.MAX_VALUE);
+      addShortPoll(poll);
+    }
+    addWorker(poll);
+  }
+
+  void addShortPoll(PollWorker poll) {
+    poll.requiredSequence = broker.requestSync();
+    shortPolls.add(poll);
+    broker.markChanged(this);
+  }
+
+  private void addWorker(Worker worker) {
     workers.add(worker);
     broker.countWorkers(1);
+    updateLocalMix();
     updateCapacity(worker);
-  }
-
-  void addImmediatePoll(PollWorker poll) {
-    immediatePolls.add(poll);
+    dispatchJobs();
   }
 
   void removeWorker(Worker worker) {
     workers.remove(worker);
     if (worker instanceof PollWorker poll) {
-      immediatePolls.remove(poll);
+      polling.removePoll(poll.request);
+      if (shortPolls.remove(poll) && shortPolls.isEmpty()) {
+        broker.requestDemands();
+      }
+    } else if (worker instanceof StreamWorker stream) {
+      streams.remove(stream);
+      newStreams.remove(stream);
     }
     broker.countWorkers(-1);
-    lastUsedNanos = host.getNanos();
     updateCapacity(worker);
   }
 
   void updateCapacity(Worker worker) {
-    int capacity = worker.getCapacity();
-    if (capacity == worker.countedCapacity) {
-      return;
+    if (pool.updateWorker(worker)) {
+      broker.markChanged(this);
     }
-    totalCapacity += capacity - worker.countedCapacity;
-    worker.countedCapacity = capacity;
-    if (capacity > 0) {
-      available.add(worker);
-    } else {
-      available.remove(worker);
-    }
-    broker.markChanged(this);
   }
 
-  void holdJob(LeasedJob job, LeaseLedger.Entry entry, PartitionLink link) {
-    heldJobs.add(new HeldJob(job, entry, link, host.getNanos()));
+  void updateCapacities() {
+    workers.forEach(this::updateCapacity);
   }
 
-  /** Passes held jobs to workers, returns those held too long, and ends immediate polls. */
+  /** Applies what changes with time alone. */
+  void runTick() {
+    stopAwaitingPolls(host.getNanos() - StreamWindow.FIRST_POLL_NANOS);
+    updateLocalMix();
+  }
+
+  private void stopAwaitingPolls(long openedBeforeNanos) {
+    while (!newStreams.isEmpty() && newStreams.getFirst().openedNanos <= openedBeforeNanos) {
+      StreamWorker stream = newStreams.removeFirst();
+      stream.window.stopAwaitingPoll();
+      updateCapacity(stream);
+    }
+  }
+
+  private void updateLocalMix() {
+    int pollSize = polling.getPollSize();
+    if (pollSize != localMix.getPollSize() || streams.isEmpty() == localMix.getHasStreams()) {
+      localMix =
+          WorkerMix.newBuilder().setHasStreams(!streams.isEmpty()).setPollSize(pollSize).build();
+      broker.requestDemands();
+      updateTotalMix();
+    }
+  }
+
+  /** Call when a partition has reported other gateways' workers, or its report is void. */
+  void updateTotalMix() {
+    WorkerMix mix = broker.addOtherWorkers(this, localMix);
+    if (!mix.equals(totalMix)) {
+      // The previous size has held until now.
+      recordPollSize();
+      totalMix = mix;
+      recordPollSize();
+      updateCapacities();
+    }
+  }
+
+  /** Call periodically, so that the streams forget a capacity that no worker states any more. */
+  void recordPollSize() {
+    long nowNanos = host.getNanos();
+    for (StreamWorker stream : streams) {
+      stream.window.recordPollSize(totalMix.getPollSize(), nowNanos);
+      updateCapacity(stream);
+    }
+  }
+
+  /** Passes held jobs to workers, returns those held too long, and ends short polls. */
   void dispatchJobs() {
-    while (!heldJobs.isEmpty() && !available.isEmpty()) {
-      Worker worker = available.getFirst();
-      available.addLast(worker);
-      if (!worker.takeJobs()) {
-        deadlineTimer.runWithin(GATHER_NANOS - getOldestHoldNanos());
+    if (hasStreamAwaitingBacklog && !broker.mayHaveBacklog(this, firstSequence)) {
+      hasStreamAwaitingBacklog = false;
+      for (StreamWorker stream : newStreams) {
+        stream.window.recordEmptyBacklog();
+        updateCapacity(stream);
+      }
+    }
+    while (!heldJobs.isEmpty() && pool.getWorkerCount() > 0) {
+      if (!pool.selectWorker().takeJobs()) {
+        deadlineTimer.runWithin(GATHER_NANOS - heldJobs.getOldestHoldNanos());
         return;
       }
     }
-    while (!heldJobs.isEmpty() && getOldestHoldNanos() >= HOLD_NANOS) {
-      ledger.returnLease(heldJobs.remove().job().getLease());
-    }
+    heldJobs.returnSurplusJobs(HOLD_NANOS);
     if (!heldJobs.isEmpty()) {
-      deadlineTimer.runWithin(HOLD_NANOS - getOldestHoldNanos());
+      deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
     }
-    while (!immediatePolls.isEmpty()
-        && !broker.mayHaveBacklog(this, immediatePolls.getFirst().requiredSequence)) {
-      immediatePolls.getFirst().answerPoll();
+    while (!shortPolls.isEmpty()
+        && !broker.mayHaveBacklog(this, shortPolls.getFirst().requiredSequence)) {
+      shortPolls.getFirst().answerPoll();
     }
-  }
-
-  private long getOldestHoldNanos() {
-    return host.getNanos() - heldJobs.getFirst().receivedNanos();
   }
 
   boolean shouldGatherJobs(int maxJobs, long requiredSequence) {
-    return available.size() == 1
-        && heldJobs.size() < maxJobs
-        && getOldestHoldNanos() < GATHER_NANOS
+    return pool.getWorkerCount() == 1
+        && heldJobs.getCount() < maxJobs
+        && !heldJobs.isResponseFull()
+        && heldJobs.getOldestHoldNanos() < GATHER_NANOS
         && broker.mayHaveBacklog(this, requiredSequence);
   }
 
-  /** Removes held jobs for one response, and drops those whose deadline has passed. */
-  List<LeasedJob> takeHeldJobs(int maxJobs, @Nullable StreamWorker stream) {
-    List<LeasedJob> jobs = new ArrayList<>();
-    long sizeBytes = 0;
-    while (jobs.size() < maxJobs && !heldJobs.isEmpty()) {
-      sizeBytes += heldJobs.getFirst().job().getSerializedSize() + JOB_OVERHEAD_BYTES;
-      if (sizeBytes > MAX_RESPONSE_BYTES && !jobs.isEmpty()) {
-        break;
-      }
-      HeldJob held = heldJobs.remove();
-      if (held.entry().deadlineMillis <= held.link().getPartitionTimeMillis()) {
-        // The estimate may be ahead of the partition, which then still has a valid lease.
-        ledger.returnLease(held.job().getLease());
-      } else {
-        jobs.add(held.job());
-        if (stream != null) {
-          stream.addLease(held.entry());
-        }
-      }
-    }
-    broker.deliveredJobCount += jobs.size();
+  /** Returns the most held jobs that one poll takes. Without a backlog, the workers share them. */
+  int getPollShare() {
+    return heldJobs.getCount() == 1 || broker.mayHaveBacklog(this, firstSequence)
+        ? heldJobs.getCount()
+        : Math.ceilDiv(heldJobs.getCount(), pool.getWorkerCount());
+  }
+
+  /** Removes held jobs for one response to {@code worker}. */
+  List<LeasedJob> takeHeldJobs(int maxJobs, Worker worker) {
+    List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs);
+    jobs.forEach(job -> broker.deliveries.addDelivery(job.getLease(), worker));
     return jobs;
   }
 
@@ -190,8 +250,10 @@ final class Subscription {
     long nowNanos = host.getNanos();
     boolean mayKeepExcess =
         excessSinceNanos == NO_EXCESS || nowNanos - excessSinceNanos < LINGER_NANOS;
-    long capacity = Math.max(0, totalCapacity - heldJobs.size());
-    if (!CreditAllocator.allocateCredit(credits, capacity, mayKeepExcess)) {
+    long capacity =
+        Math.min(pool.getTotalCapacity(), pool.getWorkerCount() * heldJobs.getJobsPerResponse());
+    if (!CreditAllocator.allocateCredit(
+        credits, Math.max(0, capacity - heldJobs.getCount()), mayKeepExcess)) {
       excessSinceNanos = NO_EXCESS;
       return;
     }
@@ -203,7 +265,6 @@ final class Subscription {
 
   void shutDown() {
     List.copyOf(workers).forEach(Worker::shutDown);
-    heldJobs.forEach(held -> ledger.returnLease(held.job().getLease()));
-    heldJobs.clear();
+    heldJobs.returnSurplusJobs(0);
   }
 }

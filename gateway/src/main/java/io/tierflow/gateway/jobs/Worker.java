@@ -4,29 +4,42 @@ package io.tierflow.gateway.jobs;
 abstract class Worker implements JobHandle {
   final Subscription subscription;
   final JobReceiver receiver;
+  final WriteBudget.Account account;
 
   /** The capacity that the subscription's total includes. */
   int countedCapacity;
 
   private boolean isClosed;
-  private boolean isReady = true;
+  private long bufferedBytes;
 
-  Worker(Subscription subscription, JobReceiver receiver) {
+  Worker(Subscription subscription, JobReceiver receiver, boolean isStreaming) {
     this.subscription = subscription;
     this.receiver = receiver;
+    account = new WriteBudget.Account(subscription.selection.jobType(), isStreaming);
   }
 
-  /** Returns how many more jobs the worker accepts, if it is open and ready. */
+  /** Returns how many more jobs the worker accepts, if it is open and its client is reading. */
   abstract int getFreeCapacity();
+
+  /** Returns false if the worker is known to be working on a job. */
+  abstract boolean isIdle();
 
   /** Takes some of the subscription's held jobs. Returns false to wait for more of them. */
   abstract boolean takeJobs();
+
+  /** One of the worker's jobs has ended, {@code durationNanos} after its delivery. */
+  abstract void finishJob(long durationNanos);
+
+  /** Makes the worker reconnect, without interrupting its work. */
+  abstract void relocate();
 
   /** Closes the worker and notifies its receiver. */
   abstract void shutDown();
 
   final int getCapacity() {
-    return isClosed || !isReady ? 0 : getFreeCapacity();
+    return isClosed || bufferedBytes > 0 || subscription.broker.writeBudget.isFull(account)
+        ? 0
+        : getFreeCapacity();
   }
 
   final boolean isClosed() {
@@ -42,8 +55,11 @@ abstract class Worker implements JobHandle {
   }
 
   @Override
-  public final void setReady(boolean newIsReady) {
-    isReady = newIsReady;
-    subscription.updateCapacity(this);
+  public final void setBufferedBytes(long sizeBytes) {
+    if (sizeBytes != bufferedBytes) {
+      bufferedBytes = sizeBytes;
+      subscription.broker.recordBufferedBytes(this, sizeBytes);
+      subscription.updateCapacity(this);
+    }
   }
 }

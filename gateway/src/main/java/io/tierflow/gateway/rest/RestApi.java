@@ -6,13 +6,11 @@ import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.api.JobListener;
-import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.protocol.schema.CreateInstance;
-import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.ArrayList;
@@ -120,20 +118,7 @@ public final class RestApi {
 
   private void activateJobs(HttpCall call) {
     ActivateJobsRequest request = parseBody(call, RestParsers::parseActivation);
-    JobListener listener =
-        new JobListener() {
-          @Override
-          public boolean writeJobs(List<LeasedJob> jobs) {
-            boolean isConnected = call.isConnected();
-            call.respond(HttpReply.createJson(RestViews.describeJobs(request, jobs)));
-            return isConnected;
-          }
-
-          @Override
-          public void onFailure(CallResult failure) {
-            RestCalls.sendFailure(call, failure);
-          }
-        };
+    JobListener listener = new RestPollListener(call, request);
     call.setDisconnectListener(api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, listener)::close);
   }
 

@@ -94,7 +94,7 @@ final class RestViews {
               .put(ELEMENT_ID, job.getElementId())
               .put(ELEMENT_INSTANCE_KEY, formatKey(job.getElementInstanceKey()))
               .put("retries", job.getRetries())
-              .put("deadline", job.getLease().getDeadlineMillis())
+              .put("deadline", job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis())
               .put("kind", "BPMN_ELEMENT")
               .put("listenerEventType", "UNSPECIFIED")
               .putRawValue("customHeaders", embedObject(job.getCustomHeaders()))

@@ -140,12 +140,14 @@ class JobDeliveryTest {
   void idleSessionsOfManyPartitionsRefreshRarelyUntilAJobArrives() {
     startCluster(1, 512);
     openStream(core, job -> {});
-    fixture.runMillis(7_000);
-    assertThat(fixture.cluster.demandCount).isEqualTo(2 * 512);
+    fixture.runMillis(4_000);
+    fixture.cluster.demandCount = 0;
+    fixture.runMillis(6_400);
+    assertThat(fixture.cluster.demandCount).isEqualTo(512);
     createJobs(1, 1);
     fixture.runMillis(1_000);
     assertThat(delivered).hasSize(1);
-    assertThat(fixture.cluster.demandCount).isBetween(2 * 512 + 1, 2 * 512 + 3);
+    assertThat(fixture.cluster.demandCount).isBetween(512 + 1, 512 + 3);
   }
 
   @Test
@@ -165,6 +167,7 @@ class JobDeliveryTest {
   void aNewLeaderReturnsALostPushButNotADeliveredOne() {
     startCluster(1, 1);
     openStream(core, job -> {});
+    fixture.runMillis(3_200);
     createJobs(1, 1);
     fixture.runMillis(5);
     fixture.setResponsesCut(0, true);
@@ -232,21 +235,21 @@ class JobDeliveryTest {
   }
 
   @Test
-  void aStreamRespectsFlowControlAndItsCap() {
+  void aStreamRespectsFlowControlAndItsWindow() {
     startCluster(1, 4);
-    int cap = core.getSettings().maxJobsPerStream();
+    int windowSize = 4;
     JobHandle stream = core.openJobStream(SELECTION, delivered::addAll);
-    stream.setReady(false);
-    createJobs(1, 3 * cap);
+    stream.setBufferedBytes(1);
+    createJobs(1, 3 * windowSize);
     fixture.runMillis(100);
     assertThat(delivered).isEmpty();
-    stream.setReady(true);
+    stream.setBufferedBytes(0);
     fixture.runMillis(10_000);
-    assertThat(delivered).hasSize(cap);
-    assertThat(jobs.getLeasedCount()).isEqualTo(cap);
+    assertThat(delivered).hasSize(windowSize);
+    assertThat(jobs.getLeasedCount()).isEqualTo(windowSize);
     completeJob(core, delivered.getFirst());
     fixture.runMillis(10);
-    assertThat(delivered).hasSize(cap + 1);
+    assertThat(delivered).hasSize(windowSize + 2);
   }
 
   @Test

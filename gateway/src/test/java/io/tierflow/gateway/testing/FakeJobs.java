@@ -40,6 +40,7 @@ public final class FakeJobs {
     ByteString variables = ByteString.EMPTY;
     @Nullable Lease lease;
     long incarnation;
+    @Nullable Registration registration;
   }
 
   private record SessionId(int partitionId, long incarnation) {}
@@ -192,6 +193,7 @@ public final class FakeJobs {
   private void leaseJob(Job job, Registration registration, JobSubscription subscription) {
     registration.issuedCounts.merge(subscription.getSubscriptionId(), 1L, Long::sum);
     job.incarnation = registration.id.incarnation();
+    job.registration = registration;
     job.lease =
         Lease.newBuilder()
             .setJobKey(job.key)
@@ -221,6 +223,9 @@ public final class FakeJobs {
     if (request.hasCompleteJob()) {
       Job job = jobsByKey.remove(request.getCompleteJob().getJobKey());
       waitingJobs.remove(job);
+      if (job != null && job.lease != null && isOwned(job, job.registration)) {
+        job.registration.addEvent(JobEvent.newBuilder().setEnded(job.lease));
+      }
       return job == null ? Response.Status.NOT_FOUND : Response.Status.OK;
     }
     if (request.hasUpdateJob() && !request.hasRequestId()) {

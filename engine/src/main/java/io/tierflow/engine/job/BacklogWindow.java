@@ -1,0 +1,253 @@
+package io.tierflow.engine.job;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.schema.BacklogEntry;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The oldest entries of one job type's backlog, merged from all owned slots. Each entry is in the
+ * window, or in the range of its slot's cursor. Entries are hints: their jobs may have ended.
+ */
+final class BacklogWindow {
+  private static final int MAX_SIZE = 1_024;
+  private static final int RECORDS_PER_SCAN = MAX_SIZE / 2;
+
+  /** The second entry tells the age of the slot's remainder. */
+  private static final int MIN_PAGE_SIZE = 2;
+
+  /** An entry's position in the order of delivery. */
+  private record Age(long sinceMillis, long counter, int slot) implements Comparable<Age> {
+    static final Comparator<Age> ORDER =
+        Comparator.comparingLong(Age::sinceMillis)
+            .thenComparingLong(Age::counter)
+            .thenComparingInt(Age::slot);
+
+    static Age readAge(KeyValue entry) {
+      return new Age(
+          Records.parseRecord(BacklogEntry.parser(), entry.value()).getSinceMillis(),
+          Keys.getCounter(KeyBuilder.readLastLong(entry.key())),
+          BacklogKeys.getSlot(entry.key()));
+    }
+
+    /** Precedes the age of every entry. */
+    static Age createUnknown(int slot) {
+      return new Age(-1, 0, slot);
+    }
+
+    boolean isKnown() {
+      return sinceMillis >= 0;
+    }
+
+    @Override
+    public int compareTo(Age other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private static final class SlotCursor {
+    KeyRange range;
+
+    /** No entry of the range is older, except for jobs that have had a lease before. */
+    Age bound;
+
+    int pageSize = MIN_PAGE_SIZE;
+
+    /** The least key that was added to the range since the last scan began, which may miss it. */
+    @Nullable ByteString addedKey;
+
+    SlotCursor(KeyRange range, Age bound) {
+      this.range = range;
+      this.bound = bound;
+    }
+
+    void addKey(ByteString key) {
+      if (addedKey == null || compareKeys(key, addedKey) < 0) {
+        addedKey = key;
+      }
+      if (compareKeys(key, range.start()) < 0) {
+        range = new KeyRange(key, range.end());
+      }
+    }
+  }
+
+  private static final Age OLDEST_KNOWN = new Age(0, 0, 0);
+
+  private final EngineHost host;
+  private final String type;
+  private final Runnable onScanFinished;
+  private final NavigableMap<Age, KeyValue> entries = new TreeMap<>();
+  private final Map<Integer, SlotCursor> cursorsBySlot = new HashMap<>();
+  private final NavigableSet<Age> cursorBounds = new TreeSet<>();
+  private boolean isScanning;
+
+  BacklogWindow(EngineHost host, String type, Runnable onScanFinished) {
+    this.host = host;
+    this.type = type;
+    this.onScanFinished = onScanFinished;
+  }
+
+  int getSize() {
+    return entries.size();
+  }
+
+  /** Returns whether a slot that has been read has entries beyond the window. */
+  boolean hasOverflow() {
+    return cursorBounds.ceiling(OLDEST_KNOWN) != null;
+  }
+
+  boolean hasUnreadSlots() {
+    return !cursorBounds.isEmpty() && !cursorBounds.first().isKnown();
+  }
+
+  /** Returns when the oldest known job began to wait, or {@code fallbackMillis}. */
+  long getOldestMillis(long fallbackMillis) {
+    Age bound = cursorBounds.ceiling(OLDEST_KNOWN);
+    return Math.min(
+        bound == null ? fallbackMillis : bound.sinceMillis(),
+        entries.isEmpty() ? fallbackMillis : entries.firstKey().sinceMillis());
+  }
+
+  /** Returns whether the window's oldest entry is older than the remainders of all read slots. */
+  boolean hasNextEntry() {
+    Age bound = cursorBounds.ceiling(OLDEST_KNOWN);
+    return !entries.isEmpty() && (bound == null || entries.firstKey().compareTo(bound) <= 0);
+  }
+
+  KeyValue takeNextEntry() {
+    return entries.pollFirstEntry().getValue();
+  }
+
+  /** Notes an entry that is new, or that was taken and not used. */
+  void addEntry(KeyValue entry) {
+    SlotCursor cursor = cursorsBySlot.get(BacklogKeys.getSlot(entry.key()));
+    if (cursor != null && compareKeys(entry.key(), cursor.range.start()) >= 0) {
+      cursor.addKey(entry.key());
+    } else {
+      entries.put(Age.readAge(entry), entry);
+      evictEntries();
+    }
+  }
+
+  /** Schedules a scan of the slot's whole backlog of this type. */
+  void addSlot(int slot) {
+    putCursor(new SlotCursor(BacklogKeys.createTypeRange(slot, type), Age.createUnknown(slot)));
+  }
+
+  void releaseSlots(SlotRange slots) {
+    entries.keySet().removeIf(age -> Slots.containsSlot(slots, age.slot()));
+    cursorsBySlot.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
+    cursorBounds.removeIf(bound -> Slots.containsSlot(slots, bound.slot()));
+  }
+
+  /** Reads the slots with the oldest remainders, unless enough entries precede them. */
+  void refillWindow() {
+    if (isScanning || cursorBounds.isEmpty() || hasEntriesBefore(cursorBounds.first())) {
+      return;
+    }
+    int pageSize = getCursor(cursorBounds.first()).pageSize;
+    List<SlotCursor> batch =
+        cursorBounds.stream().limit(RECORDS_PER_SCAN / pageSize).map(this::getCursor).toList();
+    batch.forEach(cursor -> cursor.addedKey = null);
+    Age nextBound = cursorBounds.higher(batch.getLast().bound);
+    isScanning = true;
+    host.scanRanges(
+        batch.stream().map(cursor -> cursor.range).toList(),
+        pageSize,
+        pages -> {
+          isScanning = false;
+          for (int index = 0; index < batch.size(); index++) {
+            addPage(batch.get(index), pages.get(index), pageSize, nextBound);
+          }
+          evictEntries();
+          onScanFinished.run();
+        });
+  }
+
+  private boolean hasEntriesBefore(Age bound) {
+    int requiredCount = MAX_SIZE / 8;
+    return entries.size() >= requiredCount
+        && entries.headMap(bound, true).keySet().stream().limit(requiredCount).count()
+            == requiredCount;
+  }
+
+  /** {@code nextBound} belongs to the oldest slot that the scan left out. */
+  private void addPage(
+      SlotCursor cursor, List<KeyValue> page, int pageSize, @Nullable Age nextBound) {
+    if (!cursorsBySlot.remove(cursor.bound.slot(), cursor)) {
+      return;
+    }
+    cursorBounds.remove(cursor.bound);
+    for (KeyValue entry : page) {
+      cursor.bound = Age.readAge(entry);
+      entries.put(cursor.bound, entry);
+    }
+    if (!page.isEmpty()) {
+      cursor.range = cursor.range.getRangeAfter(page.getLast().key());
+    }
+    if (cursor.addedKey != null) {
+      cursor.addKey(cursor.addedKey);
+    }
+    if (page.size() == pageSize || cursor.addedKey != null) {
+      // A slot whose whole page precedes the other slots gets larger pages.
+      boolean isAhead = nextBound == null || cursor.bound.compareTo(nextBound) < 0;
+      cursor.pageSize =
+          Math.clamp(isAhead ? 2L * pageSize : pageSize / 2, MIN_PAGE_SIZE, RECORDS_PER_SCAN);
+      putCursor(cursor);
+    }
+  }
+
+  /** Moves the newest entries back into the ranges of their cursors. */
+  private void evictEntries() {
+    while (entries.size() > MAX_SIZE) {
+      Map.Entry<Age, KeyValue> newest = entries.pollLastEntry();
+      Age age = newest.getKey();
+      ByteString key = newest.getValue().key();
+      SlotCursor cursor = cursorsBySlot.get(age.slot());
+      if (cursor == null) {
+        ByteString end = BacklogKeys.createTypeRange(age.slot(), type).end();
+        putCursor(new SlotCursor(new KeyRange(key, end), age));
+      } else {
+        cursor.addKey(key);
+        if (age.compareTo(cursor.bound) < 0) {
+          cursorBounds.remove(cursor.bound);
+          cursor.bound = age;
+          cursorBounds.add(age);
+        }
+      }
+    }
+  }
+
+  private void putCursor(SlotCursor cursor) {
+    SlotCursor previous = cursorsBySlot.put(cursor.bound.slot(), cursor);
+    if (previous != null) {
+      cursorBounds.remove(previous.bound);
+    }
+    cursorBounds.add(cursor.bound);
+  }
+
+  private SlotCursor getCursor(Age bound) {
+    return requireNonNull(cursorsBySlot.get(bound.slot()));
+  }
+
+  private static int compareKeys(ByteString first, ByteString second) {
+    return ByteString.unsignedLexicographicalComparator().compare(first, second);
+  }
+}

@@ -1,0 +1,158 @@
+package io.tierflow.gateway.jobs;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tierflow.gateway.jobs.JobHost.CommandResult;
+import io.tierflow.protocol.schema.Lease;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UpdateJob;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs that this gateway's workers are working on. A job counts until its partition says that
+ * its lease has ended, never by its deadline, which a worker can extend through any gateway.
+ *
+ * <p>The partition usually reports the end. A report can be lost with a leader, so each job is also
+ * looked up whenever its age has doubled.
+ */
+final class Deliveries {
+  private static final long FIRST_CHECK_NANOS = SECONDS.toNanos(1);
+  private static final long MAX_CHECK_INTERVAL_NANOS = SECONDS.toNanos(60);
+  private static final long DRAINING_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long CHECK_TIMEOUT_MILLIS = 1_000;
+  private static final int MAX_RUNNING_CHECKS = 64;
+
+  /** A lease whose job was passed to a worker. */
+  static final class Delivery {
+    final Lease lease;
+    private final Worker worker;
+    private final long deliveredNanos;
+    private long checkNanos;
+
+    private Delivery(Lease lease, Worker worker, long deliveredNanos) {
+      this.lease = lease;
+      this.worker = worker;
+      this.deliveredNanos = deliveredNanos;
+    }
+  }
+
+  private final JobHost host;
+  private final LeaseLedger ledger;
+  private final int maxCount;
+  private final SequencedMap<Long, Delivery> deliveriesByJobKey = new LinkedHashMap<>();
+  private final NavigableSet<Delivery> checkSchedule =
+      new TreeSet<>(
+          Comparator.comparingLong((Delivery delivery) -> delivery.checkNanos)
+              .thenComparingLong(delivery -> delivery.lease.getJobKey()));
+  private long totalCount;
+  private int runningCheckCount;
+  private boolean isDraining;
+
+  Deliveries(JobHost host, LeaseLedger ledger, int maxCount) {
+    this.host = host;
+    this.ledger = ledger;
+    this.maxCount = maxCount;
+  }
+
+  int getUnfinishedCount() {
+    return deliveriesByJobKey.size();
+  }
+
+  long getTotalCount() {
+    return totalCount;
+  }
+
+  @Nullable Delivery findDelivery(long jobKey) {
+    return deliveriesByJobKey.get(jobKey);
+  }
+
+  void addDelivery(Lease lease, Worker worker) {
+    Delivery previous = deliveriesByJobKey.get(lease.getJobKey());
+    if (previous != null) {
+      forgetDelivery(previous);
+    } else if (deliveriesByJobKey.size() >= maxCount) {
+      forgetDelivery(deliveriesByJobKey.firstEntry().getValue());
+    }
+    Delivery delivery = new Delivery(lease, worker, host.getNanos());
+    deliveriesByJobKey.put(lease.getJobKey(), delivery);
+    totalCount++;
+    scheduleCheck(delivery);
+  }
+
+  /** The partition has said that {@code lease} has ended. */
+  void endLease(Lease lease) {
+    ledger.removeLease(lease);
+    forgetLease(lease);
+  }
+
+  /** Frees the worker's capacity. The ledger still keeps the lease from being returned. */
+  void forgetLease(Lease lease) {
+    Delivery delivery = deliveriesByJobKey.get(lease.getJobKey());
+    if (delivery != null && delivery.lease.getLeaseId() == lease.getLeaseId()) {
+      forgetDelivery(delivery);
+    }
+  }
+
+  private void forgetDelivery(Delivery delivery) {
+    deliveriesByJobKey.remove(delivery.lease.getJobKey());
+    checkSchedule.remove(delivery);
+    delivery.worker.finishJob(host.getNanos() - delivery.deliveredNanos);
+  }
+
+  /** From now on, a shutdown waits for the jobs, so they are looked up often. */
+  void startDraining() {
+    isDraining = true;
+    for (Delivery delivery : deliveriesByJobKey.values()) {
+      if (checkSchedule.remove(delivery)) {
+        delivery.checkNanos = host.getNanos();
+        checkSchedule.add(delivery);
+      }
+    }
+  }
+
+  void startDueChecks() {
+    long nowNanos = host.getNanos();
+    while (runningCheckCount < MAX_RUNNING_CHECKS
+        && !checkSchedule.isEmpty()
+        && checkSchedule.first().checkNanos <= nowNanos) {
+      Delivery delivery = checkSchedule.removeFirst();
+      UpdateJob.Builder query =
+          UpdateJob.newBuilder()
+              .setJobKey(delivery.lease.getJobKey())
+              .setLeaseId(delivery.lease.getLeaseId());
+      runningCheckCount++;
+      host.submitCommand(
+          Request.newBuilder().setUpdateJob(query),
+          CHECK_TIMEOUT_MILLIS,
+          result -> handleCheckResult(delivery, result));
+    }
+  }
+
+  private void handleCheckResult(Delivery delivery, CommandResult result) {
+    runningCheckCount--;
+    if (result == CommandResult.JOB_NOT_FOUND || result == CommandResult.WRONG_STATE) {
+      endLease(delivery.lease);
+      // Only a check that has found an end starts another before the next tick, which paces them.
+      startDueChecks();
+    } else if (delivery.equals(deliveriesByJobKey.get(delivery.lease.getJobKey()))) {
+      scheduleCheck(delivery);
+    }
+  }
+
+  private void scheduleCheck(Delivery delivery) {
+    long nowNanos = host.getNanos();
+    long ageNanos = nowNanos - delivery.deliveredNanos;
+    delivery.checkNanos =
+        nowNanos
+            + (isDraining
+                ? DRAINING_CHECK_INTERVAL_NANOS
+                : Math.clamp(ageNanos, FIRST_CHECK_NANOS, MAX_CHECK_INTERVAL_NANOS));
+    checkSchedule.add(delivery);
+  }
+}

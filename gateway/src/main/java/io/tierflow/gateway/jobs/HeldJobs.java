@@ -1,0 +1,108 @@
+package io.tierflow.gateway.jobs;
+
+import io.tierflow.protocol.schema.LeasedJob;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The pushed jobs of one subscription that wait briefly for a worker. */
+final class HeldJobs {
+  /** Below the 4 MiB that gRPC clients accept by default. A larger job is sent alone. */
+  private static final int MAX_RESPONSE_BYTES = 3 << 20;
+
+  /** Covers the job type, the worker name and the field names of a REST response. */
+  private static final int JOB_OVERHEAD_BYTES = 2500;
+
+  private record HeldJob(LeasedJob job, JobSession.Credit credit, long receivedNanos) {
+    int getSizeBytes() {
+      return job.getSerializedSize() + JOB_OVERHEAD_BYTES;
+    }
+  }
+
+  private final JobHost host;
+  private final LeaseLedger ledger;
+  private final Deque<HeldJob> jobs = new ArrayDeque<>();
+  private long totalBytes;
+
+  /** Rises at once with a large job, and falls gradually. */
+  private long expectedJobBytes = JOB_OVERHEAD_BYTES;
+
+  HeldJobs(JobHost host, LeaseLedger ledger) {
+    this.host = host;
+    this.ledger = ledger;
+  }
+
+  int getCount() {
+    return jobs.size();
+  }
+
+  boolean isEmpty() {
+    return jobs.isEmpty();
+  }
+
+  /** Returns how many jobs of the recent size fit into one response, at least 1. */
+  long getJobsPerResponse() {
+    return Math.max(1, MAX_RESPONSE_BYTES / expectedJobBytes);
+  }
+
+  boolean isResponseFull() {
+    return jobs.size() >= getJobsPerResponse();
+  }
+
+  /** Requires a job. */
+  long getOldestHoldNanos() {
+    return host.getNanos() - jobs.getFirst().receivedNanos();
+  }
+
+  void addJob(LeasedJob job, JobSession.Credit credit) {
+    HeldJob held = new HeldJob(job, credit, host.getNanos());
+    jobs.add(held);
+    totalBytes += held.getSizeBytes();
+    expectedJobBytes = Math.max(held.getSizeBytes(), expectedJobBytes - expectedJobBytes / 8);
+  }
+
+  /**
+   * Removes the jobs for one response, and returns the leases of those whose deadline has passed.
+   */
+  List<LeasedJob> takeJobs(int maxJobs) {
+    List<LeasedJob> taken = new ArrayList<>();
+    long sizeBytes = 0;
+    while (taken.size() < maxJobs && !jobs.isEmpty()) {
+      HeldJob held = jobs.getFirst();
+      sizeBytes += held.getSizeBytes();
+      if (sizeBytes > MAX_RESPONSE_BYTES && !taken.isEmpty()) {
+        break;
+      }
+      long slotTimeMillis =
+          held.credit().session.link.getPartitionTimeMillis() + held.job().getTimeOffsetMillis();
+      if (held.job().getLease().getDeadlineMillis() <= slotTimeMillis) {
+        // The estimate may be ahead of the partition, which then still has a valid lease.
+        returnOldestJob();
+      } else {
+        removeOldestJob().credit().settledCount++;
+        taken.add(held.job());
+      }
+    }
+    return taken;
+  }
+
+  /** Returns the jobs that are {@code maxHoldNanos} old, and those beyond two responses. */
+  void returnSurplusJobs(long maxHoldNanos) {
+    while (!jobs.isEmpty()
+        && (getOldestHoldNanos() >= maxHoldNanos || totalBytes > 2L * MAX_RESPONSE_BYTES)) {
+      returnOldestJob();
+    }
+  }
+
+  private void returnOldestJob() {
+    HeldJob held = removeOldestJob();
+    ledger.returnLease(held.job().getLease(), held.credit().startReturn());
+  }
+
+  private HeldJob removeOldestJob() {
+    HeldJob held = jobs.remove();
+    totalBytes -= held.getSizeBytes();
+    return held;
+  }
+}

@@ -1,0 +1,31 @@
+package io.tierflow.gateway.jobs;
+
+/**
+ * The limits of one poll.
+ *
+ * @param maxJobs at least 1
+ * @param timeoutMillis how long to wait for a new job; negative to ask only for existing jobs
+ * @param deadlineMillis how long the client waits for the answer, as far as that is known
+ */
+public record PollRequest(int maxJobs, long timeoutMillis, long deadlineMillis) {
+  /** A shorter wait may end before the partitions have reported their backlogs. */
+  private static final long MIN_LONG_TIMEOUT_MILLIS = 500;
+
+  /** The stock Java client gives up on a REST poll one second after its timeout. */
+  private static final long FINAL_CHECK_MILLIS = 700;
+
+  boolean isImmediate() {
+    return timeoutMillis < 0;
+  }
+
+  /** After its timeout, a short poll ends only once the partitions have confirmed no backlog. */
+  boolean isShort() {
+    return timeoutMillis < MIN_LONG_TIMEOUT_MILLIS;
+  }
+
+  public long getMaxDurationMillis() {
+    long durationMillis =
+        isShort() ? Math.max(0, timeoutMillis) + FINAL_CHECK_MILLIS : timeoutMillis;
+    return Math.min(durationMillis, deadlineMillis);
+  }
+}
