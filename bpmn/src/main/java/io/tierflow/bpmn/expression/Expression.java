@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Ref;
+import org.camunda.feel.syntaxtree.Val;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,20 +77,31 @@ public final class Expression {
 
   /** Returns the result as raw JSON; an undefined variable gives JSON null. */
   public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
+    return evaluateResult(lookup, null, nowMillis).json();
+  }
+
+  /** {@code value} is null unless feel-engine computed the result. */
+  record Result(byte[] json, @Nullable Val value) {}
+
+  /** {@code typed} is null unless it may affect this expression. */
+  Result evaluateResult(VariableLookup lookup, @Nullable TypedAssignments typed, long nowMillis)
+      throws EvaluationException {
     CostMeter meter = new CostMeter(lookup);
     try {
       meter.chargeCost(syntax.nodeCount());
-      byte[] result = directNode == null ? null : directNode.evaluateJson(meter);
-      if (result == null) {
+      byte[] json = directNode == null || typed != null ? null : directNode.evaluateJson(meter);
+      Val value = null;
+      if (json == null) {
         FeelEvaluation.Outcome outcome =
-            FeelEvaluation.evaluateExpression(syntax, meter, nowMillis);
-        result = outcome.json();
-        if (result == null) {
+            FeelEvaluation.evaluateExpression(syntax, meter, typed, nowMillis);
+        json = outcome.json();
+        value = outcome.value();
+        if (json == null) {
           throw createFailure("failed: " + outcome.problem());
         }
       }
-      meter.chargeCost(CostMeter.getCopyCost(result.length));
-      return result;
+      meter.chargeCost(CostMeter.getCopyCost(json.length));
+      return new Result(json, value);
     } catch (LimitExceededException e) {
       throw createFailure("failed: " + e.getMessage());
     }
@@ -195,7 +207,9 @@ public final class Expression {
       String expected, byte[] result, VariableLookup lookup, long nowMillis) {
     String cause;
     try {
-      cause = FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), nowMillis).problem();
+      cause =
+          FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), null, nowMillis)
+              .problem();
     } catch (LimitExceededException e) {
       cause = null;
     }

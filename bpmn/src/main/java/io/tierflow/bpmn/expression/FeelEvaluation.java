@@ -27,15 +27,21 @@ final class FeelEvaluation extends EvaluationFailureCollector {
    * The outcome of an evaluation.
    *
    * @param json the result, or null if the evaluation failed
+   * @param value the result before its conversion to JSON
    * @param problem why it failed, or else the first problem that FEEL turned into a null value
    */
-  record Outcome(byte @Nullable [] json, @Nullable String problem) {}
+  record Outcome(byte @Nullable [] json, @Nullable Val value, @Nullable String problem) {
+    static Outcome createFailure(@Nullable String problem) {
+      return new Outcome(null, null, problem);
+    }
+  }
 
   private FeelEvaluation(CostMeter meter) {
     this.meter = meter;
   }
 
-  static Outcome evaluateExpression(FeelSyntax syntax, CostMeter meter, long nowMillis) {
+  static Outcome evaluateExpression(
+      FeelSyntax syntax, CostMeter meter, @Nullable TypedAssignments typed, long nowMillis) {
     // All lookups come first: an exception from the lookup must not pass through feel-engine.
     List<JsonVariable> variables = new ArrayList<>();
     for (String name : syntax.variableNames()) {
@@ -45,38 +51,47 @@ final class FeelEvaluation extends EvaluationFailureCollector {
       }
     }
     try {
-      return new FeelEvaluation(meter).interpretExpression(syntax, variables, nowMillis);
+      return new FeelEvaluation(meter).interpretExpression(syntax, variables, typed, nowMillis);
     } catch (LimitExceededException e) {
-      return new Outcome(null, e.getMessage());
+      return Outcome.createFailure(e.getMessage());
     } catch (IOException | RuntimeException | StackOverflowError e) {
       // Built-in functions throw on some arguments, and java.util.regex recurses per repetition.
-      return new Outcome(null, "an operation failed with " + e.getClass().getSimpleName());
+      return Outcome.createFailure("an operation failed with " + e.getClass().getSimpleName());
     }
   }
 
   private Outcome interpretExpression(
-      FeelSyntax syntax, List<JsonVariable> variables, long nowMillis) throws IOException {
+      FeelSyntax syntax,
+      List<JsonVariable> variables,
+      @Nullable TypedAssignments typed,
+      long nowMillis)
+      throws IOException {
     FeelJson converter = new FeelJson(meter);
     VectorMap<String, Object> values = VectorMap$.MODULE$.empty();
     for (JsonVariable variable : variables) {
       meter.chargeCost(CostMeter.ENTRY_COST);
-      values = values.updated(variable.name(), converter.readValue(variable.value()));
+      Val value =
+          typed == null
+              ? converter.readValue(variable.value())
+              : typed.readVariable(variable.name(), variable.value(), converter);
+      values = values.updated(variable.name(), value);
     }
     EvalContext context =
         new EvalContext(
             FeelJson.VALUE_MAPPER,
             new VariableProvider.StaticVariableProvider(values),
-            new FeelFunctions(meter, nowMillis),
+            new FeelFunctions(meter, converter, typed, nowMillis),
             this);
     Val result = new MeteredInterpreter(meter).eval(syntax.root(), context);
     if (failedAssertion != null) {
-      return new Outcome(null, "assertion failed: " + failedAssertion);
+      return Outcome.createFailure("assertion failed: " + failedAssertion);
     }
     if (result instanceof ValFatalError fatal) {
-      return new Outcome(null, fatal.error());
+      return Outcome.createFailure(fatal.error());
     }
-    return new Outcome(
-        result instanceof ValError ? null : converter.writeValue(result), firstWarning);
+    return result instanceof ValError
+        ? Outcome.createFailure(firstWarning)
+        : new Outcome(converter.writeValue(result), result, firstWarning);
   }
 
   /** Keeps only messages that quote no variable values, because incidents are displayed. */

@@ -1,9 +1,18 @@
 package io.tierflow.bpmn.expression;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.UnicodeText;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,6 +29,7 @@ import org.camunda.feel.syntaxtree.ValNull$;
 import org.camunda.feel.syntaxtree.ValNumber;
 import org.camunda.feel.syntaxtree.ValString;
 import org.camunda.feel.syntaxtree.ValYearMonthDuration;
+import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
@@ -33,9 +43,14 @@ final class FeelFunctions implements FunctionProvider {
 
   private final CostMeter meter;
 
+  private final FeelJson converter;
+  private final @Nullable TypedAssignments typed;
   private final long nowMillis;
 
-  FeelFunctions(CostMeter meter, long nowMillis) {
+  FeelFunctions(
+      CostMeter meter, FeelJson converter, @Nullable TypedAssignments typed, long nowMillis) {
+    this.typed = typed;
+    this.converter = converter;
     this.meter = meter;
 
     this.nowMillis = nowMillis;
@@ -48,6 +63,10 @@ final class FeelFunctions implements FunctionProvider {
 
   @Override
   public scala.collection.immutable.List<ValFunction> getFunctions(String name) {
+    ValFunction mapped = typed == null ? null : typed.findFunction(name);
+    if (mapped != null) {
+      return toScalaList(List.of(mapped));
+    }
     return switch (name) {
       case "now" -> defineNullary(() -> new ValDateTime(getCurrentTime()));
       case "today" -> defineNullary(() -> new ValDate(getCurrentTime().toLocalDate()));
@@ -76,15 +95,55 @@ final class FeelFunctions implements FunctionProvider {
           List<Val> normalized =
               FunctionCosts.normalizeArguments(name, CollectionConverters.asJava(arguments));
           FunctionCosts.chargeCall(meter, name, normalized);
-          return function
-              .invoke()
-              .apply(
-                  toScalaList(
-                      FunctionCosts.COMPARING_FUNCTIONS.contains(name)
-                          ? normalized.stream().map(FeelJson::unifyContexts).toList()
-                          : normalized));
+          return invokeFunction(name, function, normalized);
         },
         function.hasVarArgs());
+  }
+
+  /** Avoids the library's use of the JVM's locale, of doubles for JSON, and of context classes. */
+  private Object invokeFunction(String name, ValFunction function, List<Val> arguments) {
+    if (arguments.size() == 1 && arguments.getFirst() instanceof ValString text) {
+      switch (name) {
+        case "upper case" -> {
+          return new ValString(text.value().toUpperCase(Locale.ROOT));
+        }
+        case "lower case" -> {
+          return new ValString(text.value().toLowerCase(Locale.ROOT));
+        }
+        case "from json" -> {
+          return parseJson(text.value());
+        }
+        default -> {}
+      }
+    }
+    List<Val> actual = arguments;
+    if (FunctionCosts.COMPARING_FUNCTIONS.contains(name)) {
+      actual = arguments.stream().map(FeelJson::unifyContexts).toList();
+    } else if (name.equals("decimal") && arguments.getLast() instanceof ValString mode) {
+      actual = new ArrayList<>(arguments);
+      actual.set(actual.size() - 1, new ValString(mode.value().toUpperCase(Locale.ROOT)));
+    }
+    return function.invoke().apply(toScalaList(actual));
+  }
+
+  /** As in feel-engine, text after the first value is ignored. */
+  private Val parseJson(String text) {
+    byte[] json = text.getBytes(UTF_8);
+    try (JsonParser parser = JsonDocuments.createParser(json)) {
+      if (parser.nextToken() == null || !UnicodeText.isWellFormed(text)) {
+        return new ValError("the text is empty or " + UnicodeText.ILL_FORMED);
+      }
+      int start = (int) parser.currentTokenLocation().getByteOffset();
+      parser.skipChildren();
+      parser.finishToken();
+      int end =
+          parser.currentToken().isNumeric()
+              ? start + parser.getTextLength()
+              : (int) parser.currentLocation().getByteOffset();
+      return converter.readValue(Arrays.copyOfRange(json, start, end));
+    } catch (IOException e) {
+      return new ValError("the text is not valid JSON");
+    }
   }
 
   private ZonedDateTime getCurrentTime() {
@@ -102,7 +161,9 @@ final class FeelFunctions implements FunctionProvider {
       return new ValError("repetitions must be a number");
     }
     String prefix =
-        repetitions instanceof ValNumber count ? "R" + count.value().intValue() + "/" : "R/";
+        repetitions instanceof ValNumber count
+            ? "R" + FeelJson.formatNumber(count.value().bigDecimal()) + "/"
+            : "R/";
     return switch (interval) {
       case ValDayTimeDuration duration -> new ValString(prefix + duration.value());
       case ValYearMonthDuration duration -> new ValString(prefix + duration.value());

@@ -5,13 +5,17 @@ import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonScanner;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.camunda.feel.syntaxtree.ValFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The input or the output mappings of one element. Immutable and thread-safe. */
 public final class VariableMappings {
   /** No mappings. */
-  public static final VariableMappings NONE = new VariableMappings(List.of(), false);
+  public static final VariableMappings NONE = new VariableMappings(List.of());
 
   /**
    * One assignment.
@@ -21,16 +25,19 @@ public final class VariableMappings {
   public record Mapping(Expression source, List<String> targetPath) {}
 
   private final List<Mapping> mappings;
-  private final boolean keepsSiblings;
 
-  /**
-   * Creates mappings that apply in the given order.
-   *
-   * @param keepsSiblings true for output mappings; see {@link #evaluateMappings}
-   */
-  public VariableMappings(List<Mapping> mappings, boolean keepsSiblings) {
+  /** The indexes of the mappings whose variable a later source reads. */
+  private final BitSet chainedIndexes = new BitSet();
+
+  /** Creates mappings that apply in the given order. */
+  public VariableMappings(List<Mapping> mappings) {
     this.mappings = List.copyOf(mappings);
-    this.keepsSiblings = keepsSiblings;
+    Set<String> laterNames = new HashSet<>();
+    for (int index = mappings.size() - 1; index >= 0; index--) {
+      Mapping mapping = mappings.get(index);
+      chainedIndexes.set(index, laterNames.contains(mapping.targetPath().getFirst()));
+      laterNames.addAll(mapping.source().getVariableNames());
+    }
   }
 
   public boolean isEmpty() {
@@ -38,29 +45,32 @@ public final class VariableMappings {
   }
 
   /**
-   * Evaluates the mappings in order; each can read the earlier targets. Returns the top-level
-   * variables to write, each name once. A dotted output target keeps the other properties of the
-   * object that {@code lookup} holds; a dotted input target starts from an empty object.
+   * Evaluates the mappings in order, and returns the top-level variables to write, each name once.
+   *
+   * @param lookup the variables of the sources. Each source sees them with the earlier assignments
+   *     applied, so a dotted target hides none of its object's other properties.
+   * @param destination the objects that dotted targets extend; empty for input mappings
    */
-  public List<JsonVariable> evaluateMappings(VariableLookup lookup, long nowMillis)
+  public List<JsonVariable> evaluateMappings(
+      VariableLookup lookup, VariableLookup destination, long nowMillis)
       throws EvaluationException {
-    if (mappings.isEmpty()) {
-      return List.of();
-    }
     List<JsonVariable> results = new ArrayList<>(mappings.size());
-    VariableLookup scope = lookup.withOverlay(results);
+    List<JsonVariable> assigned = new ArrayList<>();
+    VariableLookup targets = destination.withOverlay(results);
+    VariableLookup sources = lookup.withOverlay(assigned);
+    TypedAssignments typed = new TypedAssignments();
     long totalBytes = 0;
-    for (Mapping mapping : mappings) {
+    for (int index = 0; index < mappings.size(); index++) {
+      Mapping mapping = mappings.get(index);
       String name = mapping.targetPath().getFirst();
-      byte[] value = mapping.source().evaluateJson(scope, nowMillis);
-      if (mapping.targetPath().size() > 1) {
-        value =
-            assignPath(
-                mapping,
-                (keepsSiblings ? scope : VariableLookup.of(results)).getVariable(name),
-                value,
-                lookup);
+      boolean readsTyped = typed.mayAffect(mapping.source().getVariableNames());
+      Expression.Result result =
+          mapping.source().evaluateResult(sources, readsTyped ? typed : null, nowMillis);
+      if (chainedIndexes.get(index) || result.value() instanceof ValFunction) {
+        putVariable(assigned, name, assignPath(mapping, sources, result.json(), lookup));
+        typed.addAssignment(mapping.targetPath(), result.json(), result.value());
       }
+      byte[] value = assignPath(mapping, targets, result.json(), lookup);
       totalBytes += value.length - putVariable(results, name, value);
       if (totalBytes > JsonDocuments.MAX_DOCUMENT_BYTES) {
         throw mapping
@@ -72,11 +82,18 @@ public final class VariableMappings {
     return results;
   }
 
+  /**
+   * Returns the target's variable in {@code scope} after the assignment; charges {@code lookup}.
+   */
   private static byte[] assignPath(
-      Mapping mapping, byte @Nullable [] root, byte[] value, VariableLookup lookup)
+      Mapping mapping, VariableLookup scope, byte[] value, VariableLookup lookup)
       throws EvaluationException {
     List<String> path = mapping.targetPath();
+    if (path.size() == 1) {
+      return value;
+    }
     try {
+      byte[] root = scope.getVariable(path.getFirst());
       byte[] updated = assignProperty(root, path.subList(1, path.size()), value, lookup);
       // A mapping in a loop could otherwise nest a variable without bound.
       lookup.chargeCost(CostMeter.getScanCost(updated.length));

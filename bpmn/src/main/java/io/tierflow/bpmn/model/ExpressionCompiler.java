@@ -84,7 +84,7 @@ final class ExpressionCompiler {
    * @param direction {@code input} or {@code output}
    */
   VariableMappings compileMappings(XmlElement owner, String direction) throws ModelException {
-    boolean keepsSiblings = direction.equals("output");
+
     List<VariableMappings.Mapping> mappings = new ArrayList<>();
     for (XmlElement item : owner.getExtensionItems("ioMapping")) {
       if (!item.getType().equals(direction)) {
@@ -98,7 +98,7 @@ final class ExpressionCompiler {
       for (String name : path) {
         checkVariableName(owner, "the target of an " + direction + " mapping", name);
       }
-      if (keepsSiblings && path.size() > 1) {
+      if (direction.equals("output") && path.size() > 1) {
         variableNames.add(path.getFirst());
       }
       String source = Objects.requireNonNullElse(item.findAttribute("source"), "=null");
@@ -108,9 +108,7 @@ final class ExpressionCompiler {
       throw owner.createProblem(
           "has more than " + MAX_MAPPING_COUNT + " " + direction + " mappings");
     }
-    return mappings.isEmpty()
-        ? VariableMappings.NONE
-        : new VariableMappings(mappings, keepsSiblings);
+    return mappings.isEmpty() ? VariableMappings.NONE : new VariableMappings(mappings);
   }
 
   static void checkVariableName(XmlElement owner, String role, String name) throws ModelException {

@@ -101,7 +101,7 @@ class DirectEvaluationTest {
         if (actual != null) {
           byte[] expected =
               FeelEvaluation.evaluateExpression(
-                      syntax, new CostMeter(VariableLookup.of(variables)), 0)
+                      syntax, new CostMeter(VariableLookup.of(variables)), null, 0)
                   .json();
           assertThat(normalizeJson(actual))
               .as(() -> source + " with " + new String(JsonDocuments.joinObject(variables), UTF_8))

@@ -41,7 +41,7 @@ final class EvaluationBenchmark {
             measureEvaluation(
                 lookups,
                 lookup ->
-                    FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), 0)
+                    FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), null, 0)
                         .json()
                         .length);
         if (round > 0) {

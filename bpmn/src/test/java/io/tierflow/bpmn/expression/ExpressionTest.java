@@ -135,12 +135,14 @@ class ExpressionTest {
 
     assertThat(
             JsonDocuments.joinObject(
-                new VariableMappings(mappings, false).evaluateMappings(createLookup(), NOW)))
+                new VariableMappings(mappings)
+                    .evaluateMappings(createLookup(), VariableLookup.EMPTY, NOW)))
         .asString(UTF_8)
         .isEqualTo("{\"n\":42,\"order\":{\"id\":42,\"a\":{\"b\":null}},\"copy\":42}");
     assertThat(
             JsonDocuments.joinObject(
-                new VariableMappings(mappings, true).evaluateMappings(createLookup(), NOW)))
+                new VariableMappings(mappings)
+                    .evaluateMappings(createLookup(), createLookup(), NOW)))
         .asString(UTF_8)
         .isEqualTo(
             "{\"n\":42,\"order\":{\"id\":42,\"items\":[{\"count\": 1}, {\"count\": 5}],\"a\":{\"b\":null}},\"copy\":42}");
@@ -152,8 +154,9 @@ class ExpressionTest {
         Collections.nCopies(
             200, new VariableMappings.Mapping(Expression.parse("=a"), List.of("a", "b")));
 
-    assertThatThrownBy(
-            () -> new VariableMappings(mappings, true).evaluateMappings(VariableLookup.EMPTY, NOW))
+    assertThatThrownBy(() ->
+            new VariableMappings(mappings)
+                .evaluateMappings(VariableLookup.EMPTY, VariableLookup.EMPTY, NOW))
         .hasMessageContaining("cannot be assigned to 'a.b'");
   }
 

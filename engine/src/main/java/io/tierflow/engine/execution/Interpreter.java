@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.expression.VariableMappings;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.FlowNode;
@@ -8,6 +9,7 @@ import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.ElementState;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.VariableScope;
 import io.tierflow.engine.state.WorkBudget;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -185,7 +187,8 @@ public final class Interpreter {
               .formatted(element, MAX_ELEMENTS_PER_INSTANCE));
     }
     FlowNode node = element.getNode();
-    List<JsonVariable> inputs = evaluateMappings(element, node.getInputMappings());
+    List<JsonVariable> inputs =
+        evaluateMappings(element, node.getInputMappings(), VariableLookup.EMPTY);
     List<JsonVariable> shadowed = new ArrayList<>();
     for (JsonVariable input : inputs) {
       byte[] previous = element.getVariables().findLocal(input.name());
@@ -210,12 +213,13 @@ public final class Interpreter {
 
   private void runCompletion(Element element, Behavior behavior) throws StepFailure {
     if (element.getState() == ElementState.COMPLETING) {
-      List<JsonVariable> outputs = evaluateMappings(element, element.getNode().getOutputMappings());
-      if (!outputs.isEmpty()) {
+      VariableMappings mappings = element.getNode().getOutputMappings();
+      if (!mappings.isEmpty()) {
+        // The outputs of a loop's instance must reach its own output element.
         boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
-        (isLoopInstance || element.isRoot() ? element : element.getParent())
-            .getVariables()
-            .mergeVariables(outputs);
+        VariableScope destination =
+            (isLoopInstance || element.isRoot() ? element : element.getParent()).getVariables();
+        destination.mergeVariables(evaluateMappings(element, mappings, destination));
       }
       element.setState(ElementState.LEAVING);
     }
@@ -227,13 +231,15 @@ public final class Interpreter {
     endElement(element, true);
   }
 
-  private List<JsonVariable> evaluateMappings(Element element, VariableMappings mappings)
-      throws StepFailure {
+  private List<JsonVariable> evaluateMappings(
+      Element element, VariableMappings mappings, VariableLookup destination) throws StepFailure {
     return mappings.isEmpty()
         ? List.of()
         : StepFailure.evaluateOrFail(
             ErrorType.IO_MAPPING_ERROR,
-            () -> mappings.evaluateMappings(element.getVariables(), execution.getTimeMillis()));
+            () ->
+                mappings.evaluateMappings(
+                    element.getVariables(), destination, execution.getTimeMillis()));
   }
 
   /** Takes the element out of its scope. Only the removal of its descendants may be left. */
