@@ -33,6 +33,9 @@ A name can still move to a second process while the first runs. The peer then ma
 - A peer that restarts forgets, so nodes exchange the superseded incarnations when they connect. It learns them from the voters that
   admit it. A process that finds itself in the list exits.
 
+A refused process exits if another one answered at its address and no node has ever dialled it. Exiting on every refusal would also
+end a node whose name resolves late.
+
 Left open: all nodes that know of the replacement restart before the old process reaches any of them, and their resolvers
 disagree about the name. Closing it needs the list on disk before the first answer to the new process.
 

@@ -2,7 +2,6 @@ package io.tierflow.cli;
 
 import static io.tierflow.cli.TestCluster.runCommand;
 import static io.tierflow.cli.TestCluster.waitUntil;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
@@ -52,10 +51,10 @@ class NodeIdentityTest {
 
       List<Long> instanceKeys = new ArrayList<>();
       waitUntil(
-          "the copies at other addresses have exited",
+          "the copies have exited",
           () -> {
             instanceKeys.add(createInstance(client));
-            return processes.subList(0, 2).stream().noneMatch(Process::isAlive);
+            return processes.stream().noneMatch(Process::isAlive);
           });
       assertThat(processes.getFirst().exitValue()).isNotZero();
       assertThat(copies.getNode(0).getLogFile())
@@ -66,7 +65,6 @@ class NodeIdentityTest {
           .allSatisfy(
               copy -> assertThat(copy.getLogFile()).content().doesNotContain("is admitted"));
       assertThat(live.cluster.getNodes()).allMatch(LocalNode::isRunning);
-      assertThat(processes.getLast().destroyForcibly().waitFor(60, SECONDS)).isTrue();
 
       moveNodeToItsCopy(live, copies, copyPort);
 

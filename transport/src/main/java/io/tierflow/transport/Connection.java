@@ -82,7 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (message instanceof ProcessIdentity identity) {
       network.getLoop().runTask(() -> receiveIdentity(identity));
     } else if (message instanceof Refusal refusal) {
-      receiveRefusal(refusal);
+      network.getLoop().runTask(() -> receiveRefusal(refusal));
     } else if (peer == null) {
       holdEnvelope((Envelope) message);
     } else if (!isSentinel) {
@@ -190,7 +190,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       } else {
         closeChannel();
       }
-    } else if (!identity.isVerification()) {
+      return;
+    }
+    network.onDialled();
+    if (!identity.isVerification()) {
       isSentinel = handshake.isSentinel();
       verifyProcess(candidate, handshake.address(), identity);
     }
@@ -203,6 +206,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     channel.config().setAutoRead(false);
+    long answerCount = candidate.process.getAnswerCount();
     PeerAddress required = candidate.process.getRequiredAddress(claimed);
     network.openConnection(
         candidate.getNodeId(),
@@ -213,28 +217,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
             establishConnection(candidate, identity);
             channel.config().setAutoRead(true);
           } else if (channel.isActive()) {
-            refuseProcess(candidate.getNodeId(), claimed, required);
+            refuseProcess(
+                candidate.getNodeId(),
+                claimed,
+                required,
+                candidate.process.getAnswerCount() > answerCount);
           }
         });
   }
 
-  private void refuseProcess(int nodeId, PeerAddress claimed, PeerAddress required) {
+  private void refuseProcess(
+      int nodeId, PeerAddress claimed, PeerAddress required, boolean isDuplicate) {
     String reason =
-        ("node %d has the cluster address %s, but the process that advertises %s does not answer"
-                + " there. Stop it if it is a copy; 'tierflow node move' changes a member's address")
-            .formatted(nodeId, required, claimed);
+        ("node %d has the cluster address %s, where %s process answers. Stop the process that"
+                + " advertises %s if it is a copy; 'tierflow node move' changes a member's address")
+            .formatted(nodeId, required, isDuplicate ? "another" : "no", claimed);
     ByteBuf buffer = channel.alloc().ioBuffer();
-    new Refusal(reason).writeFrame(buffer);
+    new Refusal(isDuplicate, reason).writeFrame(buffer);
     writeFrames(buffer);
     rejectConnection(reason);
   }
 
   private void receiveRefusal(Refusal refusal) {
+    closeChannel();
     if (peer != null) {
       peer.onRefused();
-      network.logWarning("Node " + peer.getNodeId() + " refuses this process: " + refusal.reason());
+      network.onRefused(peer.getNodeId(), refusal);
     }
-    closeChannel();
   }
 
   private void holdEnvelope(Envelope envelope) {

@@ -58,6 +58,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Set<Connection> connections = new HashSet<>();
   private final SequencedSet<Connection> unverifiedInbound = new LinkedHashSet<>();
+  private boolean wasDialled;
   private long clusterId;
   private long nextWarningNanos;
 
@@ -202,6 +203,24 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   boolean hasClusterId() {
     return clusterId != 0;
+  }
+
+  void onDialled() {
+    wasDialled = true;
+  }
+
+  /**
+   * A process that some node has reached is at its address, and the refusing node may be outdated.
+   * One whose name does not resolve yet must keep running too.
+   *
+   * @throws IdentityConflictException if this process is a duplicate that no node has reached
+   */
+  void onRefused(int fromNodeId, Refusal refusal) {
+    String message = "Node " + fromNodeId + " refuses this process: " + refusal.reason();
+    if (refusal.isDuplicate() && !wasDialled) {
+      throw new IdentityConflictException(message);
+    }
+    logWarning(message);
   }
 
   void onEstablished(Connection connection) {

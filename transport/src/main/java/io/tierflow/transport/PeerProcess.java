@@ -21,6 +21,8 @@ final class PeerProcess {
   /** Counts the changes of the verified process, which make the dials in progress stale. */
   private long verificationCount;
 
+  private long answerCount;
+
   PeerProcess(NettyNetwork network) {
     this.network = network;
   }
@@ -38,6 +40,11 @@ final class PeerProcess {
 
   long getVerificationCount() {
     return verificationCount;
+  }
+
+  /** Counts the dials that any process of the node has answered. */
+  long getAnswerCount() {
+    return answerCount;
   }
 
   boolean isCurrent(long candidate) {
@@ -60,6 +67,7 @@ final class PeerProcess {
 
   /** Returns whether the process that answered {@code dial} is now the node's process. */
   boolean acceptAnswer(Dial dial, long answeringIncarnation) {
+    answerCount++;
     if (isCurrent(answeringIncarnation)) {
       return true;
     }

@@ -38,11 +38,14 @@ class DuplicateProcessTest {
     copy.addPeer(observer);
     assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
 
-    assertThat(copy.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+    assertCopyIsEnded();
     assertThat(observer.resets).isEmpty();
+
     original.close();
-    assertThat(copy.sendUntilReceived(1, observer, 3 * FEW_ATTEMPTS)).isFalse();
-    assertThat(observer.sendUntilReceived(2, copy, FEW_ATTEMPTS)).isFalse();
+    TestNode laterCopy = startNode(2);
+    laterCopy.addPeer(observer);
+    assertThat(laterCopy.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+    assertThat(observer.sendUntilReceived(2, laterCopy, FEW_ATTEMPTS)).isFalse();
   }
 
   @Test
@@ -51,7 +54,7 @@ class DuplicateProcessTest {
     copy.network.setAdvertisedAddress(original.network.getAdvertisedAddress());
     copy.addPeer(observer);
 
-    assertThat(copy.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
+    assertCopyIsEnded();
     assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
     assertThat(copy.messages).isEmpty();
   }
@@ -112,6 +115,13 @@ class DuplicateProcessTest {
 
     assertThat(empty.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
     assertThat(copy.sendUntilReceived(4, empty, FEW_ATTEMPTS)).isFalse();
+  }
+
+  private void assertCopyIsEnded() throws InterruptedException {
+    copy.network.send(1, HEARTBEAT);
+    assertThat(takeEvent(copy.failures)).hasMessageContaining("another process answers");
+    assertThat(observer.messages).isEmpty();
+    copy.close(IdentityConflictException.class);
   }
 
   /** Connects the original to the observer, and then points its name at the copy. */
