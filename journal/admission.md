@@ -4,7 +4,7 @@
 
 Raft assumes that a disk keeps what was synced. A disk restored from a backup or a virtual machine
 snapshot breaks that, and nothing on the disk shows it. Commit an entry on A and B, restore B, stop
-A: B and C elect a leader without the entry. `AdmissionTest.plainRestartOfAnOldDiskLosesWrites`
+A: B and C elect a leader without the entry. `VoterRecoveryTest.plainRestartOfAnOldDiskLosesWrites`
 reproduces this. B may also vote twice in one term.
 
 The fault model: in each configuration, fewer than half of the voters have a damaged (old or empty)
@@ -56,6 +56,30 @@ Voters of older configurations are not asked, or a replaced dead node would bloc
 removed replica's tombstone keeps the configuration that excluded it, and so refers an old disk to
 the current voters. A learner whose running incarnation is named by its promotion is admitted
 without a query, so a dead voter can be replaced.
+
+## A promotion is announced first
+
+Asking the voters was not enough during a replacement. A appends the joint configuration ABC to ACD, which reaches
+only D. A votes for D, is rolled back, and asks B and C, who know nothing of D. B then elects A, and C, on a delayed
+request, elects D in the same term. A model found this; 4,500 random seeds had not. `ReplacementTest` reproduced it on the
+first run, with two leaders in term 3.
+
+| Option | Verdict |
+| --- | --- |
+| Ask the replicas of the target assignment too | The rolled-back node's metadata is as old as its log, and partitions must restart without the control group |
+| A learner votes or campaigns only once its promotion has committed | The joint configuration can commit without D's knowing it. With B and A then gone, C needs D's vote |
+| **Commit a configuration that names the learner, then the joint one** | Chosen: one more commit and tick per change |
+
+The announcement is an ordinary configuration entry with the same voters and the next `step`, so histories, snapshots
+and tombstones carry it unchanged. A restarted voter waits for announced replicas, which costs availability, so:
+
+- The leader announces only learners that are ready for their promotion, and withdraws one that is silent for an election timeout.
+- The commit of a configuration syncs the commit index. Otherwise a power loss after a withdrawal leaves all voters waiting for the dead learner.
+- A waiting replica keeps querying those that have answered, and uses only the latest report of each. The first
+  version of admission remembered every uncommitted configuration for ever, also one that a later leader had overwritten.
+
+A joint configuration that the first release appended without an announcement completes as before
+(`AnnouncementTest`), and has the old risk until it commits.
 
 ## A replica that does not exist answers "empty"
 

@@ -28,6 +28,10 @@ final class ConfigurationHistory {
     return uncommittedEntries.stream().map(LogEntry::getConfiguration).toList();
   }
 
+  int getUncommittedCount() {
+    return uncommittedEntries.size();
+  }
+
   boolean isLatestCommitted() {
     return uncommittedEntries.isEmpty();
   }

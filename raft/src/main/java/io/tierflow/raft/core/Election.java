@@ -36,6 +36,7 @@ final class Election {
   private final RandomGenerator random;
   private final ReplicaLog log;
   private final long timeoutNanos;
+  private final long startTerm;
 
   /**
    * The timer starts or repeats a campaign. It is off while the replica leads or follows a leader.
@@ -60,6 +61,7 @@ final class Election {
     this.recovery = recovery;
     this.random = random;
     log = replica.log;
+    startTerm = replica.getTerm();
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(replica.settings.electionTimeoutMillis());
   }
 
@@ -119,6 +121,10 @@ final class Election {
         && roles.getLeaderId() == null
         && getRank(replica.id) == 0) {
       suspectLeader("no leader is known");
+      if (replica.getTerm() > startTerm) {
+        // The admission has revealed an election, whose winner this campaign would depose.
+        deferCampaign(SLOW_RETRY_NANOS);
+      }
     }
   }
 

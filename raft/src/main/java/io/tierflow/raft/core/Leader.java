@@ -236,10 +236,10 @@ final class Leader implements RoleState, Leadership {
     long durableIndex = log.getDurableIndex();
     long index =
         Math.min(durableIndex, peers.getQuorumValue(durableIndex, PeerReplicator::getCountedIndex));
-    boolean advanced = index >= firstIndex && log.advanceCommitIndex(index);
+    boolean advanced = index >= firstIndex && replica.advanceCommitIndex(index);
     signalSession(Effect.Signal.RUN_CONFIRMATIONS);
     if (advanced) {
-      replica.output.addEffect(Effect.Signal.APPLY_ENTRIES);
+
       signalSession(Effect.Signal.REPORT_PROGRESS);
     }
     continueTransfer();

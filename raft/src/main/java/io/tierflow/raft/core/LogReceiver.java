@@ -54,7 +54,7 @@ final class LogReceiver {
         log.appendEntry(entry);
         appended = true;
         if (entry.hasConfiguration()) {
-          recovery.recordConfiguration(entry.getConfiguration());
+          recovery.admitIfPromoted(entry.getConfiguration());
         }
       }
     }
@@ -87,9 +87,7 @@ final class LogReceiver {
 
   void updateCommitIndex(long commitIndex) {
     leaderCommitIndex = Math.max(leaderCommitIndex, commitIndex);
-    if (log.advanceCommitIndex(Math.min(leaderCommitIndex, matchIndex))) {
-      replica.output.addEffect(Effect.Signal.APPLY_ENTRIES);
-    }
+    replica.advanceCommitIndex(Math.min(leaderCommitIndex, matchIndex));
   }
 
   /** Acknowledges the matching entries that became durable since the last acknowledgement. */

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drives a leader's configuration to the target assignment: new replicas catch up as learners, then
- * a joint configuration commits, then the final one. Each step follows from the log and the target,
- * so a new leader continues where its predecessor stopped.
+ * their announcement commits, then a joint configuration, then the final one. Each step follows
+ * from the log and the target, so a new leader continues where its predecessor stopped.
  */
 final class MembershipChange {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChange.class);
@@ -55,7 +55,26 @@ final class MembershipChange {
           ? Optional.of(current.toBuilder().clearOutgoingVoters().clearOutgoingEpoch())
           : Optional.empty();
     }
-    return isTargetPending(current) ? findStepToTarget(current, replica.target) : Optional.empty();
+    Optional<Configuration.Builder> next =
+        isTargetPending(current) ? findStepToTarget(current, replica.target) : Optional.empty();
+    return next.or(() -> findWithdrawal(current));
+  }
+
+  /** An announced replica that has died or left the target would block the restart of any voter. */
+  private Optional<Configuration.Builder> findWithdrawal(Configuration current) {
+    boolean isObsolete =
+        current.getAnnouncedList().stream()
+            .map(peers::findPeer)
+            .anyMatch(peer -> peer == null || peer.health.hasResponseTimedOut());
+    return isObsolete ? Optional.of(createAnnouncement(current, List.of())) : Optional.empty();
+  }
+
+  private static Configuration.Builder createAnnouncement(
+      Configuration current, List<ReplicaId> learners) {
+    return current.toBuilder()
+        .setStep(current.getStep() + 1)
+        .clearAnnounced()
+        .addAllAnnounced(learners);
   }
 
   /**
@@ -129,22 +148,29 @@ final class MembershipChange {
     if (!hasLiveQuorum) {
       return Optional.empty();
     }
+    // The joint configuration may reach only a learner, which then campaigns. Some voter of every
+    // quorum must know of that learner, or a voter that loses its vote would not query it.
+    Configuration current = replica.getConfiguration();
+    if (!current.getAnnouncedList().containsAll(promotedLearners)) {
+      return Optional.of(createAnnouncement(current, promotedLearners));
+    }
     for (ReplicaId learner : promotedLearners) {
       PeerReplicator peer = requireNonNull(peers.findPeer(learner));
       next.addPromotedIncarnations(peer.getIncarnation());
       peer.health.onPromoted();
     }
-    Configuration current = replica.getConfiguration();
     return Optional.of(
         next.addAllOutgoingVoters(current.getVotersList()).setOutgoingEpoch(current.getEpoch()));
   }
 
   private void logConfiguration(Configuration configuration) {
     LOG.info(
-        "{} appends the configuration of epoch {}: voters on nodes {}, outgoing voters on nodes {}",
+        "{} appends the configuration of epoch {}: voters on nodes {}, outgoing voters on nodes {},"
+            + " announced learners on nodes {}",
         replica,
         configuration.getEpoch(),
         Configurations.getNodeIds(configuration.getVotersList()),
-        Configurations.getNodeIds(configuration.getOutgoingVotersList()));
+        Configurations.getNodeIds(configuration.getOutgoingVotersList()),
+        Configurations.getNodeIds(configuration.getAnnouncedList()));
   }
 }

@@ -62,6 +62,10 @@ final class PeerHealth {
     return ticksSinceResponse > DEAD_ELECTION_TIMEOUTS * electionTicks;
   }
 
+  boolean hasResponseTimedOut() {
+    return ticksSinceResponse > electionTicks;
+  }
+
   boolean isResponsive() {
     return ticksSinceResponse <= RESPONSIVE_TICKS;
   }

@@ -75,7 +75,7 @@ public final class RaftCore {
   public void start() {
     output.requestFlush();
     output.addEffect(Effect.Signal.APPLY_ENTRIES);
-    recovery.queryAwaitedVoters();
+    recovery.sendQueries();
     election.campaignIfFirstInRank();
   }
 
@@ -218,7 +218,7 @@ public final class RaftCore {
   /** The store was replaced by one that is durable at {@code state}. */
   public void onSnapshotInstalled(RaftAppliedState state) {
     log.alignWithStore(state);
-    advanceRecovery(() -> recovery.recordConfiguration(state.getConfiguration()));
+    advanceRecovery(() -> recovery.admitIfPromoted(state.getConfiguration()));
     output.requestFlush();
   }
 
@@ -247,7 +247,7 @@ public final class RaftCore {
     switch (message.getBodyCase()) {
       case VOTE_REQUEST -> {
         advanceRecovery(
-            () -> recovery.recordConfiguration(message.getVoteRequest().getConfiguration()));
+            () -> recovery.onVoteRequest(sender, message.getVoteRequest().getConfiguration()));
         election.onVoteRequest(message);
       }
       case VOTE_RESPONSE -> election.onVoteResponse(sender, message.getVoteResponse());

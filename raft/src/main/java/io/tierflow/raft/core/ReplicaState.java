@@ -52,6 +52,21 @@ final class ReplicaState {
     output.addEffect(Effect.Signal.DISCARD_SNAPSHOT);
   }
 
+  /** Returns whether the commit index changed. */
+  boolean advanceCommitIndex(long index) {
+    int uncommittedCount = log.getConfigurations().getUncommittedCount();
+    if (!log.advanceCommitIndex(index)) {
+      return false;
+    }
+    if (log.getConfigurations().getUncommittedCount() < uncommittedCount) {
+      // Otherwise a restart would still wait for the replicas that this configuration has dropped.
+      log.saveCommitIndex();
+      output.requestFlush();
+    }
+    output.addEffect(Effect.Signal.APPLY_ENTRIES);
+    return true;
+  }
+
   Configuration getConfiguration() {
     return log.getConfigurations().getLatest();
   }

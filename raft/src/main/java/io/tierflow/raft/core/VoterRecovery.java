@@ -4,7 +4,6 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionQuery;
 import io.tierflow.protocol.schema.ReplicaId;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +15,9 @@ import org.slf4j.LoggerFactory;
  * Keeps a replica out of elections and quorums until it has recovered the terms and entries that it
  * may have acknowledged before a rollback of its disk. See journal/admission.md.
  *
- * <p>The replica queries all other voters in two consecutive rounds. It then votes only in terms
- * above the highest reported one, and only for a log that is as up to date as the best reported
- * one.
+ * <p>The replica queries all other voters and all announced learners in two consecutive rounds. It
+ * then votes only in terms above the highest reported one, and only for a log that is as up to date
+ * as the best reported one.
  */
 final class VoterRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(VoterRecovery.class);
@@ -40,7 +39,10 @@ final class VoterRecovery {
   private final Map<ReplicaId, AdmissionAnswer> answers = new LinkedHashMap<>();
 
   private Configuration reportedCommitted;
-  private final List<Configuration> reportedUncommitted = new ArrayList<>();
+
+  /** A later report replaces an earlier one, whose configurations may have been overwritten. */
+  private final Map<ReplicaId, List<Configuration>> uncommittedByReporter = new LinkedHashMap<>();
+
   private int round = 1;
   private boolean admitted;
   private long waitingTicks;
@@ -87,7 +89,7 @@ final class VoterRecovery {
    */
   List<Integer> getAwaitedNodeIds() {
     if (!admitted) {
-      return Configurations.getNodeIds(getAwaitedVoters());
+      return Configurations.getNodeIds(getAwaitedReplicas());
     }
     return roles.getLeaderId() == null
         ? Configurations.getNodeIds(getVotersAheadOf(log.getLastPosition()))
@@ -102,32 +104,45 @@ final class VoterRecovery {
     reportedCommitted = Configurations.selectNewer(reportedCommitted, configuration);
   }
 
-  /** Returns the voters of the newest committed configuration and of all that may follow it. */
-  private List<ReplicaId> getRequiredVoters() {
+  /** Returns the newest committed configuration, and all that may follow it. */
+  private List<Configuration> getPossibleConfigurations() {
     Configuration committed = getNewestCommitted();
     Stream<Configuration> successors =
         Stream.concat(
-                log.getConfigurations().getUncommitted().stream(), reportedUncommitted.stream())
+                log.getConfigurations().getUncommitted().stream(),
+                uncommittedByReporter.values().stream().flatMap(List::stream))
             .filter(configuration -> Configurations.isNewer(configuration, committed));
-    return Stream.concat(Stream.of(committed), successors)
-        .flatMap(configuration -> Configurations.getAllVoters(configuration).stream())
+    return Stream.concat(Stream.of(committed), successors).toList();
+  }
+
+  /** A learner has nothing to be admitted to. */
+  private boolean isPossibleVoter() {
+    return getPossibleConfigurations().stream()
+        .anyMatch(configuration -> Configurations.isVoter(configuration, replica.id));
+  }
+
+  /** Returns the replicas that may hold a vote or an acknowledgement of an earlier incarnation. */
+  private List<ReplicaId> getRequiredReplicas() {
+    if (!isPossibleVoter()) {
+      return List.of();
+    }
+    return getPossibleConfigurations().stream()
+        .flatMap(configuration ->
+            Stream.concat(
+                Configurations.getAllVoters(configuration).stream(),
+                configuration.getAnnouncedList().stream()))
         .distinct()
+        .filter(member -> !member.equals(replica.id))
         .toList();
   }
 
-  /** Empty for a learner, which has nothing to be admitted to. */
-  private List<ReplicaId> getAwaitedVoters() {
-    List<ReplicaId> voters = getRequiredVoters();
-    return voters.contains(replica.id)
-        ? voters.stream()
-            .filter(voter -> !voter.equals(replica.id) && !answers.containsKey(voter))
-            .toList()
-        : List.of();
+  private List<ReplicaId> getAwaitedReplicas() {
+    return getRequiredReplicas().stream().filter(member -> !answers.containsKey(member)).toList();
   }
 
   void onTick() {
     if (!admitted) {
-      queryAwaitedVoters();
+      sendQueries();
       logLongWait();
     } else if (!isBehindAnswers(log.getLastPosition())) {
       answers.clear();
@@ -138,10 +153,13 @@ final class VoterRecovery {
     }
   }
 
-  void queryAwaitedVoters() {
+  /**
+   * A replica that has answered may since have learned that an awaited one is no longer required.
+   */
+  void sendQueries() {
     advanceRound();
     if (!admitted) {
-      getAwaitedVoters().forEach(this::sendQuery);
+      getRequiredReplicas().forEach(this::sendQuery);
     }
   }
 
@@ -191,17 +209,16 @@ final class VoterRecovery {
     }
     answers.put(voter, answer);
     recordCommittedConfiguration(answer.getCommitted());
-    answer.getUncommittedList().forEach(this::recordUncommitted);
-    if (getAwaitedVoters().isEmpty()) {
-      queryAwaitedVoters();
+    uncommittedByReporter.put(voter, answer.getUncommittedList());
+    if (getAwaitedReplicas().isEmpty()) {
+      sendQueries();
     }
   }
 
   private void advanceRound() {
-    List<ReplicaId> voters = getRequiredVoters();
-    while (!admitted && voters.contains(replica.id) && getAwaitedVoters().isEmpty()) {
+    while (!admitted && isPossibleVoter() && getAwaitedReplicas().isEmpty()) {
       if (round == LAST_ROUND) {
-        answers.keySet().retainAll(voters);
+        answers.keySet().retainAll(getRequiredReplicas());
         admitReplica("all other voters answered");
       } else {
         round++;
@@ -211,18 +228,18 @@ final class VoterRecovery {
   }
 
   /** {@code configuration} is in the log of some replica, and may or may not be committed. */
-  void recordConfiguration(Configuration configuration) {
+  void admitIfPromoted(Configuration configuration) {
     if (configuration.getPromotedIncarnationsList().contains(replica.incarnation)) {
       // This incarnation was a learner until then, so it has lost no vote or acknowledgement.
       admitWithoutAnswers("its running incarnation was promoted");
-    } else {
-      recordUncommitted(configuration);
     }
   }
 
-  private void recordUncommitted(Configuration configuration) {
-    if (!admitted && !reportedUncommitted.contains(configuration)) {
-      reportedUncommitted.add(configuration);
+  /** A candidate's configuration may be the only one that shows this replica to be a voter. */
+  void onVoteRequest(ReplicaId candidate, Configuration configuration) {
+    admitIfPromoted(configuration);
+    if (!admitted && !isPossibleVoter()) {
+      uncommittedByReporter.put(candidate, List.of(configuration));
     }
   }
 
@@ -242,7 +259,7 @@ final class VoterRecovery {
   private void admitReplica(String reason) {
     admitted = true;
     highestForbiddenTerm = replica.getTerm();
-    reportedUncommitted.clear();
+    uncommittedByReporter.clear();
     LOG.info("{} is admitted in term {}: {}", replica, highestForbiddenTerm, reason);
   }
 }

@@ -37,6 +37,11 @@ final class SafetyChecker {
     }
   }
 
+  /** For a test that rewrites an uncommitted entry on all disks. */
+  void forgetEntry(LogPosition position) {
+    entriesByPosition.remove(position);
+  }
+
   void recordState(long appliedIndex, long stateHash) {
     checkUnique("state at index", stateHashesByIndex, appliedIndex, stateHash);
   }

@@ -74,6 +74,13 @@ public final class InMemoryLogStorage implements LogStorage {
     state.hardState = state.hardState.toBuilder().clearTerm().clearVote().build();
   }
 
+  /** Replaces the durable entries from {@code fromIndex} on. */
+  public void replaceLastEntries(int groupId, long fromIndex, List<LogEntry> entries) {
+    GroupState state = getDurableState(groupId);
+    state.entries.removeIf(entry -> entry.getIndex() >= fromIndex);
+    state.entries.addAll(entries);
+  }
+
   private GroupState getDurableState(int groupId) {
     return durableGroups.computeIfAbsent(groupId, _ -> new GroupState());
   }
