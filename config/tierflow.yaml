@@ -50,6 +50,9 @@
 # Below this free space, new instances and messages are refused. (SIZE)
 #min-free-disk: 1GiB
 
+# Bytes per second that the background check of checksums reads. (SIZE)
+#verify-rate: 8MiB
+
 # The silence after which followers replace their leader. (TIME)
 #election-timeout: 450ms
 

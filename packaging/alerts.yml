@@ -53,6 +53,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of node {{ $labels.node }} is nearly full"
+      - alert: TierflowDiskDamaged
+        expr: tierflow_disk_damages > 0 or increase(tierflow_disk_damages_found_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found corrupt or unreadable data; check its disk"
       - alert: TierflowLeadersUnstable
         expr: sum by (job) (increase(tierflow_elections_total[10m])) > 20
         labels: {severity: warning}

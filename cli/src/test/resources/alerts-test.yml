@@ -13,6 +13,8 @@ tests:
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="+Inf"}', values: 0+100x40}
       - {series: 'tierflow_refusals_total{job="tierflow"}', values: 5+0x40}
       - {series: 'tierflow_member_disk_nearly_full{job="tierflow", node="0"}', values: 0+0x40}
+      - {series: 'tierflow_disk_damages{job="tierflow"}', values: 0+0x40}
+      - {series: 'tierflow_disk_damages_found_total{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_elections_total{job="tierflow"}', values: 30+0x40}
       - {series: 'tierflow_leader_record_lag_seconds{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 100+0x40}
@@ -50,6 +52,7 @@ tests:
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="+Inf"}', values: 0+100x40}
       - {series: 'tierflow_refusals_total{job="tierflow"}', values: 0+1x40}
       - {series: 'tierflow_member_disk_nearly_full{job="tierflow", node="0"}', values: 1+0x40}
+      - {series: 'tierflow_disk_damages_found_total{job="tierflow"}', values: 0 0 1+0x38}
       - {series: 'tierflow_elections_total{job="tierflow"}', values: 0+1x40}
       - {series: 'tierflow_leader_record_lag_seconds{job="tierflow"}', values: 11+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
@@ -58,4 +61,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 11}]
+        exp_samples: [{labels: '{}', value: 12}]

@@ -35,7 +35,14 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
   final FakeCluster cluster = new FakeCluster(4, System::currentTimeMillis, this::sendToGateway);
   final LoopContext context =
       new LoopContext(
-          9, this, new SplittableRandom(1), this, thread, thread, Thread::startVirtualThread);
+          9,
+          this,
+          new SplittableRandom(1),
+          this,
+          thread,
+          thread,
+          Thread::startVirtualThread,
+          thread);
   final GatewayCore core = new GatewayCore(context, GatewaySettings.createDefault());
   final ClientServer server;
   final ManagedChannel channel;

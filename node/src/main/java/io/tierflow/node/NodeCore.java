@@ -44,6 +44,7 @@ public final class NodeCore implements Network.Listener {
   private boolean warmingUp;
   private boolean hasLedPartition;
   private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
+  private Supplier<List<String>> damageSource = List::of;
 
   /** The first of {@code contexts} is the main loop. {@code observer} runs on any of them. */
   public NodeCore(
@@ -140,6 +141,10 @@ public final class NodeCore implements Network.Listener {
     return warmingUp;
   }
 
+  public void setDamageSource(Supplier<List<String>> source) {
+    damageSource = source;
+  }
+
   public void setTrafficSource(Supplier<Traffic> source) {
     trafficSource = source;
   }
@@ -231,6 +236,7 @@ public final class NodeCore implements Network.Listener {
             .setQueryId(query.getQueryId())
             .setNodeId(context.nodeId())
             .setDiskNearlyFull(diskNearlyFull)
+            .addAllDiskDamages(damageSource.get())
             .setWarmingUp(warmingUp)
             .setWallClockMillis(context.loop().getWallClockMillis())
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())

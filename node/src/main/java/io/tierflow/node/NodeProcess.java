@@ -68,6 +68,12 @@ public final class NodeProcess {
         new DiskMonitor(context, disk.metadataFiles(), settings.minFreeDiskBytes(), core);
     monitoring = new Monitoring(context.loop(), core, events);
     monitoring.addGauge("disk.free.bytes", diskMonitor::getUsableBytes);
+    monitoring.addGauge("disk.reserved.bytes", disk.state().getDiskSpace()::getReservedBytes);
+    monitoring.addGauge("disk.damages", () -> directory.listDamages().size());
+    monitoring.addCounter("disk.damages.found", directory::getDamageCount);
+    monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
+    monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
+    core.setDamageSource(directory::listDamages);
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);
@@ -104,6 +110,7 @@ public final class NodeProcess {
               settings.dataDirectory(),
               settings.nodeId(),
               settings.storage(),
+              settings::findSoleReplicas,
               threads.logWriter,
               threads.readPool,
               threads.backgroundPool);

@@ -1,18 +1,22 @@
 package io.tierflow.node;
 
 import io.tierflow.control.ControlSettings;
+import io.tierflow.control.StoredMetadata;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.partition.PartitionSettings;
 import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.runtime.FileStore;
+import io.tierflow.storage.SoleReplicas;
 import io.tierflow.storage.StorageSettings;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The validated settings of all components of one node. */
@@ -52,6 +56,17 @@ record NodeSettings(
             GatewaySettings.createDefault()),
         createStorageSettings(config),
         NodeSecurity.load(config));
+  }
+
+  /** Without a stored copy of the metadata, the settings of a new cluster decide. */
+  SoleReplicas findSoleReplicas(Optional<FileStore> metadataFiles) {
+    return metadataFiles
+        .flatMap(files -> StoredMetadata.findSoleGroupIds(files, nodeId))
+        .map(SoleReplicas::ofGroups)
+        .orElse(
+            core.control().initialReplicationFactor() == 1
+                ? new SoleReplicas(_ -> true, "its partitions")
+                : SoleReplicas.NONE);
   }
 
   private static int getPartitionLoopCount(NodeConfig config) {
@@ -101,6 +116,7 @@ record NodeSettings(
         new StateSettings(
             config.getBytes(Setting.STATE_MEMORY, 16 << 20),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
-            config.getBytes(Setting.MIN_FREE_DISK, 0)));
+            config.getBytes(Setting.MIN_FREE_DISK, 0)),
+        config.getBytes(Setting.VERIFY_RATE, 1 << 10));
   }
 }

@@ -25,11 +25,15 @@ final class NodeThreads {
 
   private static final int BACKGROUND_THREAD_COUNT = 8;
 
+  /** These threads only wait. Their number bounds a batch of creations or deletions of stores. */
+  private static final int STORE_THREAD_COUNT = 64;
+
   final NettyEventLoop loop = new NettyEventLoop("core", NodeThreads::haltProcess);
   final ExecutorService logWriter = createPool("log-writer", 1);
   final ExecutorService stateWriter = createPool("state-writer", 1);
   final ExecutorService readPool = createPool("read", READ_THREAD_COUNT);
   final ExecutorService backgroundPool = createPool("background", BACKGROUND_THREAD_COUNT);
+  final ExecutorService storePool = createPool("store", STORE_THREAD_COUNT);
 
   private final List<NettyEventLoop> loops = new ArrayList<>(List.of(loop));
 
@@ -51,14 +55,16 @@ final class NodeThreads {
                 network,
                 readPool,
                 stateWriter,
-                backgroundPool))
+                backgroundPool,
+                storePool))
         .toList();
   }
 
   /** Stops the event loops, and waits for the work that the pools have accepted. */
   void stop() {
     loops.forEach(NettyEventLoop::close);
-    List.of(logWriter, stateWriter, readPool, backgroundPool).forEach(ExecutorService::close);
+    List.of(logWriter, stateWriter, readPool, backgroundPool, storePool)
+        .forEach(ExecutorService::close);
   }
 
   private static ExecutorService createPool(String name, int threadCount) {

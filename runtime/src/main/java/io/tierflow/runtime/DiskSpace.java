@@ -15,7 +15,7 @@ public final class DiskSpace {
     SLOT_MOVE(4),
     /** Leaves half, since a replica that cannot catch up costs fault tolerance. */
     SNAPSHOT(2),
-    /** Leaves a quarter for the log and for flushes. Only a compaction frees space. */
+    /** Leaves a quarter, or half of the free space if that is less: nothing else frees space. */
     COMPACTION(1);
 
     private final int unusedQuarterCount;
@@ -41,7 +41,11 @@ public final class DiskSpace {
   /** Returns the largest reservation that would succeed now. */
   public synchronized long getAvailableBytes(Purpose purpose) {
     long unusedBytes = minFreeBytes / 4 * purpose.unusedQuarterCount;
-    return Math.max(0, usableBytes.getAsLong() - reservedBytes - unusedBytes);
+    long freeBytes = usableBytes.getAsLong();
+    if (purpose == Purpose.COMPACTION) {
+      unusedBytes = Math.min(unusedBytes, freeBytes / 2);
+    }
+    return Math.max(0, freeBytes - reservedBytes - unusedBytes);
   }
 
   /** Returns the bytes that are reserved and not yet written. */

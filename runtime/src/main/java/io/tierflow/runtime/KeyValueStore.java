@@ -3,6 +3,7 @@ package io.tierflow.runtime;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.MutationBatch;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,14 @@ public interface KeyValueStore extends KeyValueReader {
 
   /** Blocks briefly. */
   long estimateSizeBytes();
+
+  /**
+   * Sets the receiver of this store's damage, including damage that was found earlier. It runs on
+   * any thread. A read that meets damage calls it and then finds nothing, so a task that it posts
+   * to an event loop precedes the read's continuation, and must discard the result. Without a
+   * listener, such a read throws.
+   */
+  void setDamageListener(Consumer<StoreDamage> listener);
 
   /** An immutable view, whose scans bypass the cache. */
   interface Snapshot extends KeyValueReader, AutoCloseable {

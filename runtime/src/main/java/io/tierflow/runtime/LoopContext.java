@@ -9,7 +9,8 @@ import java.util.random.RandomGenerator;
  * @param random confined to {@code loop}
  * @param readPool runs short reads concurrently and in any order
  * @param stateWriter runs key-value store writes one at a time, in submission order
- * @param backgroundPool runs long work such as flushes and compilation, in any order
+ * @param backgroundPool runs long work such as scans and compilation, in any order
+ * @param storePool creates, flushes and deletes stores, which can block for seconds, in any order
  */
 public record LoopContext(
     int nodeId,
@@ -18,7 +19,8 @@ public record LoopContext(
     Network network,
     Executor readPool,
     Executor stateWriter,
-    Executor backgroundPool) {
+    Executor backgroundPool,
+    Executor storePool) {
 
   /** Returns an adapter that runs work on {@code executor} and continues on this loop. */
   public BlockingExecutor bindExecutor(Executor executor) {

@@ -17,6 +17,10 @@ class DiskSpaceTest {
     assertThat(space.getAvailableBytes(Purpose.SNAPSHOT)).isEqualTo(800);
     assertThat(space.getAvailableBytes(Purpose.COMPACTION)).isEqualTo(900);
     assertThat(space.tryReserve(Purpose.SLOT_MOVE, 601)).isNull();
+
+    usableBytes = 80;
+    assertThat(space.getAvailableBytes(Purpose.SNAPSHOT)).isZero();
+    assertThat(space.getAvailableBytes(Purpose.COMPACTION)).isEqualTo(40);
   }
 
   @Test

@@ -12,35 +12,49 @@ import io.tierflow.storage.log.WriteAheadLog;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 
 /**
  * Everything that one node stores. The log, the state and the metadata are valid only together, so
- * they share one sub-directory, which is quarantined as a whole if any part is damaged.
+ * they share one sub-directory, which is quarantined as a whole if a start finds damage that is not
+ * confined to the state of single groups.
  */
 public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockFile;
   private final Disk disk;
+  private final DiskVerifier verifier;
 
-  private DataDirectory(Path root, FileChannel lockFile, Disk disk) {
+  private DataDirectory(Path root, FileChannel lockFile, Disk disk, StorageSettings settings) {
     this.root = root;
     this.lockFile = lockFile;
     this.disk = disk;
+    verifier =
+        new DiskVerifier(
+            () ->
+                Stream.concat(
+                        disk.log().listVerificationTasks().stream(),
+                        disk.state().listVerificationTasks().stream())
+                    .toList(),
+            settings.verifyBytesPerSecond());
   }
 
   /**
    * Locks and recovers {@code root}, or initialises it. Blocks. The executors are those of {@link
    * WriteAheadLog#open}.
    *
-   * @throws DataDirectoryException if it is locked, or has another node id or format version
+   * @throws DataDirectoryException if it is locked, has another node id, or is damaged and holds
+   *     the only replica of a group
    */
   public static DataDirectory open(
       Path root,
       int nodeId,
       StorageSettings settings,
+      SoleReplicas.Finder soleReplicaFinder,
       Executor logWriter,
       Executor readPool,
       Executor backgroundPool) {
@@ -60,10 +74,11 @@ public final class DataDirectory implements AutoCloseable {
               root,
               nodeId,
               settings,
+              soleReplicaFinder,
               (files, diskId) ->
                   WriteAheadLog.open(
                       files, logWriter, readPool, backgroundPool, settings.log(), diskId));
-      return new DataDirectory(root, lockFile, opener.openDisk());
+      return new DataDirectory(root, lockFile, opener.openDisk(), settings);
     } catch (RuntimeException e) {
       runIo("close", lockPath, lockFile::close);
       throw e;
@@ -104,9 +119,31 @@ public final class DataDirectory implements AutoCloseable {
     return disk.metadata().getTotalBytes();
   }
 
+  /** Describes the damage that is not yet repaired. Does not block. */
+  public List<String> listDamages() {
+    return Stream.concat(
+            Stream.ofNullable(disk.log().getDamage()), disk.state().listDamages().stream())
+        .toList();
+  }
+
+  /** Returns how many damaged stores and log segments this process has found. */
+  public long getDamageCount() {
+    return disk.log().getDamageCount() + disk.state().getDamageCount();
+  }
+
+  public long getVerifiedBytes() {
+    return verifier.getVerifiedBytes();
+  }
+
+  /** Returns the size of the filters and indexes of all tables. */
+  public long getTableMetadataBytes() {
+    return disk.state().getTableMetadataBytes();
+  }
+
   /** Call after the executors have terminated. */
   @Override
   public void close() {
+    verifier.close();
     disk.log().close();
     disk.state().close();
     runIo("unlock", root, lockFile::close);

@@ -1,5 +1,6 @@
 package io.tierflow.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,8 +9,10 @@ import io.tierflow.runtime.FileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -19,6 +22,9 @@ import java.util.stream.Stream;
 public final class DiskFileStore implements FileStore {
   /** Bounds the direct buffer that the JDK caches for each thread that transfers heap buffers. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private static final int MAX_TEXT_BYTES = 4096;
+  private static final int READ_ATTEMPT_COUNT = 3;
 
   private final Path directory;
 
@@ -89,6 +95,42 @@ public final class DiskFileStore implements FileStore {
     return directory.toFile().getTotalSpace();
   }
 
+  /**
+   * Reads the whole file at {@code path}.
+   *
+   * @throws DamagedDiskException if it is missing, or if a part is unreadable
+   */
+  public static void requireReadable(Path path) {
+    ByteBuffer buffer = ByteBuffer.allocate(MAX_TRANSFER_BYTES);
+    try (File file = openExistingFile(path)) {
+      for (long offset = 0; offset < file.getSize(); offset += buffer.capacity()) {
+        file.read(offset, buffer.clear());
+      }
+    }
+  }
+
+  /** Returns the text of a short file, with the failures of {@link #requireReadable}. */
+  public static String readText(Path path) {
+    ByteBuffer buffer = ByteBuffer.allocate(MAX_TEXT_BYTES);
+    try (File file = openExistingFile(path)) {
+      file.read(0, buffer);
+    }
+    return UTF_8.decode(buffer.flip()).toString();
+  }
+
+  private static File openExistingFile(Path path) {
+    return callIo(
+        "open",
+        path,
+        () -> {
+          try {
+            return new DiskFile(path, FileChannel.open(path, READ));
+          } catch (NoSuchFileException e) {
+            throw new DamagedDiskException(path + " is missing", e);
+          }
+        });
+  }
+
   interface IoSupplier<T> {
     T get() throws IOException;
   }
@@ -123,7 +165,25 @@ public final class DiskFileStore implements FileStore {
 
     @Override
     public void read(long offset, ByteBuffer target) {
-      runIo("read", path, () -> transferBytes(offset, target, channel::read));
+      runIo("read", path, () -> transferBytes(offset, target, this::readWithRetry));
+    }
+
+    /** A read of an open file fails only if the device does. Linux reports a bad sector as EIO. */
+    private int readWithRetry(ByteBuffer target, long offset) throws IOException {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          return channel.read(target, offset);
+        } catch (ClosedChannelException e) {
+          throw e;
+        } catch (IOException e) {
+          if (attempt == READ_ATTEMPT_COUNT) {
+            throw new DamagedDiskException(
+                "%d reads of %s at offset %d have failed: %s"
+                    .formatted(attempt, path, offset, e.getMessage()),
+                e);
+          }
+        }
+      }
     }
 
     @Override

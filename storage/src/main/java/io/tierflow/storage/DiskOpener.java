@@ -4,19 +4,26 @@ import static io.tierflow.storage.DiskFileStore.callIo;
 
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.log.WriteAheadLog;
+import io.tierflow.storage.state.DatabaseOpener;
 import io.tierflow.storage.state.RocksStateStorage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Recovers the {@code disk} sub-directory, or quarantines it and initialises a new one. */
+/**
+ * Recovers the {@code disk} sub-directory. If it is damaged as a whole, this quarantines it and
+ * initialises a new one, unless it holds the only replica of a group.
+ */
 record DiskOpener(
     Path root,
     int nodeId,
     StorageSettings settings,
+    SoleReplicas.Finder soleReplicaFinder,
     BiFunction<FileStore, Long, WriteAheadLog> logOpener) {
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
   private static final String DISK = "disk";
@@ -29,9 +36,19 @@ record DiskOpener(
   Disk openDisk() {
     Path directory = root.resolve(DISK);
     if (Files.exists(directory)) {
+      SoleReplicas soleReplicas = soleReplicaFinder.findSoleReplicas(findMetadata(directory));
       try {
-        return recoverDisk(directory);
+        return recoverDisk(directory, soleReplicas);
       } catch (DamagedDiskException e) {
+        if (!soleReplicas.isEmpty() && hasStoredData(directory)) {
+          throw new DataDirectoryException(
+              """
+              The data in %s is damaged: %s. This node holds the only replica of %s, so it does \
+              not start. Restore the data directory from a copy. To give up that data and start \
+              with an empty disk, move %s elsewhere.\
+              """
+                  .formatted(directory, e.getMessage(), soleReplicas.description(), directory));
+        }
         Path target = quarantineDisk(directory);
         LOG.error(
             "The data in {} is damaged and was moved to {}. The node continues with an"
@@ -52,7 +69,7 @@ record DiskOpener(
     return disk;
   }
 
-  private Disk recoverDisk(Path directory) {
+  private Disk recoverDisk(Path directory, SoleReplicas soleReplicas) {
     DiskIdentity identity = DiskIdentity.read(new DiskFileStore(directory));
     if (identity.nodeId() != nodeId) {
       throw new DataDirectoryException(
@@ -63,15 +80,53 @@ record DiskOpener(
               + ", but this node's id is "
               + nodeId);
     }
-    if (!WriteAheadLog.exists(new DiskFileStore(directory.resolve(LOG_FILES)))) {
+    Path logDirectory = directory.resolve(LOG_FILES);
+    if (!Files.isDirectory(logDirectory)
+        || !WriteAheadLog.exists(new DiskFileStore(logDirectory))) {
       throw new DamagedDiskException("The write-ahead log is missing");
     }
-    if (!Files.isDirectory(directory.resolve(METADATA))) {
-      throw new DamagedDiskException("The metadata directory is missing");
+    requireMetadata(directory);
+    if (!soleReplicas.isEmpty()) {
+      // Opening either part writes to it, so both are checked first.
+      WriteAheadLog.checkLog(new DiskFileStore(logDirectory), settings.log(), identity.diskId());
+      DatabaseOpener.checkDatabase(
+          directory.resolve(STATE), settings.state(), soleReplicas.includesGroup());
     }
     identity.migrateDirectory(new DiskFileStore(directory));
     return openParts(
         directory, identity, RocksStateStorage.open(directory.resolve(STATE), settings.state()));
+  }
+
+  private static FileStore requireMetadata(Path directory) {
+    Path metadataDirectory = directory.resolve(METADATA);
+    if (!Files.isDirectory(metadataDirectory)) {
+      throw new DamagedDiskException("The metadata directory is missing");
+    }
+    FileStore files = new DiskFileStore(metadataDirectory);
+    files
+        .listFiles()
+        .forEach(name -> DiskFileStore.requireReadable(metadataDirectory.resolve(name)));
+    return files;
+  }
+
+  private static Optional<FileStore> findMetadata(Path directory) {
+    try {
+      return Optional.of(requireMetadata(directory));
+    } catch (DamagedDiskException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** False if a crash interrupted the initialisation, which ends with the identity. */
+  private static boolean hasStoredData(Path directory) {
+    Path identity = directory.resolve("identity");
+    return identity.toFile().length() > 0
+        || !listFiles(directory.resolve(METADATA)).isEmpty()
+        || listFiles(directory.resolve(STATE)).stream().anyMatch(name -> name.endsWith(".sst"));
+  }
+
+  private static List<String> listFiles(Path directory) {
+    return Files.isDirectory(directory) ? new DiskFileStore(directory).listFiles() : List.of();
   }
 
   private Disk openParts(Path directory, DiskIdentity identity, RocksStateStorage state) {

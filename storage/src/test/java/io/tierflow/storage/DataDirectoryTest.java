@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ class DataDirectoryTest {
   private Scheduler scheduler;
   private SimulatedProcess process;
   private long diskId;
+  private SoleReplicas soleReplicas = SoleReplicas.NONE;
 
   @BeforeEach
   void writeData() {
@@ -84,8 +87,7 @@ class DataDirectoryTest {
         "metadata",
         "0000000001.log",
         "CURRENT",
-        "MANIFEST-.*",
-        ".*\\.sst"
+        "MANIFEST-.*"
       })
   void quarantinesDiskWithMissingPart(String namePattern) throws IOException {
     Files.move(findFile(namePattern), root.resolve("removed"));
@@ -103,6 +105,80 @@ class DataDirectoryTest {
     verifyQuarantine();
     assertThat(root.resolve("quarantine/disk-1").resolve(root.resolve("disk").relativize(file)))
         .hasBinaryContent(bytes);
+  }
+
+  @Test
+  void missingTableDamagesOnlyItsStore() throws IOException {
+    Files.delete(findFile(".*\\.sst"));
+    try (DataDirectory data = openDirectory(4)) {
+      assertThat(data.getLogStorage().getDiskId()).isEqualTo(diskId);
+      assertThatThrownBy(() -> data.getStateStorage().openStore(1).get(KEY))
+          .isInstanceOf(DamagedDiskException.class);
+      assertThat(data.listDamages()).singleElement().asString().contains("group 1", ".sst");
+    }
+  }
+
+  /** Each read of a directory fails, like one of a bad sector. */
+  @Test
+  void quarantinesDiskWithUnreadableFile() throws IOException {
+    Files.createDirectory(root.resolve("disk/metadata/unreadable"));
+    verifyQuarantine();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "identity",
+        "log",
+        "state",
+        "metadata",
+        "CURRENT",
+        "MANIFEST-.*",
+        ".*\\.sst",
+        "identity:6",
+        "0000000001.log:4120",
+        "MANIFEST-.*:10"
+      })
+  void refusesADamagedSoleReplicaAndChangesNothing(String location) throws IOException {
+    soleReplicas = SoleReplicas.ofGroups(List.of(1));
+    String[] parts = location.split(":", -1);
+    Path file = findFile(parts[0]);
+    if (parts.length == 1) {
+      Files.move(file, root.resolve("removed"));
+    } else {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[Integer.parseInt(parts[1])] ^= 1;
+      Files.write(file, bytes);
+    }
+    Map<Path, ByteString> contents = readDisk();
+    assertThatThrownBy(() -> openDirectory(4))
+        .isInstanceOf(DataDirectoryException.class)
+        .hasMessageContainingAll("is damaged", "only replica of groups [1]", "Restore");
+    assertThat(readDisk()).isEqualTo(contents);
+    assertThat(root.resolve("quarantine")).doesNotExist();
+  }
+
+  @Test
+  void intactSoleReplicaOpensAndAnInterruptedInitialisationIsRepeated() throws IOException {
+    soleReplicas = SoleReplicas.ofGroups(List.of(1));
+    restartKeepsDiskIdAndData();
+    Files.move(root.resolve("disk"), root.resolve("removed"));
+    Files.createDirectories(root.resolve("disk/state"));
+    verifyQuarantine();
+  }
+
+  private Map<Path, ByteString> readDisk() throws IOException {
+    Map<Path, ByteString> contents = new TreeMap<>();
+    try (Stream<Path> paths = Files.walk(root.resolve("disk"))) {
+      for (Path path : paths.toList()) {
+        contents.put(
+            path,
+            Files.isDirectory(path)
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(Files.readAllBytes(path)));
+      }
+    }
+    return contents;
   }
 
   private void verifyQuarantine() {
@@ -131,6 +207,7 @@ class DataDirectoryTest {
         root,
         nodeId,
         StorageSettings.DEFAULT,
+        _ -> soleReplicas,
         process.createSerialExecutor(),
         process.createConcurrentExecutor(),
         process.createConcurrentExecutor());

@@ -116,6 +116,14 @@ public final class StatusDocument {
     if (status != null && status.getWarmingUp()) {
       problems.add("Node %d is warming up".formatted(member.getNodeId()));
     }
+    if (status != null) {
+      status
+          .getDiskDamagesList()
+          .forEach(damage ->
+              problems.add(
+                  "The disk of node %d is damaged (%s); the node repairs this if another replica exists"
+                      .formatted(member.getNodeId(), damage)));
+    }
     if (status != null && status.getDiskNearlyFull()) {
       problems.add(
           "The disk of node %d is nearly full; its partitions refuse new instances and messages"

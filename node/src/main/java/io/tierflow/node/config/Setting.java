@@ -30,6 +30,7 @@ public enum Setting {
   STATE_MEMORY("SIZE", "1GiB", "The off-heap memory for state: caches, indexes and write buffers."),
   LOG_RETENTION("SIZE", "1GiB", "How much log is kept for replicas that fall behind."),
   MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
+  VERIFY_RATE("SIZE", "8MiB", "Bytes per second that the background check of checksums reads."),
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
   BATCH_INTERVAL(
       "TIME", "2ms", "The shortest time between two batches. An idle node does not wait."),

@@ -42,6 +42,12 @@ final class MetricDescriptions implements MeterFilter {
           entry("resize.moved.slots", "Slots that the running resize has moved"),
           entry("resize.moved.bytes", "Bytes that the running resize has moved"),
           entry("disk.free.bytes", "Free space in data-dir"),
+          entry("disk.reserved.bytes", "Space reserved for snapshots and compactions in progress"),
+          entry("disk.damages", "Damaged stores and log segments that are not yet repaired"),
+          entry(
+              "disk.damages.found", "Damaged stores and log segments that this process has found"),
+          entry("disk.verified.bytes", "Bytes whose checksums were verified in the background"),
+          entry("state.index.bytes", "Size of the filters and indexes of the state"),
           entry("client.connections", "Open connections on the gRPC and HTTP ports"),
           entry("client.connections.limit", "Limit of the connections on the gRPC and HTTP ports"),
           entry(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.grpc.ServerServiceDefinition;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,13 @@ public final class Monitoring {
   /** {@code value} must be thread-safe. */
   public void addGauge(String name, Supplier<Number> value) {
     Gauge.builder("tierflow." + name, value).register(events.registry);
+  }
+
+  /** {@code count} must be thread-safe. */
+  public void addCounter(String name, LongSupplier count) {
+    // The registry refers only weakly to a meter's state object, but strongly to its function.
+    FunctionCounter.builder("tierflow." + name, count, _ -> count.getAsLong())
+        .register(events.registry);
   }
 
   /** Call on the core's loop. Repeats itself while all loops respond. */

@@ -22,6 +22,7 @@ import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import io.tierflow.storage.DataDirectory;
+import io.tierflow.storage.SoleReplicas;
 import io.tierflow.storage.StorageSettings;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;
@@ -61,7 +62,9 @@ final class ScratchCluster implements AutoCloseable {
       Map.of(0, "first." + UNUSED_ADDRESS, 1, "second." + UNUSED_ADDRESS);
   private static final StorageSettings STORAGE =
       new StorageSettings(
-          LogSettings.DEFAULT.withRetentionBytes(32 << 20), new StateSettings(32 << 20, 1, 0));
+          LogSettings.DEFAULT.withRetentionBytes(32 << 20),
+          new StateSettings(32 << 20, 1, 0),
+          1 << 20);
 
   private final String secret = UUID.randomUUID().toString();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -129,7 +132,8 @@ final class ScratchCluster implements AutoCloseable {
 
   private LoopContext addNode(int nodeId, Path root) {
     DataDirectory directory =
-        DataDirectory.open(root, nodeId, STORAGE, logWriter, sharedPool, sharedPool);
+        DataDirectory.open(
+            root, nodeId, STORAGE, _ -> SoleReplicas.NONE, logWriter, sharedPool, sharedPool);
     directories.add(directory);
     LoopContext context =
         new LoopContext(
@@ -139,6 +143,7 @@ final class ScratchCluster implements AutoCloseable {
             new MemoryNetwork(nodeId),
             sharedPool,
             stateWriter,
+            sharedPool,
             sharedPool);
     String clusterAddress = MEMBERS.getOrDefault(nodeId, UNUSED_ADDRESS);
     EventMetrics events = new EventMetrics();

@@ -68,6 +68,8 @@ final class LeadershipTransfer {
       return false;
     } else if (replica.conditions.isStorageStalled()) {
       startTransfer("the local log or state writer has stalled", _ -> true);
+    } else if (replica.storeHealth != StoreHealth.INTACT) {
+      startTransfer("the local store is damaged", _ -> true);
     } else if (!isConfigurationSettled) {
       return false;
     } else if (!replica.getConfiguration().getVotersList().contains(replica.id)) {

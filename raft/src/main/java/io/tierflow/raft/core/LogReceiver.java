@@ -114,7 +114,8 @@ final class LogReceiver {
         .setAppliedIndex(log.getAppliedIndex())
         .setRound(round)
         .setAdmitted(recovery.isAdmitted())
-        .setAcceptsLeadership(election.canCampaign())
+        .setAcceptsLeadership(election.canCampaign() && replica.storeHealth == StoreHealth.INTACT)
+        .setNeedsSnapshot(replica.storeHealth != StoreHealth.INTACT)
         .setDefersPreferredLeadership(!replica.conditions.acceptsPreferredLeadership())
         .setBacklogged(isBacklogged());
   }

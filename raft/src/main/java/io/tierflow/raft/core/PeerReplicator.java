@@ -163,6 +163,10 @@ final class PeerReplicator {
         startProbing(log.getBaseIndex());
         return;
       }
+      if (nextIndex <= replica.corruptIndex) {
+        startSnapshot();
+        return;
+      }
       List<LogEntry> entries =
           log.getCache().getEntries(nextIndex, Long.MAX_VALUE, Limits.BATCH_BYTES);
       if (entries.isEmpty()) {
@@ -235,6 +239,13 @@ final class PeerReplicator {
   }
 
   private void startSnapshot() {
+    if (replica.storeHealth == StoreHealth.UNREADABLE) {
+      return;
+    }
+    stopSnapshot();
+    probing = true;
+    window.clear();
+    windowBytes = 0;
     attempt = counters.createAttempt();
     nextIndex = log.getAppliedIndex() + 1;
     retentionStartBytes = log.getAppendedBytes();
@@ -286,7 +297,11 @@ final class PeerReplicator {
       return;
     }
     recordProgress(status);
-    if (sendingSnapshot) {
+    if (status.getNeedsSnapshot() && canReplaceStore(status.getAppliedIndex())) {
+      if (!sendingSnapshot || nextIndex - 1 < status.getAppliedIndex()) {
+        startSnapshot();
+      }
+    } else if (sendingSnapshot) {
       if (matchIndex >= nextIndex - 1) {
         startProbing(matchIndex);
       }
@@ -302,6 +317,11 @@ final class PeerReplicator {
       nextIndex = matchIndex + 1;
     }
     sendEntries();
+  }
+
+  /** Until this leader has applied as much as the peer, it may need the peer for its commits. */
+  private boolean canReplaceStore(long peerAppliedIndex) {
+    return replica.storeHealth == StoreHealth.INTACT && log.getAppliedIndex() >= peerAppliedIndex;
   }
 
   private void recordProgress(FollowerStatus status) {

@@ -124,6 +124,7 @@ public final class RaftCore {
     return roles.getRole() instanceof Follower follower
         && follower.leaderId() != null
         && replica.target.getReplicasList().indexOf(replica.id) == 0
+        && replica.storeHealth == StoreHealth.INTACT
         && election.canCampaign();
   }
 
@@ -217,9 +218,40 @@ public final class RaftCore {
 
   /** The store was replaced by one that is durable at {@code state}. */
   public void onSnapshotInstalled(RaftAppliedState state) {
+    replica.storeHealth = StoreHealth.INTACT;
     log.alignWithStore(state);
     advanceRecovery(() -> recovery.admitIfPromoted(state.getConfiguration()));
     output.requestFlush();
+  }
+
+  public StoreHealth getStoreHealth() {
+    return replica.storeHealth;
+  }
+
+  /** A damaged follower applies nothing, so that the leader's snapshot is not behind its store. */
+  public boolean canApplyEntries() {
+    return switch (replica.storeHealth) {
+      case INTACT -> !isClosed();
+      case DAMAGED -> roles.getRole() instanceof Leader;
+      case UNREADABLE -> false;
+    };
+  }
+
+  /**
+   * With {@link StoreHealth#UNREADABLE}, any session ends before the result of the read arrives.
+   */
+  public void onStoreDamaged(StoreHealth health) {
+    if (health.compareTo(replica.storeHealth) > 0) {
+      replica.storeHealth = health;
+      if (health == StoreHealth.UNREADABLE && roles.getRole() instanceof Leader leader) {
+        resignLeadership(leader, "a read of its store has failed");
+      }
+    }
+  }
+
+  /** The entry at {@code index} cannot be read from the log, but the store holds its effects. */
+  public void onAppliedEntryCorrupt(long index) {
+    replica.corruptIndex = Math.max(replica.corruptIndex, index);
   }
 
   public void onSnapshotFailed(long transferId) {

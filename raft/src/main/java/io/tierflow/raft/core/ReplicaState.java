@@ -22,6 +22,11 @@ final class ReplicaState {
   final Output output = new Output();
 
   long tickCount;
+  StoreHealth storeHealth = StoreHealth.INTACT;
+
+  /** An applied entry that is corrupt on disk, or 0. A peer that lacks it needs a snapshot. */
+  long corruptIndex;
+
   Assignment target = Assignment.getDefaultInstance();
 
   /** The node is shutting down, so a local leader transfers its leadership. */

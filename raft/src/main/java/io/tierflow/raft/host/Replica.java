@@ -7,11 +7,13 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.Effect;
 import io.tierflow.raft.core.Leadership;
 import io.tierflow.raft.core.LocalConditions;
 import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.core.ReplicaLog;
+import io.tierflow.raft.core.StoreHealth;
 import io.tierflow.raft.snapshot.SnapshotEndpoint;
 import io.tierflow.raft.snapshot.SnapshotReceiver;
 import io.tierflow.raft.snapshot.SnapshotSender;
@@ -19,14 +21,18 @@ import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.StoreDamage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Drives one {@link RaftCore}: it delivers the inputs and executes the effects. */
 final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long COMMIT_SAVE_INTERVAL_MILLIS = 1_000;
 
   private final HostServices host;
@@ -40,6 +46,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private @Nullable TermSession session;
   private EventLoop.@Nullable Timer timer;
   private boolean flushScheduled;
+  private String damageDescription = "";
 
   /** {@code applied} is the position of {@code store}. */
   Replica(
@@ -61,6 +68,8 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
         new StateApplier(
             core, groupLog, host.applyBatcher, this::onApplied, log, storeQueue, store, applied);
     snapshotReceiver = new SnapshotReceiver(host.snapshotServices, this, groupId, storeQueue);
+    watchStore(store);
+    groupLog.setCorruptionListener(this::onEntryCorrupt);
   }
 
   @Override
@@ -91,6 +100,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       core.saveCommitIndex();
     }
     executeEffects();
+    stopIfIrreparable();
     applier.onTick(core.getRetainedIndex());
   }
 
@@ -116,6 +126,46 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   /** The log asks for a flush of the store, so that it can delete entries. */
   void requestStoreFlush() {
     applier.requestFlush();
+  }
+
+  private void watchStore(KeyValueStore store) {
+    store.setDamageListener(damage ->
+        host.context
+            .loop()
+            .execute(() -> {
+              if (store.equals(applier.getStore())) {
+                onStoreDamaged(damage);
+              }
+            }));
+  }
+
+  private void onEntryCorrupt(long index) {
+    if (index <= log.getAppliedIndex()) {
+      core.onAppliedEntryCorrupt(index);
+    } else {
+      onStoreDamaged(new StoreDamage("log entry %d is corrupt".formatted(index), true));
+    }
+  }
+
+  void onStoreDamaged(StoreDamage damage) {
+    if (core.getStoreHealth() == StoreHealth.INTACT) {
+      LOG.error("{} needs a snapshot from another replica: {}", core, damage.description());
+    }
+    damageDescription = damage.description();
+    deliverInput(_ ->
+        core.onStoreDamaged(damage.hasFailedRead() ? StoreHealth.UNREADABLE : StoreHealth.DAMAGED));
+    stopIfIrreparable();
+  }
+
+  private void stopIfIrreparable() {
+    if (core.getStoreHealth() == StoreHealth.UNREADABLE
+        && !core.isClosed()
+        && Configurations.getAllVoters(core.getNewestCommittedConfiguration())
+            .equals(List.of(core.getId()))) {
+      throw new IllegalStateException(
+          "%s is damaged and has no other replica: %s. Restore the data directory from a copy"
+              .formatted(core, damageDescription));
+    }
   }
 
   private void onApplied(long index) {
@@ -221,6 +271,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   @Override
   public void replaceStore(KeyValueStore store, RaftAppliedState state) {
     applier.replaceStore(store, state);
+    watchStore(store);
     deliverInput(_ -> core.onSnapshotInstalled(state));
   }
 

@@ -16,7 +16,9 @@ import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.StoreDamage;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +48,8 @@ final class ReplicaLifecycle {
   private boolean flushRequested;
   private boolean diskConfirmed;
 
-  private record OpenedStore(KeyValueStore store, RaftAppliedState applied) {}
+  private record OpenedStore(
+      KeyValueStore store, RaftAppliedState applied, @Nullable StoreDamage damage) {}
 
   ReplicaLifecycle(HostServices host, int groupId) {
     this.host = host;
@@ -210,10 +213,14 @@ final class ReplicaLifecycle {
     storeQueue.submitWork(
         () -> {
           KeyValueStore store = host.stateStorage.openStore(groupId);
-          return new OpenedStore(store, StoreRecords.readAppliedState(store));
+          AtomicReference<@Nullable StoreDamage> damage = new AtomicReference<>();
+          store.setDamageListener(found ->
+              damage.updateAndGet(known -> known != null && known.hasFailedRead() ? known : found));
+          RaftAppliedState applied = StoreRecords.readAppliedState(store);
+          return new OpenedStore(store, applied, damage.get());
         },
         opened -> {
-          boolean isIntact = checkStoreReachesLog(opened.applied());
+          StoreDamage damage = findDamage(opened);
           Replica newReplica =
               new Replica(
                   host,
@@ -221,9 +228,12 @@ final class ReplicaLifecycle {
                   log,
                   storeQueue,
                   opened.store(),
-                  opened.applied(),
-                  isIntact && (isDiskTrusted || diskConfirmed));
+                  selectStartPosition(opened),
+                  isDiskTrusted || diskConfirmed);
           replica = newReplica;
+          if (damage != null) {
+            newReplica.onStoreDamaged(damage);
+          }
           if (flushRequested) {
             onFlushRequested();
           }
@@ -234,19 +244,26 @@ final class ReplicaLifecycle {
         });
   }
 
-  /** Returns false if the store has lost flushed writes, which only another voter can restore. */
-  private boolean checkStoreReachesLog(RaftAppliedState applied) {
-    if (applied.getIndex() >= log.getBaseIndex()) {
-      return true;
+  /**
+   * Returns the position from which the replica continues. If the store has lost flushed writes or
+   * its position is unreadable, that is the start of the log, which thus stays whole. It has no
+   * configuration: the store's may be outdated, and must not decide an election.
+   */
+  private RaftAppliedState selectStartPosition(OpenedStore opened) {
+    long baseIndex = log.getBaseIndex();
+    return opened.applied().getIndex() >= baseIndex
+        ? opened.applied()
+        : RaftAppliedState.newBuilder().setIndex(baseIndex).setTerm(log.getTerm(baseIndex)).build();
+  }
+
+  private @Nullable StoreDamage findDamage(OpenedStore opened) {
+    if (opened.applied().getIndex() >= log.getBaseIndex()) {
+      return opened.damage();
     }
-    String problem =
-        "Group %d: the store's applied index %d is below the log's base index %d"
-            .formatted(groupId, applied.getIndex(), log.getBaseIndex());
-    if (applied.getConfiguration().getVotersCount() == 1) {
-      throw new IllegalStateException(problem + ", and the group has no other voter");
-    }
-    LOG.error("{}; the replica discards its log and catches up from the leader", problem);
-    return false;
+    return new StoreDamage(
+        "the store's applied index %d is below the log's base index %d"
+            .formatted(opened.applied().getIndex(), log.getBaseIndex()),
+        true);
   }
 
   void onMessage(RaftMessage message) {

@@ -72,7 +72,7 @@ final class StateApplier implements ApplyBatcher.Participant {
   }
 
   private void requestApply(boolean isUrgent) {
-    if (getAppliedIndex() < getApplicableIndex()) {
+    if (getAppliedIndex() < getApplicableIndex() && replica.canApplyEntries()) {
       batcher.addApplier(this, isUrgent);
     }
   }
@@ -84,7 +84,7 @@ final class StateApplier implements ApplyBatcher.Participant {
   @Override
   public void prepareWrite(List<ApplyBatcher.Write> writes) {
     long toIndex = getApplicableIndex();
-    if (replica.isClosed() || suspended || reading || getAppliedIndex() >= toIndex) {
+    if (!replica.canApplyEntries() || suspended || reading || getAppliedIndex() >= toIndex) {
       return;
     }
     List<LogEntry> entries =
@@ -123,7 +123,7 @@ final class StateApplier implements ApplyBatcher.Participant {
   private void loadEntries(long toIndex) {
     long fromIndex = getAppliedIndex() + 1;
     if (fromIndex <= log.getBaseIndex()) {
-      // The store has lost flushed writes. A restart discards the log and asks for a snapshot.
+      // The store has lost flushed writes. A restart asks for a snapshot.
       throw new IllegalStateException(
           "%s: entry %d was compacted before it was applied".formatted(replica, fromIndex));
     }

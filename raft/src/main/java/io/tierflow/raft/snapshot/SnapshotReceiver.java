@@ -6,6 +6,7 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.core.StoreHealth;
 import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
@@ -82,7 +83,7 @@ public final class SnapshotReceiver {
   }
 
   public void onChunk(ReplicaId leader, SnapshotChunk chunk) {
-    if (installing || chunk.getState().getIndex() <= replica.getLog().getCommitIndex()) {
+    if (installing || !isNeeded(chunk.getState(), replica.getLog().getCommitIndex())) {
       return;
     }
     if (chunk.getTransferId() > lastTransferId && chunk.getSequence() == 0) {
@@ -116,6 +117,13 @@ public final class SnapshotReceiver {
     }
   }
 
+  /** A store never moves back, since the log may be compacted up to its position. */
+  private boolean isNeeded(RaftAppliedState snapshot, long reachableIndex) {
+    return replica.getCore().getStoreHealth() == StoreHealth.INTACT
+        ? snapshot.getIndex() > reachableIndex
+        : snapshot.getIndex() >= replica.getLog().getAppliedIndex();
+  }
+
   private void sendAck(ReplicaId leader, Transfer acknowledged) {
     if (acknowledged.equals(transfer) && !replica.getCore().isClosed()) {
       replica.sendMessage(
@@ -130,7 +138,7 @@ public final class SnapshotReceiver {
   }
 
   private void promoteStagingStore(RaftAppliedState state) {
-    if (replica.getCore().isClosed() || replica.getLog().getAppliedIndex() >= state.getIndex()) {
+    if (replica.getCore().isClosed() || !isNeeded(state, replica.getLog().getAppliedIndex())) {
       finishInstallation();
       return;
     }

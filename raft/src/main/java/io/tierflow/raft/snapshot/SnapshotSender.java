@@ -70,11 +70,7 @@ public final class SnapshotSender {
   }
 
   public void start() {
-    LOG.info(
-        "{} sends a snapshot to node {}, whose log ends below base index {}",
-        replica.getCore(),
-        receiver.getNodeId(),
-        replica.getLog().getBaseIndex());
+    LOG.info("{} sends a snapshot to node {}", replica.getCore(), receiver.getNodeId());
     reader.submit(
         () -> StoreRecords.readAppliedState(snapshot),
         appliedState -> {

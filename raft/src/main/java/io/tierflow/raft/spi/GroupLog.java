@@ -4,6 +4,7 @@ import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,12 @@ public interface GroupLog {
    * written.
    */
   void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+  /**
+   * A read ends before a corrupt entry, whose index {@code listener} receives before the result.
+   * Without a listener, such a read stops the node.
+   */
+  void setCorruptionListener(LongConsumer listener);
 
   /**
    * Permits the deletion of entries up to {@code index}, whose effects are durable in the store.

@@ -18,7 +18,7 @@ public final class StoreQueue {
   private final Deque<Runnable> operations = new ArrayDeque<>();
 
   public StoreQueue(LoopContext context) {
-    executor = context.bindExecutor(context.backgroundPool());
+    executor = context.bindExecutor(context.storePool());
   }
 
   public <T> void submitWork(Supplier<T> work, Consumer<T> continuation) {

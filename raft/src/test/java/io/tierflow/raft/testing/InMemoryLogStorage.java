@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class InMemoryLogStorage implements LogStorage {
   private final List<MemorySession> sessions = new ArrayList<>();
   private Executor disk = Runnable::run;
   private int retainedEntryCount = Integer.MAX_VALUE;
+  private long corruptIndex;
 
   public InMemoryLogStorage(long diskId, SplittableRandom random) {
     this.diskId = diskId;
@@ -182,12 +184,18 @@ public final class InMemoryLogStorage implements LogStorage {
     }
   }
 
+  /** Makes the entry at {@code index} unreadable in every group. */
+  public void corruptEntry(long index) {
+    corruptIndex = index;
+  }
+
   private final class MemoryLog implements GroupLog {
     private final MemorySession session;
     private final int groupId;
     private final GroupState state;
     private final Runnable flushRequest;
     private long flushedIndex;
+    private LongConsumer corruptionListener = _ -> {};
 
     MemoryLog(MemorySession session, int groupId, GroupState state, Runnable flushRequest) {
       this.session = session;
@@ -258,6 +266,11 @@ public final class InMemoryLogStorage implements LogStorage {
       for (long index = fromIndex;
           index > state.baseIndex && index <= getLastIndex() && byteCount < maxBytes;
           index++) {
+        if (index == corruptIndex) {
+          long unreadableIndex = index;
+          session.loop.execute(() -> corruptionListener.accept(unreadableIndex));
+          break;
+        }
         entries.add(state.entries.get((int) (index - state.baseIndex - 1)));
         byteCount += entries.getLast().getSerializedSize();
       }
@@ -267,6 +280,11 @@ public final class InMemoryLogStorage implements LogStorage {
     @Override
     public void setFlushedIndex(long index) {
       flushedIndex = index;
+    }
+
+    @Override
+    public void setCorruptionListener(LongConsumer listener) {
+      corruptionListener = listener;
     }
 
     @Override

@@ -6,10 +6,12 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.StoreDamage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private long stateHash;
   private long sizeBytes;
   private boolean discarded;
+  private Consumer<StoreDamage> damageListener = _ -> {};
+  private boolean damaged;
 
   @Override
   public void write(List<MutationBatch> batches) {
@@ -77,6 +81,24 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     return sizeBytes;
   }
 
+  @Override
+  public void setDamageListener(Consumer<StoreDamage> listener) {
+    damageListener = listener;
+    if (damaged) {
+      listener.accept(new StoreDamage("simulated damage", false));
+    }
+  }
+
+  /** Marks the store as damaged, for later processes too. */
+  public void simulateDamage(boolean hasFailedRead) {
+    damaged = true;
+    damageListener.accept(new StoreDamage("simulated damage", hasFailedRead));
+  }
+
+  public boolean isDamaged() {
+    return damaged;
+  }
+
   /** Returns all records in key order. */
   public List<KeyValue> getRecords() {
     return List.copyOf(records.values());
@@ -89,6 +111,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
 
   /** Reverts a random suffix of the unflushed writes: most often all of them. */
   public void simulateCrash(RandomGenerator random) {
+    damageListener = _ -> {};
     int keptCount = random.nextBoolean() ? 0 : random.nextInt(unflushedWrites.size() + 1);
     while (unflushedWrites.size() > keptCount) {
       unflushedWrites.removeLast().reversed().forEach(undo -> setValue(undo.key, undo.value));
@@ -114,6 +137,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     copy.unflushedWrites.addAll(unflushedWrites);
     copy.stateHash = stateHash;
     copy.sizeBytes = sizeBytes;
+    copy.damaged = damaged;
     return copy;
   }
 

@@ -75,6 +75,7 @@ public final class SimulatedProcess {
         network,
         createConcurrentExecutor(),
         createSerialExecutor(),
+        createConcurrentExecutor(),
         createConcurrentExecutor());
   }
 

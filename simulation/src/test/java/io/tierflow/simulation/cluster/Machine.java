@@ -122,7 +122,8 @@ public final class Machine {
               endpoint,
               context.readPool(),
               context.stateWriter(),
-              context.backgroundPool()));
+              context.backgroundPool(),
+              context.storePool()));
     }
     NodeCore core =
         new NodeCore(

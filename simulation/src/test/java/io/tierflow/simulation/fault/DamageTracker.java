@@ -3,6 +3,7 @@ package io.tierflow.simulation.fault;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.cluster.SimulatedCluster;
@@ -60,6 +61,8 @@ final class DamageTracker {
             && creatorAtDamage == cluster.getMachine(0).findNode();
     if (node != null
         && !mayJoinWithFormerDisk
+        && damagedMachine.getDisk().getState().getStores().values().stream()
+            .noneMatch(SimulatedKeyValueStore::isDamaged)
         && cluster.getActiveGroups().stream().filter(group -> !isRepaired(node, group)).count()
             == 0) {
       LOG.info("Node {} is repaired", node.getNodeId());

@@ -126,6 +126,17 @@ final class DiskFaults {
         });
   }
 
+  /** A check or a read finds one store to be damaged, and the node keeps running. */
+  static void damageStore(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    List<Integer> groupIds = List.copyOf(machine.getDisk().getState().getStores().keySet());
+    if (!groupIds.isEmpty() && injector.damage.tryBeginDamage(machine)) {
+      int groupId = injector.pickElement(groupIds);
+      LOG.info("  node {}'s store of group {} is damaged", machine.getNodeId(), groupId);
+      machine.getDisk().getState().openStore(groupId).simulateDamage(injector.random.nextBoolean());
+    }
+  }
+
   private static void damageDisk(
       FaultInjector injector, Machine machine, String description, Runnable damage) {
     if (injector.damage.tryBeginDamage(machine)) {

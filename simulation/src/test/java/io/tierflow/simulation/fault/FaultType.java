@@ -33,6 +33,7 @@ public enum FaultType {
   WIPE(DiskFaults::wipeDisk),
   ROLLBACK(DiskFaults::rollBackDisk),
   CORRUPTION(DiskFaults::corruptFile),
+  STORE_DAMAGE(DiskFaults::damageStore),
   CONFIRM_DISK(OperatorActions::confirmDisk),
   RESIZE(OperatorActions::resizeCluster),
   RESIZE_ACTION(OperatorActions::steerResize),

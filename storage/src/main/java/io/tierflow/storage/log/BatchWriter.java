@@ -23,6 +23,9 @@ final class BatchWriter {
   /** After a failed fsync the file's contents are unknown, and a later fsync proves nothing. */
   private boolean failed;
 
+  /** A segment up to this one is sealed even if it has room. */
+  private long sealedSequence;
+
   BatchWriter(LogIndex index, SegmentPool pool) {
     this.index = index;
     this.pool = pool;
@@ -59,6 +62,16 @@ final class BatchWriter {
     writeBatch(List.of(), 0);
   }
 
+  /** Continues in a later segment than {@code sequence}, as soon as one is ready. */
+  void sealSegment(long sequence) {
+    sealedSequence = Math.max(sealedSequence, sequence);
+    if (!failed && index.getLastSegment().getSequence() <= sealedSequence) {
+      failed = true;
+      writeEmptyBatch();
+      failed = false;
+    }
+  }
+
   private void writeBatch(List<LogRecord> records, int bodyBytes) {
     Segment segment = index.getLastSegment();
     long offset = segment.endOffset;
@@ -72,7 +85,8 @@ final class BatchWriter {
     int allocatedBytes = segment.header.allocatedBytes();
     boolean nearlyFull =
         offset + batchBytes + Math.max(batchBytes, allocatedBytes / 64) > allocatedBytes;
-    Segment successor = nearlyFull ? pool.takeNextSegment() : null;
+    Segment successor =
+        nearlyFull || segment.getSequence() <= sealedSequence ? pool.takeNextSegment() : null;
 
     ByteBuffer buffer = getBuffer(batchBytes).position(LogFormat.BATCH_HEADER_BYTES);
     for (LogRecord record : records) {
@@ -90,7 +104,7 @@ final class BatchWriter {
     syncBatch(segment, offset);
     syncListener.accept(System.nanoTime() - startNanos);
 
-    segment.endOffset += batchBytes;
+    segment.endOffset = offset + batchBytes;
     index.applyRecords(records, segment.toPosition(offset + LogFormat.BATCH_HEADER_BYTES));
     if (successor != null) {
       index.addSegment(successor);

@@ -29,6 +29,7 @@ final class LogCompactor {
   private final long retentionBytes;
   private final Listener listener;
   private boolean stepPending;
+  private long damagedSequence;
 
   /**
    * How much compaction may still write. Only the groups' own writes replenish it, so compaction
@@ -58,6 +59,14 @@ final class LogCompactor {
   void requestCompaction() {
     stepBudgetBytes = retentionBytes;
     requestStep();
+  }
+
+  /** Deletes the segments up to {@code sequence}, once the groups have flushed their entries. */
+  void discardSegments(long sequence) {
+    damagedSequence = Math.max(damagedSequence, sequence);
+    batchWriter.sealSegment(sequence);
+    flushRequestSequence = 0;
+    requestCompaction();
   }
 
   private void requestStep() {
@@ -96,7 +105,9 @@ final class LogCompactor {
     List<Segment> segments = index.getSegments();
     long remainingBytes = sumWrittenBytes(segments);
     int excessCount = 0;
-    while (remainingBytes > retentionBytes && excessCount < segments.size() - 1) {
+    while (excessCount < segments.size() - 1
+        && (remainingBytes > retentionBytes
+            || segments.get(excessCount).getSequence() <= damagedSequence)) {
       remainingBytes -= segments.get(excessCount++).endOffset;
     }
     return segments.subList(0, excessCount);
@@ -126,7 +137,8 @@ final class LogCompactor {
       }
       unflushedBytes += groupBytes;
     }
-    if (sumWrittenBytes(excess) > Math.max(retentionBytes / 2, 2 * unflushedBytes)) {
+    if (excess.getFirst().getSequence() > damagedSequence
+        && sumWrittenBytes(excess) > Math.max(retentionBytes / 2, 2 * unflushedBytes)) {
       readBlockingEntries(blockingGroupId, excess.getFirst());
     }
   }
@@ -162,8 +174,17 @@ final class LogCompactor {
     executors
         .backgroundPool()
         .execute(() -> {
-          List<LogEntry> entries = locations.stream().map(EntryLocation::readEntry).toList();
-          executors.writer().execute(() -> writeMovedEntries(locations, entries));
+          EntryLocation.ReadResult result = EntryLocation.readEntries(locations);
+          executors
+              .writer()
+              .execute(() -> {
+                if (result.damage() == null) {
+                  writeMovedEntries(locations, result.entries());
+                } else {
+                  stepPending = false;
+                  discardSegments(oldest.getSequence());
+                }
+              });
         });
   }
 

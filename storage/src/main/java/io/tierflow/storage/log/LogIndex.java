@@ -8,6 +8,7 @@ import java.util.PrimitiveIterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable contents of the log. Only the writer changes it, and only the writer may call the
@@ -53,6 +54,24 @@ final class LogIndex {
       }
       position += record.getSizeBytes();
     }
+  }
+
+  /** A segment, and how much of it is written. */
+  record SegmentExtent(long sequence, long endOffset) {}
+
+  synchronized List<SegmentExtent> listExtents() {
+    return segments.values().stream()
+        .map(segment -> new SegmentExtent(segment.getSequence(), segment.endOffset))
+        .toList();
+  }
+
+  /** Returns null if the segment was deleted. The caller decrements its reader count. */
+  synchronized @Nullable Segment acquireSegment(long sequence) {
+    Segment segment = segments.get(sequence);
+    if (segment != null) {
+      segment.readerCount.incrementAndGet();
+    }
+    return segment;
   }
 
   synchronized GroupState copyGroupState(int groupId) {

@@ -16,6 +16,7 @@ final class LogSession implements LogStorage.Session {
   private final LogIndex index;
   private final CommitQueue commitQueue;
   private final GroupOwners owners;
+  private final LogVerifier verifier;
   private final BlockingExecutor reader;
 
   /** Keeps deleted logs too, because the index may not reflect their deletion yet. */
@@ -30,11 +31,13 @@ final class LogSession implements LogStorage.Session {
       LogIndex index,
       CommitQueue commitQueue,
       GroupOwners owners,
+      LogVerifier verifier,
       Executor readPool) {
     this.loop = loop;
     this.index = index;
     this.commitQueue = commitQueue;
     this.owners = owners;
+    this.verifier = verifier;
     this.reader = new BlockingExecutor(readPool, loop);
   }
 
@@ -43,7 +46,7 @@ final class LogSession implements LogStorage.Session {
     SessionGroupLog log = logs.get(groupId);
     if (log == null || log.isDeleted()) {
       GroupState state = log == null ? index.copyGroupState(groupId) : new GroupState();
-      log = new SessionGroupLog(groupId, state, this, index, reader);
+      log = new SessionGroupLog(groupId, state, this, index, verifier, reader);
       owners.registerOwner(groupId, new GroupOwners.Owner(this, loop, log));
       logs.put(groupId, log);
     }

@@ -14,8 +14,8 @@ final class Segment {
   /** Reads in progress. The file is not recycled while there is one. */
   final AtomicInteger readerCount = new AtomicInteger();
 
-  /** The offset of the next batch. Confined to the writer. */
-  long endOffset;
+  /** The offset of the next batch. Only the writer changes it. */
+  volatile long endOffset;
 
   Segment(SegmentHeader header, FileStore.File file) {
     this.header = header;

@@ -29,8 +29,9 @@ final class SegmentScanner {
    */
   boolean scanRecords(ObjLongConsumer<RecordView> consumer) {
     while (true) {
-      BatchHeader header = readHeader(segment.endOffset);
-      long bodyOffset = segment.endOffset + LogFormat.BATCH_HEADER_BYTES;
+      long batchOffset = segment.endOffset;
+      BatchHeader header = readHeader(batchOffset);
+      long bodyOffset = batchOffset + LogFormat.BATCH_HEADER_BYTES;
       if (header == null) {
         break;
       }
@@ -43,7 +44,7 @@ final class SegmentScanner {
         long position = segment.toPosition(bodyOffset + body.position());
         consumer.accept(LogFormat.decodeRecord(body), position);
       }
-      segment.endOffset += segment.getBatchBytes(header.bodyBytes());
+      segment.endOffset = batchOffset + segment.getBatchBytes(header.bodyBytes());
       if (header.sealed()) {
         return true;
       }
@@ -64,6 +65,31 @@ final class SegmentScanner {
                 .formatted(SegmentFiles.formatName(tail.getSequence()), tail.endOffset));
       }
     }
+  }
+
+  /** Throws DamagedDiskException unless a recovery would accept all bytes before {@code end}. */
+  void verifyBatches(long end) {
+    if (fileBytes < segment.header.allocatedBytes()
+        || !segment.header.equals(
+            LogFormat.decodeSegmentHeader(readBytes(0, LogFormat.SEGMENT_HEADER_BYTES)))) {
+      throw createCorruptionException(0);
+    }
+    for (long offset = segment.header.blockBytes(); offset < end; ) {
+      BatchHeader header = readHeader(offset);
+      if (header == null
+          || LogFormat.computeChecksum(
+                  readBytes(offset + LogFormat.BATCH_HEADER_BYTES, header.bodyBytes()), 0)
+              != header.bodyChecksum()) {
+        throw createCorruptionException(offset);
+      }
+      offset += segment.getBatchBytes(header.bodyBytes());
+    }
+  }
+
+  private DamagedDiskException createCorruptionException(long offset) {
+    return new DamagedDiskException(
+        "Log segment %s is corrupt at offset %d"
+            .formatted(SegmentFiles.formatName(segment.getSequence()), offset));
   }
 
   private @Nullable BatchHeader readHeader(long offset) {

@@ -7,6 +7,7 @@ import io.tierflow.runtime.BlockingExecutor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ final class SessionGroupLog implements GroupLog {
   private final LogSession session;
   private final LogIndex index;
   private final BlockingExecutor reader;
+  private final LogVerifier verifier;
+  private @Nullable LongConsumer corruptionListener;
   private GroupState state;
   private Runnable flushRequest = () -> {};
 
@@ -29,11 +32,17 @@ final class SessionGroupLog implements GroupLog {
   private boolean deleted;
 
   SessionGroupLog(
-      int groupId, GroupState state, LogSession session, LogIndex index, BlockingExecutor reader) {
+      int groupId,
+      GroupState state,
+      LogSession session,
+      LogIndex index,
+      LogVerifier verifier,
+      BlockingExecutor reader) {
     this.groupId = groupId;
     this.state = state;
     this.session = session;
     this.index = index;
+    this.verifier = verifier;
     this.reader = reader;
     this.readableIndex = state.getLastIndex();
   }
@@ -98,7 +107,22 @@ final class SessionGroupLog implements GroupLog {
     long toIndex = fromIndex > state.getBaseIndex() ? readableIndex : -1;
     List<EntryLocation> locations =
         index.acquireLocations(groupId, LongStream.rangeClosed(fromIndex, toIndex), maxBytes);
-    reader.submit(() -> locations.stream().map(EntryLocation::readEntry).toList(), callback);
+    reader.submit(
+        () -> verifier.readEntries(locations),
+        result -> {
+          if (result.damage() != null) {
+            if (corruptionListener == null) {
+              throw result.damage();
+            }
+            corruptionListener.accept(fromIndex + result.entries().size());
+          }
+          callback.accept(result.entries());
+        });
+  }
+
+  @Override
+  public void setCorruptionListener(LongConsumer listener) {
+    corruptionListener = listener;
   }
 
   @Override

@@ -4,10 +4,12 @@ import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.VerificationTask;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One log for all groups and event loops of a node. It has no thread or clock of its own, so the
@@ -20,6 +22,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private final SegmentPool pool;
   private final BatchWriter batchWriter;
   private final CommitQueue commitQueue;
+  private final LogVerifier verifier;
   private final Executor readPool;
   private final GroupOwners owners = new GroupOwners();
   private final List<Integer> recoveredGroupIds;
@@ -45,6 +48,10 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
         new LogCompactor(
             index, batchWriter, pool, executors, files.settings().retentionBytes(), owners);
     commitQueue = new CommitQueue(executors.writer(), index, batchWriter, compactor);
+    verifier =
+        new LogVerifier(
+            index,
+            sequence -> executors.writer().execute(() -> compactor.discardSegments(sequence)));
     batchWriter.writeEmptyBatch();
   }
 
@@ -69,9 +76,34 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
         new LogExecutors(writer, readPool, backgroundPool));
   }
 
+  /** Throws what {@link #open} would throw for an existing log, and changes nothing. */
+  public static void checkLog(FileStore files, LogSettings settings, long diskId) {
+    LogRecovery.Result recovered =
+        LogRecovery.recoverLog(new SegmentFiles(files, settings, diskId));
+    recovered.index().getSegments().forEach(segment -> segment.file.close());
+    if (recovered.unusedSegment() != null) {
+      recovered.unusedSegment().file.close();
+    }
+  }
+
   /** For metrics: {@code listener} gets the nanoseconds of each write and fsync, on the writer. */
   public void setSyncListener(LongConsumer listener) {
     batchWriter.syncListener = listener;
+  }
+
+  /** Returns one task for each segment, which verifies its checksums and repairs damage. */
+  public List<VerificationTask> listVerificationTasks() {
+    return verifier.listTasks();
+  }
+
+  /** Describes the damage that is not yet repaired, or returns null. Does not block. */
+  public @Nullable String getDamage() {
+    return verifier.getDamage();
+  }
+
+  /** Returns the number of segments that this process has found to be damaged. */
+  public long getDamageCount() {
+    return verifier.getDamageCount();
   }
 
   /** Returns whether {@code files} has a segment. After the first {@link #open} it always has. */
@@ -91,7 +123,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
 
   @Override
   public Session openSession(EventLoop loop) {
-    return new LogSession(loop, index, commitQueue, owners, readPool);
+    return new LogSession(loop, index, commitQueue, owners, verifier, readPool);
   }
 
   /** Call after the executors have terminated. Writes nothing. */

@@ -1,14 +1,17 @@
 package io.tierflow.storage.state;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.StoreDamage;
 import io.tierflow.storage.state.RocksReader.Read;
 import io.tierflow.storage.state.RocksStore.RocksSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
   private volatile long generation;
 
   private volatile long activeBytes;
+  private long activeDeletionCount;
   private boolean closed;
 
   BufferedStore(RocksStore tables, FlushScheduler scheduler) {
@@ -39,8 +43,32 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
     return activeBytes;
   }
 
-  int countSortedRuns() {
-    return tables.countSortedRuns();
+  RocksStore getTables() {
+    return tables;
+  }
+
+  /** Whether a frozen buffer awaits its ingestion. */
+  synchronized boolean isFlushing() {
+    return buffers.size() > 1;
+  }
+
+  /** {@code rangeBytes} is the size of the table data in the deleted ranges. */
+  record Deletions(long count, long rangeBytes) {}
+
+  /** Describes the deletions in the active buffer. */
+  Deletions estimateBufferedDeletions() {
+    long count;
+    List<DeletedRanges.Sample> ranges;
+    synchronized (this) {
+      count = activeDeletionCount;
+      ranges = buffers.getFirst().deletedRanges.sampleRanges();
+    }
+    return new Deletions(count, tables.estimateBytes(ranges));
+  }
+
+  @Override
+  public void setDamageListener(Consumer<StoreDamage> listener) {
+    tables.setDamageListener(listener);
   }
 
   @Override
@@ -53,7 +81,10 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
       }
       WriteBuffer active = buffers.getFirst();
       for (MutationBatch batch : batches) {
-        batch.getMutationsList().forEach(active::applyMutation);
+        for (Mutation mutation : batch.getMutationsList()) {
+          active.applyMutation(mutation);
+          activeDeletionCount += mutation.hasValue() ? 0 : 1;
+        }
       }
       scheduler.addActiveBytes(active.getSizeBytes() - activeBytes);
       activeBytes = active.getSizeBytes();
@@ -83,7 +114,7 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
 
   @Override
   public long estimateSizeBytes() {
-    return tables.estimateSizeBytes() + activeBytes;
+    return tables.getLayout().getSizeBytes() + activeBytes;
   }
 
   @Override
@@ -120,6 +151,7 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
     buffers.addFirst(scheduler.createBuffer());
     generation++;
     activeBytes = 0;
+    activeDeletionCount = 0;
     scheduler.scheduleIngestion(frozen, tables, () -> removeBuffer(frozen));
   }
 

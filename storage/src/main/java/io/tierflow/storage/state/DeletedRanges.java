@@ -1,6 +1,9 @@
 package io.tierflow.storage.state;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -9,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A union of key ranges, each of which includes its start and excludes its end. */
 final class DeletedRanges {
+  private static final int SAMPLE_COUNT = 64;
+
+  /** A range that stands for {@code weight} ranges. */
+  record Sample(ByteString start, ByteString end, int weight) {}
+
   /** The ranges are disjoint. */
   private final NavigableMap<byte[], byte[]> endsByStart = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -31,6 +39,24 @@ final class DeletedRanges {
   byte @Nullable [] findEnd(byte[] key) {
     Map.Entry<byte[], byte[]> range = findRange(key);
     return range == null ? null : range.getValue();
+  }
+
+  /** Returns all ranges of whole slots, and a bounded sample of the others. */
+  List<Sample> sampleRanges() {
+    int interval = Math.ceilDiv(endsByStart.size(), SAMPLE_COUNT);
+    List<Sample> samples = new ArrayList<>();
+    int index = 0;
+    for (Map.Entry<byte[], byte[]> range : endsByStart.entrySet()) {
+      boolean hasWholeSlots = range.getKey().length <= Short.BYTES;
+      if (hasWholeSlots || index++ % interval == 0) {
+        samples.add(
+            new Sample(
+                ByteString.copyFrom(range.getKey()),
+                ByteString.copyFrom(range.getValue()),
+                hasWholeSlots ? 1 : interval));
+      }
+    }
+    return samples;
   }
 
   void forEachRange(BiConsumer<byte[], byte[]> action) {

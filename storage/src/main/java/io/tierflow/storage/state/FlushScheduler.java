@@ -1,5 +1,6 @@
 package io.tierflow.storage.state;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FlushScheduler implements AutoCloseable {
   private static final long MAX_BUFFER_BYTES = 64 << 20;
+  private static final long MIN_DISK_BUDGET_BYTES = 4 << 20;
+  private static final int MAX_SORTED_RUN_COUNT = 48;
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final RocksDatabase database;
@@ -33,6 +36,7 @@ final class FlushScheduler implements AutoCloseable {
 
   private volatile @Nullable Throwable failure;
   private volatile boolean closing;
+  private volatile long diskBudgetBytes = Long.MAX_VALUE;
 
   FlushScheduler(RocksDatabase database) {
     this.database = database;
@@ -44,6 +48,26 @@ final class FlushScheduler implements AutoCloseable {
     BufferedStore store = new BufferedStore(tables, this);
     stores.add(store);
     return store;
+  }
+
+  /** Returns a live view of the stores that are not deleted. */
+  Set<BufferedStore> getStores() {
+    return Collections.unmodifiableSet(stores);
+  }
+
+  /**
+   * Buffered data needs disk space that no measurement shows yet. So the buffers shrink with {@code
+   * spareBytes}, the free space above its minimum.
+   */
+  void setSpareDiskBytes(long spareBytes) {
+    long minBytes = Math.max(MIN_DISK_BUDGET_BYTES, database.options().minFreeDiskBytes / 8);
+    // A buffer with one record already takes a page.
+    diskBudgetBytes = Math.max(minBytes, spareBytes / 4) + 2L * PagePool.PAGE_BYTES * stores.size();
+  }
+
+  /** Makes all later writes and flushes fail. */
+  void recordFailure(Throwable cause) {
+    failure = cause;
   }
 
   void deleteStore(BufferedStore store) {
@@ -75,7 +99,7 @@ final class FlushScheduler implements AutoCloseable {
   void startDueFlush(BufferedStore writtenStore) {
     if (writtenStore.getActiveBytes() > Math.min(MAX_BUFFER_BYTES, budgetBytes / 3)) {
       writtenStore.startFlush();
-    } else if (activeBytes.get() > budgetBytes / 8 * 7) {
+    } else if (activeBytes.get() > Math.min(budgetBytes / 8 * 7, diskBudgetBytes)) {
       stores.stream()
           .max(Comparator.comparingLong(BufferedStore::getActiveBytes))
           .ifPresent(BufferedStore::startFlush);
@@ -89,10 +113,9 @@ final class FlushScheduler implements AutoCloseable {
     activeBytes.addAndGet(-sizeBytes);
     var _ =
         submitTask(() -> {
-          updateCompactionRate();
-          // RocksDB stalls only its own write path when compaction falls behind.
-          while (!closing && database.isCompactionBehind()) {
+          while (!closing && isCompactionBehind(tables)) {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+            requireNoFailure();
           }
           tables.ingestBuffer(buffer, tableWriter);
           onIngested.run();
@@ -124,17 +147,18 @@ final class FlushScheduler implements AutoCloseable {
     }
   }
 
-  private void updateCompactionRate() {
-    long bytesPerSecond =
-        CompactionPacer.computeBytesPerSecond(
-            stores.stream().mapToInt(BufferedStore::countSortedRuns));
-    database.options().compactionLimiter.setBytesPerSecond(bytesPerSecond);
+  /** No compaction will merge the existing runs of a store that is deleted or damaged. */
+  private static boolean isCompactionBehind(RocksStore tables) {
+    return tables.getLayout().runs().size() >= MAX_SORTED_RUN_COUNT
+        && !tables.isDeleted()
+        && tables.getDamage() == null;
   }
 
   private void requireNoFailure() {
     Throwable cause = failure;
     if (cause != null) {
-      throw new IllegalStateException("A flush in " + database.directory() + " has failed", cause);
+      throw new IllegalStateException(
+          "The state store in " + database.directory() + " has failed", cause);
     }
   }
 

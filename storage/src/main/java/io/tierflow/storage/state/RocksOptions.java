@@ -1,5 +1,7 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.storage.state.compaction.CompactionPacer;
+import io.tierflow.storage.state.compaction.SortedRun;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
@@ -7,23 +9,20 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /** The native option objects of one database. journal/rocksdb-layout.md has the measurements. */
 final class RocksOptions implements AutoCloseable {
-  private static final int MAX_SORTED_RUN_COUNT = 48;
   private static final long RATE_LIMIT_INTERVAL_MICROS = 10_000;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
@@ -32,9 +31,12 @@ final class RocksOptions implements AutoCloseable {
   final RateLimiter compactionLimiter;
   final long writeBufferBytes;
   final long minFreeDiskBytes;
+  final int compactionThreadCount;
+  final TableMetadataCache metadataCache;
   final DBOptions database;
   final ColumnFamilyOptions columnFamily;
   final Options table;
+  final Options verification;
   final EnvOptions tableFile;
   final IngestExternalFileOptions ingestion;
 
@@ -42,6 +44,8 @@ final class RocksOptions implements AutoCloseable {
     RocksDB.loadLibrary();
     minFreeDiskBytes = settings.minFreeDiskBytes();
     writeBufferBytes = settings.memoryBytes() / 2;
+    compactionThreadCount = settings.compactionThreadCount();
+    metadataCache = new TableMetadataCache(settings.memoryBytes() - writeBufferBytes);
     // Lock-free, so that a descheduled compaction thread cannot block a read.
     cache =
         addResource(new HyperClockCache(settings.memoryBytes() - writeBufferBytes, 0, -1, false));
@@ -52,23 +56,24 @@ final class RocksOptions implements AutoCloseable {
                 RATE_LIMIT_INTERVAL_MICROS,
                 RateLimiter.DEFAULT_FAIRNESS,
                 RateLimiterMode.ALL_IO));
-    database = createDatabaseOptions(settings);
+    database = createDatabaseOptions();
     columnFamily = createColumnFamilyOptions(10);
     ingestion =
         addResource(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
     // A lookup probes the filters of many flushed files, which hold few of the keys.
     table = addResource(new Options(database, createColumnFamilyOptions(16)));
+    verification =
+        addResource(new Options())
+            .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
     tableFile = addResource(new EnvOptions(database));
   }
 
-  private DBOptions createDatabaseOptions(StateSettings settings) {
-    // Compactions yield to requests. Flushes do not: writes wait for a starved flush within
-    // seconds.
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
+  private DBOptions createDatabaseOptions() {
     return addResource(new DBOptions())
-        // RocksDB assigns a quarter of the jobs, and at least one, to flushes.
-        .setMaxBackgroundJobs(
-            settings.compactionThreadCount() + Math.max(1, settings.compactionThreadCount() / 3))
+        // Otherwise one damaged table or failed compaction would stop all stores, and the next
+        // open.
+        // Checksums are verified either way, and each failed call still reports its error.
+        .setParanoidChecks(false)
         // Spreads writeback, which would otherwise delay the log's fsync in bursts.
         .setBytesPerSync(1 << 20)
         .setRateLimiter(compactionLimiter)
@@ -95,19 +100,12 @@ final class RocksOptions implements AutoCloseable {
     return addResource(new ColumnFamilyOptions())
         .setTableFormatConfig(format)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        // Bounds the cost of reading a whole index or filter when the cache is too small.
-        .setTargetFileSizeBase(16 << 20)
-        // Costs less CPU than leveled compaction for random overwrites, and more disk space.
+        // CompactionScheduler chooses the compactions.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setCompactionOptionsUniversal(
-            addResource(new CompactionOptionsUniversal())
-                .setMinMergeWidth(4)
-                .setSizeRatio(20)
-                .setMaxSizeAmplificationPercent(40))
-        .setLevel0FileNumCompactionTrigger(8)
-        // Flushes wait at this number of sorted runs, before the disk fills.
-        .setLevel0SlowdownWritesTrigger(MAX_SORTED_RUN_COUNT)
-        .setLevel0StopWritesTrigger(MAX_SORTED_RUN_COUNT);
+        .setNumLevels(SortedRun.LAST_LEVEL + 1)
+        .setDisableAutoCompactions(true)
+        // Files end after every 256 slots, so a few deletions never span a large store in one file.
+        .setSstPartitionerFactory(addResource(new SstPartitionerFixedPrefixFactory(1)));
   }
 
   private <T extends AbstractNativeReference> T addResource(T resource) {

@@ -1,16 +1,12 @@
 package io.tierflow.storage.state;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.DamagedDiskException;
-import io.tierflow.storage.DiskFileStore;
-import java.nio.file.Files;
+import io.tierflow.storage.VerificationTask;
+import io.tierflow.storage.state.DatabaseOpener.OpenedDatabase;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,11 +14,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /**
  * One RocksDB per node, with one column family per group and generation. A group's lowest
@@ -33,6 +25,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   private final RocksDatabase database;
   private final DiskSpace diskSpace;
   private final FlushScheduler scheduler;
+  private final StateMaintenance maintenance;
   private final Map<Integer, GroupStores> groups = new ConcurrentHashMap<>();
 
   /** Only {@link #close} takes the write lock. */
@@ -40,75 +33,67 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
 
   private boolean closed;
 
-  private RocksStateStorage(RocksDatabase database) {
-    this.database = database;
-    diskSpace =
-        new DiskSpace(
-            database.directory().toFile()::getUsableSpace, database.options().minFreeDiskBytes);
-    this.scheduler = new FlushScheduler(database);
+  RocksStateStorage(OpenedDatabase opened, Volume volume) {
+    database = opened.database();
+    diskSpace = new DiskSpace(volume.usableBytes(), database.options().minFreeDiskBytes);
+    scheduler = new FlushScheduler(database);
+    opened
+        .handles()
+        .forEach((name, handle) ->
+            groups
+                .computeIfAbsent(name.groupId(), GroupStores::new)
+                .recoverStore(name.generation(), openColumnFamily(name, handle)));
+    maintenance = new StateMaintenance(database, diskSpace, volume, scheduler);
   }
 
   /** Creates an empty database in {@code directory}. */
   public static RocksStateStorage create(Path directory, StateSettings settings) {
-    return create(directory, new RocksOptions(settings));
-  }
-
-  static RocksStateStorage create(Path directory, RocksOptions options) {
-    new DiskFileStore(directory).syncDirectory();
-    options.database.setCreateIfMissing(true).setErrorIfExists(true);
-    return openDatabase(directory, options);
+    return new RocksStateStorage(
+        DatabaseOpener.createDatabase(directory, new RocksOptions(settings)),
+        Volume.ofDirectory(directory));
   }
 
   /**
-   * @throws DamagedDiskException if the database is missing, or was or is found to be corrupt
+   * A damaged table does not prevent this; its store reports it.
+   *
+   * @throws DamagedDiskException if the database is missing, or its manifest is damaged
    */
   public static RocksStateStorage open(Path directory, StateSettings settings) {
-    if (Files.exists(directory.resolve(RocksDatabase.CORRUPTION_MARKER))) {
-      throw new DamagedDiskException("An earlier run found corruption in " + directory);
-    }
-    if (!Files.exists(directory.resolve("CURRENT"))) {
-      throw new DamagedDiskException("The state store in " + directory + " is missing");
-    }
-    return openDatabase(directory, new RocksOptions(settings));
+    return new RocksStateStorage(
+        DatabaseOpener.openDatabase(directory, new RocksOptions(settings)),
+        Volume.ofDirectory(directory));
   }
 
-  private static RocksStateStorage openDatabase(Path directory, RocksOptions options) {
-    List<StoreName> names;
-    List<ColumnFamilyHandle> handles = new ArrayList<>();
-    RocksDB db;
-    try {
-      names = listStoreNames(directory);
-      List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
-      names.forEach(name -> descriptors.add(name.createDescriptor(options)));
-      descriptors.add(
-          new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.columnFamily));
-      db = RocksDB.open(options.database, directory.toString(), descriptors, handles);
-    } catch (RocksDBException e) {
-      options.close();
-      throw RocksDatabase.translateFailure(directory, e);
-    }
-    RocksStateStorage storage = new RocksStateStorage(new RocksDatabase(db, options, directory));
-    for (int i = 0; i < names.size(); i++) {
-      StoreName name = names.get(i);
-      BufferedStore store = storage.openColumnFamily(handles.get(i));
-      storage.updateGroup(name.groupId(), group -> group.recoverStore(name.generation(), store));
-    }
-    return storage;
+  /** Returns one task for each table file, which verifies its checksums and reports damage. */
+  public List<VerificationTask> listVerificationTasks() {
+    return scheduler.getStores().stream()
+        .map(BufferedStore::getTables)
+        .filter(tables -> tables.getDamage() == null)
+        .flatMap(tables ->
+            tables.getLayout().getFiles().stream()
+                .map(file -> new VerificationTask(file.sizeBytes(), () -> tables.verifyFile(file))))
+        .toList();
   }
 
-  /** Returns the names in ascending order of generation. */
-  private static List<StoreName> listStoreNames(Path directory) throws RocksDBException {
-    if (!Files.exists(directory.resolve("CURRENT"))) {
-      return List.of();
-    }
-    try (Options options = new Options()) {
-      return RocksDB.listColumnFamilies(options, directory.toString()).stream()
-          .map(name -> new String(name, US_ASCII))
-          .filter(name -> name.startsWith(StoreName.PREFIX))
-          .map(StoreName::parseName)
-          .sorted(Comparator.comparingLong(StoreName::generation))
-          .toList();
-    }
+  /** Describes the damaged stores. Does not block. */
+  public List<String> listDamages() {
+    return scheduler.getStores().stream()
+        .map(BufferedStore::getTables)
+        .filter(tables -> tables.getDamage() != null)
+        .map(tables ->
+            "the state of group %d: %s".formatted(tables.getGroupId(), tables.getDamage()))
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the number of stores that this process has found to be damaged. */
+  public long getDamageCount() {
+    return database.damageCount().get();
+  }
+
+  /** Returns the size of the filters and indexes of all tables. */
+  public long getTableMetadataBytes() {
+    return database.options().metadataCache.getMetadataBytes();
   }
 
   @Override
@@ -150,6 +135,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        maintenance.close();
         scheduler.close();
         database.db().close();
         database.options().close();
@@ -159,8 +145,8 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     }
   }
 
-  private BufferedStore openColumnFamily(ColumnFamilyHandle handle) {
-    return scheduler.openStore(new RocksStore(database, handle));
+  private BufferedStore openColumnFamily(StoreName name, ColumnFamilyHandle handle) {
+    return scheduler.openStore(new RocksStore(database, name, handle));
   }
 
   private <T> T updateGroup(int groupId, Function<GroupStores, T> update) {
@@ -179,22 +165,6 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     }
   }
 
-  private record StoreName(int groupId, long generation) {
-    static final String PREFIX = "group:";
-
-    static StoreName parseName(String name) {
-      int separator = name.lastIndexOf(':');
-      return new StoreName(
-          Integer.parseInt(name.substring(PREFIX.length(), separator)),
-          Long.parseLong(name.substring(separator + 1)));
-    }
-
-    ColumnFamilyDescriptor createDescriptor(RocksOptions options) {
-      return new ColumnFamilyDescriptor(
-          (PREFIX + groupId + ":" + generation).getBytes(US_ASCII), options.columnFamily);
-    }
-  }
-
   /** A staging store exists only together with a current one. */
   private final class GroupStores {
     private final int groupId;
@@ -206,14 +176,13 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
       this.groupId = groupId;
     }
 
-    BufferedStore recoverStore(long generation, BufferedStore store) {
+    void recoverStore(long generation, BufferedStore store) {
       lastGeneration = generation;
       if (current == null) {
         current = store;
       } else {
         scheduler.deleteStore(store);
       }
-      return current;
     }
 
     BufferedStore openCurrent() {
@@ -260,15 +229,9 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
 
     private BufferedStore createStore() {
       StoreName name = new StoreName(groupId, ++lastGeneration);
-      try {
-        // The Java binding adds each handle to a list that is not thread-safe.
-        synchronized (database.db()) {
-          return openColumnFamily(
-              database.db().createColumnFamily(name.createDescriptor(database.options())));
-        }
-      } catch (RocksDBException e) {
-        throw database.translateFailure(e);
-      }
+      return openColumnFamily(
+          name,
+          database.columnFamilies().createColumnFamily(name.createDescriptor(database.options())));
     }
   }
 }

@@ -1,17 +1,26 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.runtime.StoreDamage;
+import io.tierflow.storage.state.compaction.Compaction;
+import io.tierflow.storage.state.compaction.TableFile;
+import io.tierflow.storage.state.compaction.TableLayout;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /**
  * The table files of one column family. Every native call holds the read lock, so none can use a
@@ -30,14 +39,12 @@ final class RocksStore implements RocksReader {
     T call() throws RocksDBException;
   }
 
-  /**
-   * One read in this many adds its blocks to the cache. Hot blocks get in soon enough, and reads of
-   * random instances do not each cause an insertion and an eviction.
-   */
-  private static final int CACHE_ADMISSION_INTERVAL = 16;
-
   private final RocksDatabase database;
   private final ColumnFamilyHandle handle;
+  private final Object ingestionLock = new Object();
+  private final TableInspector inspector;
+  private final DamageMarker damage;
+  private final AtomicLong rangeDeletedBytes = new AtomicLong();
   private final ReadOptions cachingOptions = new ReadOptions();
   private final ReadOptions nonCachingOptions = new ReadOptions().setFillCache(false);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -46,43 +53,126 @@ final class RocksStore implements RocksReader {
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
   private volatile State state = State.OPEN;
+  private volatile TableLayout layout;
 
-  RocksStore(RocksDatabase database, ColumnFamilyHandle handle) {
+  RocksStore(RocksDatabase database, StoreName name, ColumnFamilyHandle handle) {
     this.database = database;
     this.handle = handle;
+    inspector = new TableInspector(database.db(), handle);
+    damage = new DamageMarker(database.directory(), name);
+    layout = inspector.readLayout();
   }
 
   /** Adds the contents of {@code buffer} atomically and durably. */
   void ingestBuffer(WriteBuffer buffer, TableWriter writer) {
-    callIfOpen(
+    long deletedBytes = estimateBytes(buffer.deletedRanges.sampleRanges());
+    synchronized (ingestionLock) {
+      callIfOpen(
+          () -> {
+            List<String> files = List.of(writer.writeFile(buffer).toString());
+            database.db().ingestExternalFile(handle, files, database.options().ingestion);
+            return true;
+          },
+          false);
+    }
+    rangeDeletedBytes.addAndGet(deletedBytes);
+    refreshLayout();
+  }
+
+  /** Returns false if the store was deleted or has turned out to be damaged. */
+  boolean compactFiles(Compaction compaction) {
+    return callIfIntact(
         () -> {
-          List<String> files = List.of(writer.writeFile(buffer).toString());
-          database.db().ingestExternalFile(handle, files, database.options().ingestion);
-          return true;
+          try (CompactionOptions options = new CompactionOptions()) {
+            options
+                .setCompression(database.options().columnFamily.compressionType())
+                .setOutputFileSizeLimit(compaction.maxFileBytes());
+            List<String> names = compaction.inputs().stream().map(TableFile::name).toList();
+            database.db().compactFiles(options, handle, names, compaction.outputLevel(), 0, null);
+            return true;
+          }
         },
+        false,
         false);
   }
 
-  long estimateSizeBytes() {
-    return callIfOpen(
-        () -> database.db().getLongProperty(handle, "rocksdb.live-sst-files-size"), 0L);
+  /** Reads all blocks of {@code file} past the block cache, and reports any damage. */
+  void verifyFile(TableFile file) {
+    Path path = database.directory().resolve(file.name());
+    try (SstFileReader reader = new SstFileReader(database.options().verification)) {
+      reader.open(path.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      String description = RocksFailures.findDamage(e, List.of(path));
+      // A compaction may have deleted the file meanwhile.
+      refreshLayout();
+      if (description != null && state == State.OPEN && layout.getFiles().contains(file)) {
+        damage.reportDamage(new StoreDamage(description, false), database.damageCount());
+      }
+    }
   }
 
-  /** Each file of level 0 is a sorted run, and so is each other level that has files. */
-  int countSortedRuns() {
-    int levelCount = database.options().columnFamily.numLevels();
+  @Nullable String getDamage() {
+    return damage.getDescription();
+  }
+
+  int getGroupId() {
+    return damage.getGroupId();
+  }
+
+  void setDamageListener(Consumer<StoreDamage> listener) {
+    damage.setListener(listener);
+  }
+
+  TableLayout getLayout() {
+    return layout;
+  }
+
+  synchronized void refreshLayout() {
+    layout = callIfOpen(inspector::readLayout, new TableLayout(List.of()));
+  }
+
+  /** Returns what range deletions have covered since the last full compaction of this process. */
+  long getRangeDeletedBytes() {
+    return rangeDeletedBytes.get();
+  }
+
+  void clearRangeDeletedBytes() {
+    rangeDeletedBytes.set(0);
+  }
+
+  long estimateBytes(List<DeletedRanges.Sample> ranges) {
     return callIfOpen(
-        () -> {
-          int runCount = 0;
-          for (int level = 0; level < levelCount; level++) {
-            int fileCount =
-                Integer.parseInt(
-                    database.db().getProperty(handle, "rocksdb.num-files-at-level" + level));
-            runCount += level == 0 ? fileCount : Math.min(fileCount, 1);
-          }
-          return runCount;
-        },
-        0);
+        () ->
+            ranges.stream()
+                .mapToLong(range ->
+                    range.weight()
+                        * inspector.estimateRangeBytes(
+                            range.start().toByteArray(), range.end().toByteArray()))
+                .sum(),
+        0L);
+  }
+
+  boolean hasLiveRecords(TableFile file) {
+    return callIfIntact(() -> inspector.hasLiveRecords(file), true, false);
+  }
+
+  long getMetadataBytes() {
+    return getDamage() != null ? 0 : callIfIntact(inspector::sumMetadataBytes, 0L, false);
+  }
+
+  void touchMetadata() {
+    for (TableFile file : layout.getFiles()) {
+      if (getDamage() == null) {
+        callIfIntact(
+            () -> {
+              inspector.touchMetadata(file);
+              return true;
+            },
+            false,
+            false);
+      }
+    }
   }
 
   RocksSnapshot createSnapshot() {
@@ -106,19 +196,26 @@ final class RocksStore implements RocksReader {
 
   @Override
   public <T> T runRead(Read<T> read, T emptyResult) {
-    boolean isAdmitted = ThreadLocalRandom.current().nextInt(CACHE_ADMISSION_INTERVAL) == 0;
-    ReadOptions options = isAdmitted ? cachingOptions : nonCachingOptions;
-    return callIfOpen(() -> read.apply(database.db(), handle, options), emptyResult);
+    boolean isAdmitted =
+        ThreadLocalRandom.current().nextInt(TableMetadataCache.ADMISSION_INTERVAL) == 0
+            && database.options().metadataCache.admitsReads();
+    return runRead(read, isAdmitted ? cachingOptions : nonCachingOptions, emptyResult);
   }
 
-  /** Waits for the calls in progress, and durably drops the column family. */
+  private <T> T runRead(Read<T> read, ReadOptions options, T emptyResult) {
+    return callIfIntact(() -> read.apply(database.db(), handle, options), emptyResult, true);
+  }
+
+  /** Durably drops the column family, which ends its compactions, and waits for other calls. */
   void dropColumnFamily() {
-    stopCalls(State.DELETED);
-    try (handle) {
-      database.db().dropColumnFamily(handle);
-    } catch (RocksDBException e) {
-      throw database.translateFailure(e);
+    synchronized (ingestionLock) {
+      state = State.DELETED;
     }
+    try (handle) {
+      database.columnFamilies().dropColumnFamily(handle);
+      stopCalls(State.DELETED);
+    }
+    damage.deleteFile();
   }
 
   /** Waits for the calls in progress, and keeps the data. */
@@ -139,6 +236,29 @@ final class RocksStore implements RocksReader {
     }
   }
 
+  /** Like {@link #callIfOpen}, but reports damage and then returns {@code emptyResult}. */
+  private <T> T callIfIntact(NativeCall<T> call, T emptyResult, boolean isResultUsed) {
+    return callIfOpen(
+        () -> {
+          try {
+            return call.call();
+          } catch (RocksDBException e) {
+            refreshLayout();
+            List<Path> files =
+                layout.getFiles().stream()
+                    .map(file -> database.directory().resolve(file.name()))
+                    .toList();
+            String description = RocksFailures.findDamage(e, files);
+            if (description == null || state != State.OPEN) {
+              throw e;
+            }
+            damage.reportDamage(new StoreDamage(description, isResultUsed), database.damageCount());
+            return emptyResult;
+          }
+        },
+        emptyResult);
+  }
+
   private <T> T callIfOpen(NativeCall<T> call, T resultIfDeleted) {
     if (lock.readLock().tryLock()) {
       try {
@@ -146,7 +266,15 @@ final class RocksStore implements RocksReader {
           return call.call();
         }
       } catch (RocksDBException e) {
-        throw database.translateFailure(e);
+        // A call fails if the column family is dropped while it runs.
+        if (state != State.DELETED) {
+          throw RocksFailures.createIoException(e);
+        }
+      } catch (IllegalArgumentException e) {
+        // The Java binding throws this for the status "column family dropped".
+        if (state != State.DELETED) {
+          throw e;
+        }
       } finally {
         lock.readLock().unlock();
       }
@@ -189,7 +317,7 @@ final class RocksStore implements RocksReader {
         return emptyResult;
       }
       try {
-        return callIfOpen(() -> read.apply(database.db(), handle, current.options()), emptyResult);
+        return RocksStore.this.runRead(read, current.options(), emptyResult);
       } finally {
         releaseReference();
       }

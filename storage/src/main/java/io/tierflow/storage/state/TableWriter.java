@@ -11,14 +11,12 @@ import org.rocksdb.RocksDBException;
 final class TableWriter implements AutoCloseable {
   private static final String FILE_NAME = "flush.tmp";
 
-  private final RocksDatabase database;
   private final Path file;
   private final NativeTableWriter writer;
   private ByteBuffer key = ByteBuffer.allocateDirect(1024);
   private ByteBuffer value = ByteBuffer.allocateDirect(1024);
 
   TableWriter(RocksDatabase database) {
-    this.database = database;
     file = database.directory().resolve(FILE_NAME);
     writer = new NativeTableWriter(database.options().tableFile, database.options().table);
   }
@@ -53,7 +51,7 @@ final class TableWriter implements AutoCloseable {
     try {
       writer.put(key, value);
     } catch (RocksDBException e) {
-      throw database.translateFailure(e);
+      throw RocksFailures.createIoException(e);
     }
   }
 
@@ -61,7 +59,7 @@ final class TableWriter implements AutoCloseable {
     try {
       writer.delete(deletedKey);
     } catch (RocksDBException e) {
-      throw database.translateFailure(e);
+      throw RocksFailures.createIoException(e);
     }
   }
 

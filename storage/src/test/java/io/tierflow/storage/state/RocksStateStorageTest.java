@@ -9,7 +9,6 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.KeyValueStore;
-import io.tierflow.storage.DamagedDiskException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -161,23 +161,26 @@ class RocksStateStorageTest {
   }
 
   @Test
-  void corruptBlockFailsReadsAndNextStart() throws IOException {
-    putKeys(storage.openStore(1), "a", "b");
-    storage.close();
-    try (Stream<Path> files = Files.list(directory)) {
-      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
-      byte[] bytes = Files.readAllBytes(table);
-      bytes[5] ^= 1;
-      Files.write(table, bytes);
+  void concurrentCreationsAndDeletionsShareTheirRewritesOfTheOptions() throws IOException {
+    try (ExecutorService pool = Executors.newFixedThreadPool(64)) {
+      IntStream.range(0, 256)
+          .forEach(
+              groupId -> pool.execute(() -> putKeys(storage.openStore(groupId), "k" + groupId)));
     }
-    storage = RocksStateStorage.open(directory, SETTINGS);
-    KeyValueStore store = storage.openStore(1);
-    assertThatThrownBy(() -> store.getAll(List.of(copyFromUtf8("a"), copyFromUtf8("b"))))
-        .isInstanceOf(DamagedDiskException.class);
-    assertThatThrownBy(() -> listKeys(store)).isInstanceOf(DamagedDiskException.class);
+    // Each rewrite takes two file numbers, and nothing else has taken any.
+    try (Stream<Path> files = Files.list(directory)) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .filteredOn(name -> name.startsWith("OPTIONS-"))
+          .isNotEmpty()
+          .allMatch(name -> Integer.parseInt(name.substring("OPTIONS-".length())) < 256);
+    }
+    try (ExecutorService pool = Executors.newFixedThreadPool(64)) {
+      IntStream.range(2, 256).forEach(groupId -> pool.execute(() -> storage.deleteStores(groupId)));
+    }
     storage.close();
-    assertThatThrownBy(() -> RocksStateStorage.open(directory, SETTINGS))
-        .isInstanceOf(DamagedDiskException.class);
+    storage = RocksStateStorage.open(directory, SETTINGS);
+    assertThat(listKeys(storage.openStore(1))).containsExactly("k1");
+    assertThat(listKeys(storage.openStore(2))).isEmpty();
   }
 
   /** Copies what a killed process would leave. RocksDB deletes obsolete files concurrently. */

@@ -10,8 +10,6 @@ import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
-import io.tierflow.storage.DamagedDiskException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,18 +49,17 @@ class UnknownInputTest {
 
   @Test
   void onlyAMissingDataFileIsDamage() {
-    assertThat(translateMissingFile("flush.tmp")).isInstanceOf(UncheckedIOException.class);
-    assertThat(directory).isEmptyDirectory();
-    assertThat(translateMissingFile("000012.sst")).isInstanceOf(DamagedDiskException.class);
+    assertThat(findDamageOfMissingFile("flush.tmp")).isNull();
+    assertThat(findDamageOfMissingFile("000012.sst")).contains("000012.sst is missing");
   }
 
-  private RuntimeException translateMissingFile(String name) {
+  private String findDamageOfMissingFile(String name) {
     String message =
         "While open a file: %s/%s: No such file or directory".formatted(directory, name);
-    return RocksDatabase.translateFailure(
-        directory,
+    return RocksFailures.findDamage(
         new RocksDBException(
-            message, new Status(Status.Code.IOError, Status.SubCode.None, message)));
+            message, new Status(Status.Code.IOError, Status.SubCode.None, message)),
+        List.of(directory.resolve("000012.sst")));
   }
 
   private static void writeMutations(KeyValueStore store, Mutation... mutations) {

@@ -1,4 +1,4 @@
-package io.tierflow.storage.state;
+package io.tierflow.storage.state.compaction;
 
 import java.util.IntSummaryStatistics;
 import java.util.stream.IntStream;
@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
  * runs continuously at the rate that the writes require, the groups' cycles are staggered, and a
  * group that has waited merges more sorted runs in one pass.
  */
-final class CompactionPacer {
+public final class CompactionPacer {
   /** Counts reads and writes. About a tenth of a core. */
-  static final long MIN_BYTES_PER_SECOND = 24 << 20;
+  public static final long MIN_BYTES_PER_SECOND = 24 << 20;
 
   /** The backlog up to which the minimum applies. */
   private static final int TOLERATED_RUN_COUNT = 24;
@@ -24,7 +24,7 @@ final class CompactionPacer {
    * The backlog is the sum of the highest of {@code sortedRunCounts}, which determines the slowest
    * reads and when flushes must wait, and their mean, which determines the disk space.
    */
-  static long computeBytesPerSecond(IntStream sortedRunCounts) {
+  public static long computeBytesPerSecond(IntStream sortedRunCounts) {
     IntSummaryStatistics counts = sortedRunCounts.summaryStatistics();
     double excessRunCount =
         Math.max(0, counts.getMax() + counts.getAverage() - TOLERATED_RUN_COUNT);

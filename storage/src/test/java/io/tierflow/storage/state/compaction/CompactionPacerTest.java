@@ -1,6 +1,6 @@
-package io.tierflow.storage.state;
+package io.tierflow.storage.state.compaction;
 
-import static io.tierflow.storage.state.CompactionPacer.MIN_BYTES_PER_SECOND;
+import static io.tierflow.storage.state.compaction.CompactionPacer.MIN_BYTES_PER_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;

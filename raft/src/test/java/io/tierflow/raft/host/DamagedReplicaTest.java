@@ -1,0 +1,116 @@
+package io.tierflow.raft.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 leads at the start of each test. */
+class DamagedReplicaTest {
+  @ParameterizedTest
+  @CsvSource({"0, false, true", "0, true, true", "1, false, true", "1, true, false"})
+  void snapshotReplacesTheStoreOfAReplicaThatStaysAdmitted(
+      int nodeId, boolean hasFailedRead, boolean isLoaded) {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.setLoadEnabled(isLoaded);
+    cluster.runForMillis(500);
+    TestNode node = cluster.getNode(nodeId);
+    SimulatedNetwork.Filter filter = cluster.dropMessages(RaftMessage::hasSnapshotChunk);
+    damageStore(node, hasFailedRead);
+    cluster.runForMillis(1_000);
+    assertThat(cluster.findLeader()).isNotNull().isNotSameAs(node);
+    assertThat(node.getStatus().admitted()).isTrue();
+    assertThat(isDamaged(node)).as("the store stays until its replacement is complete").isTrue();
+
+    cluster.network.removeFilter(filter);
+    cluster.waitUntil("the store is replaced", () -> !isDamaged(node));
+    cluster.setLoadEnabled(true);
+    cluster.verifyStores();
+  }
+
+  @Test
+  void failedReadEndsTheSessionBeforeItsContinuationRuns() {
+    TestCluster cluster = TestCluster.start(3);
+    TestNode leader = cluster.getNode(0);
+    boolean[] hadSession = {true};
+    damageStore(leader, true);
+    leader.executeTask(() -> hadSession[0] = leader.sessionsByGroupId.containsKey(0));
+    cluster.runForMillis(10);
+    assertThat(hadSession[0]).isFalse();
+  }
+
+  /** Only the damaged replica and a dead one hold the newest committed entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedReplicaPassesItsLogToTheOnlyIntactOne(boolean hasFailedRead) {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    SimulatedNetwork.Filter filter =
+        cluster.dropMessages(
+            message -> message.hasAppend() && message.getReceiver().getNodeId() == 2);
+    cluster.waitForWrites();
+    cluster.getNode(1).killProcess();
+    damageStore(cluster.getNode(0), hasFailedRead);
+    cluster.runForMillis(1);
+    cluster.network.removeFilter(filter);
+    cluster.waitUntil("node 2 leads", () -> cluster.findLeader() == cluster.getNode(2));
+    cluster.waitUntil("the store is replaced", () -> !isDamaged(cluster.getNode(0)));
+    cluster.waitForWrites();
+    cluster.getNode(1).start();
+    cluster.verifyStores();
+  }
+
+  @Test
+  void replicaThatLostItsStoreKeepsItsTermAndLog() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.runForMillis(3_000);
+    cluster.verifyStores();
+    TestNode node = cluster.getNode(1);
+    ReplicaStatus before = node.getStatus();
+    cluster.nodes.forEach(TestNode::killProcess);
+    node.stateStorage.wipeStores();
+    node.start();
+    cluster.runForMillis(100);
+    assertThat(node.getStatus().term()).isEqualTo(before.term());
+    assertThat(node.getStatus().lastIndex()).isEqualTo(before.lastIndex());
+  }
+
+  @Test
+  void peerGetsASnapshotInsteadOfAnEntryThatIsCorruptOnTheLeader() {
+    TestCluster cluster = TestCluster.start(3);
+    TestNode leader = cluster.getNode(0);
+    leader.logStorage.setRetainedEntryCount(100_000);
+    cluster.getNode(2).killProcess();
+    leader.logStorage.corruptEntry(leader.getStatus().lastIndex() + 5);
+    cluster.runForMillis(5_000);
+    long term = leader.getStatus().term();
+    cluster.getNode(2).start();
+    cluster.verifyStores();
+    assertThat(leader.getStatus().term()).isEqualTo(term);
+  }
+
+  @Test
+  void onlyReplicaServesUntilAReadFails() {
+    TestCluster cluster = new TestCluster(1, TestCluster.SETTINGS, 1, 1, 1);
+    cluster.waitForWrites();
+    damageStore(cluster.getNode(0), false);
+    cluster.waitForWrites();
+    damageStore(cluster.getNode(0), true);
+    assertThatThrownBy(() -> cluster.runForMillis(10))
+        .hasStackTraceContaining("is damaged and has no other replica");
+  }
+
+  private static void damageStore(TestNode node, boolean hasFailedRead) {
+    node.stateStorage.openStore(0).simulateDamage(hasFailedRead);
+  }
+
+  private static boolean isDamaged(TestNode node) {
+    return node.stateStorage.openStore(0).isDamaged();
+  }
+}

@@ -1,0 +1,177 @@
+package io.tierflow.storage.state;
+
+import io.tierflow.runtime.DiskSpace;
+import io.tierflow.runtime.DiskSpace.Purpose;
+import io.tierflow.runtime.DiskSpace.Reservation;
+import io.tierflow.storage.state.compaction.Compaction;
+import io.tierflow.storage.state.compaction.CompactionPacer;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the compactions of all stores, each within a reservation of disk space. RocksDB's own
+ * scheduler is off, because it copies a whole store whether or not that fits, and because only
+ * writes trigger it. See journal/disk-space.md. Confined to the maintenance thread.
+ */
+final class CompactionScheduler implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
+
+  private final RocksDatabase database;
+  private final DiskSpace diskSpace;
+  private final Volume volume;
+  private final Set<BufferedStore> stores;
+  private final Executor maintenanceThread;
+  private final ExecutorService workers;
+  private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
+  private int runningCount;
+  private long reservedBytes;
+  private boolean aborting;
+
+  /** Half of what the reservations of the running compactions leave free. */
+  private long abortBelowBytes;
+
+  private volatile boolean closing;
+
+  /** {@code stores} is a live view. */
+  CompactionScheduler(
+      RocksDatabase database,
+      DiskSpace diskSpace,
+      Volume volume,
+      Set<BufferedStore> stores,
+      Executor maintenanceThread) {
+    this.database = database;
+    this.diskSpace = diskSpace;
+    this.volume = volume;
+    this.stores = stores;
+    this.maintenanceThread = maintenanceThread;
+    workers =
+        Executors.newFixedThreadPool(
+            database.options().compactionThreadCount,
+            LowPriorityThreads.createFactory("state-compaction-"));
+  }
+
+  /** Call periodically. */
+  void scheduleCompactions() {
+    if (closing) {
+      return;
+    }
+    compactors.keySet().retainAll(stores);
+    stores.forEach(store ->
+        compactors.computeIfAbsent(
+            store, _ -> new StoreCompactor(store, volume.getMaxFileBytes())));
+    List<Candidate> candidates =
+        compactors.values().stream()
+            .map(compactor -> new Candidate(compactor, compactor.tables.getLayout().runs().size()))
+            .sorted(Comparator.comparingInt(Candidate::runCount).reversed())
+            .toList();
+    database
+        .options()
+        .compactionLimiter
+        .setBytesPerSecond(
+            CompactionPacer.computeBytesPerSecond(
+                candidates.stream().mapToInt(Candidate::runCount)));
+    double toleratedFraction = computeToleratedFraction();
+    candidates.forEach(candidate -> candidate.compactor.checkGarbage(toleratedFraction));
+    if (abortIfDiskIsFull()) {
+      return;
+    }
+    long availableBytes = diskSpace.getAvailableBytes(Purpose.COMPACTION);
+    for (Candidate candidate : candidates) {
+      if (runningCount < database.options().compactionThreadCount
+          && startCompaction(candidate.compactor, availableBytes)) {
+        availableBytes = diskSpace.getAvailableBytes(Purpose.COMPACTION);
+      }
+    }
+  }
+
+  /**
+   * A reservation does not bind other programs, and an open snapshot can keep records that it did
+   * not count. Returns whether aborted compactions are still running.
+   */
+  private boolean abortIfDiskIsFull() {
+    long usableBytes = volume.usableBytes().getAsLong();
+    if (runningCount == 0) {
+      abortBelowBytes = Math.min(database.options().minFreeDiskBytes / 8, usableBytes / 4);
+      if (aborting) {
+        aborting = false;
+        database.db().resumeAllCompactions();
+      }
+    } else if (!aborting && usableBytes < abortBelowBytes) {
+      aborting = true;
+      database.db().abortAllCompactions();
+    }
+    return aborting;
+  }
+
+  private record Candidate(StoreCompactor compactor, int runCount) {}
+
+  /**
+   * Garbage may take half as much space as is still free for new data. So none remains on a node
+   * that refuses work, which resumes at an eighth above the minimum of free space.
+   */
+  private double computeToleratedFraction() {
+    long spareBytes =
+        diskSpace.getAvailableBytes(Purpose.SLOT_MOVE)
+            + reservedBytes
+            - database.options().minFreeDiskBytes / 8;
+    long storedBytes =
+        compactors.values().stream()
+            .mapToLong(compactor -> compactor.tables.getLayout().getSizeBytes())
+            .sum();
+    return Math.max(0, spareBytes) / 2.0 / Math.max(1, storedBytes);
+  }
+
+  private boolean startCompaction(StoreCompactor compactor, long availableBytes) {
+    Compaction compaction = compactor.startCompaction(availableBytes);
+    if (compaction == null) {
+      return false;
+    }
+    Reservation reservation = diskSpace.tryReserve(Purpose.COMPACTION, compaction.requiredBytes());
+    if (reservation == null) {
+      compactor.finishCompaction(compaction, false);
+      return true;
+    }
+    runningCount++;
+    reservedBytes += compaction.requiredBytes();
+    workers.execute(() -> {
+      boolean succeeded = runCompaction(compactor.tables, compaction);
+      maintenanceThread.execute(() -> {
+        reservation.close();
+        runningCount--;
+        reservedBytes -= compaction.requiredBytes();
+        compactor.finishCompaction(compaction, succeeded);
+        scheduleCompactions();
+      });
+    });
+    return true;
+  }
+
+  /** A failure leaves the store as it was, so flushes still wait until a retry has succeeded. */
+  private boolean runCompaction(RocksStore tables, Compaction compaction) {
+    try {
+      return tables.compactFiles(compaction);
+    } catch (UncheckedIOException e) {
+      if (!closing) {
+        LOG.warn("A compaction has failed and will be retried: {}", e.getMessage());
+      }
+      return false;
+    }
+  }
+
+  /** Aborts the compactions in progress. Call after the maintenance thread has stopped. */
+  @Override
+  public void close() {
+    closing = true;
+    database.db().abortAllCompactions();
+    workers.close();
+  }
+}

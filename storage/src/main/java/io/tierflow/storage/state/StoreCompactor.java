@@ -1,0 +1,139 @@
+package io.tierflow.storage.state;
+
+import io.tierflow.storage.state.compaction.Compaction;
+import io.tierflow.storage.state.compaction.FullCompaction;
+import io.tierflow.storage.state.compaction.MergePolicy;
+import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.compaction.TableFile;
+import io.tierflow.storage.state.compaction.TableLayout;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the next compaction of one store. Confined to the maintenance thread. */
+final class StoreCompactor {
+  private static final long GARBAGE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** With ample space, deleted records are dropped once they make up this part of a store. */
+  private static final int DELETED_SIZE_DIVISOR = 3;
+
+  /** A flush and a compaction cost more than they gain for fewer deleted bytes. */
+  private static final long MIN_DELETED_BYTES = 1 << 20;
+
+  final RocksStore tables;
+  private final BufferedStore store;
+  private final long maxFileBytes;
+  private final Set<TableFile> busyFiles = new HashSet<>();
+  private @Nullable FullCompaction fullCompaction;
+  private @Nullable Compaction runningStep;
+  private long nextGarbageCheckNanos = System.nanoTime();
+  private long retryNanos = System.nanoTime();
+  private long nextFullCompactionNanos = System.nanoTime();
+  private boolean reclaimDue;
+  private boolean damageSeen;
+
+  StoreCompactor(BufferedStore store, long maxFileBytes) {
+    this.store = store;
+    this.maxFileBytes = maxFileBytes;
+    tables = store.getTables();
+  }
+
+  /**
+   * Plans a full compaction if much of the store is deleted, or if its overwritten and deleted
+   * records may exceed {@code toleratedFraction} of it. Neither needs further writes.
+   */
+  void checkGarbage(double toleratedFraction) {
+    long nowNanos = System.nanoTime();
+    if (fullCompaction != null || nowNanos - nextGarbageCheckNanos < 0) {
+      return;
+    }
+    nextGarbageCheckNanos = nowNanos + GARBAGE_CHECK_INTERVAL_NANOS;
+    TableLayout layout = tables.getLayout();
+    BufferedStore.Deletions buffered = store.estimateBufferedDeletions();
+    long deletedBytes =
+        layout.estimateDeletedBytes(buffered.count())
+            + buffered.rangeBytes()
+            + tables.getRangeDeletedBytes();
+    reclaimDue =
+        deletedBytes >= Math.max(MIN_DELETED_BYTES, layout.getSizeBytes() / DELETED_SIZE_DIVISOR)
+            || deletedBytes + layout.getUpperBytes() > layout.getSizeBytes() * toleratedFraction;
+    if (reclaimDue && buffered.count() > 0) {
+      store.startFlush();
+    }
+  }
+
+  /** Returns a compaction that needs at most {@code availableBytes}, and marks its files busy. */
+  @Nullable Compaction startCompaction(long availableBytes) {
+    if (System.nanoTime() - retryNanos < 0) {
+      return null;
+    }
+    TableLayout layout = tables.getLayout();
+    if (tables.getDamage() != null && !damageSeen && busyFiles.isEmpty()) {
+      // Only the files that are written from now on are known to be readable.
+      damageSeen = true;
+      fullCompaction = null;
+      busyFiles.addAll(layout.getFiles());
+    }
+    if (fullCompaction == null
+        && busyFiles.isEmpty()
+        && System.nanoTime() - nextFullCompactionNanos >= 0
+        && ((reclaimDue && !store.isFlushing()) || MergePolicy.isFullCompactionDue(layout))) {
+      reclaimDue = false;
+      fullCompaction = new FullCompaction(maxFileBytes, tables::hasLiveRecords);
+    }
+    Compaction compaction = selectStep(layout, availableBytes);
+    if (compaction == null) {
+      compaction =
+          MergePolicy.selectMerge(layout, countIdleRuns(layout), availableBytes / 2, maxFileBytes);
+    }
+    if (compaction != null) {
+      busyFiles.addAll(compaction.inputs());
+    }
+    return compaction;
+  }
+
+  void finishCompaction(Compaction compaction, boolean succeeded) {
+    tables.refreshLayout();
+    compaction.inputs().forEach(busyFiles::remove);
+    if (compaction.equals(runningStep)) {
+      runningStep = null;
+      if (succeeded && compaction.outputLevel() == SortedRun.LAST_LEVEL) {
+        tables.clearRangeDeletedBytes();
+      }
+      if (!succeeded) {
+        fullCompaction = null;
+      }
+    }
+    if (!succeeded) {
+      retryNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    }
+  }
+
+  private @Nullable Compaction selectStep(TableLayout layout, long availableBytes) {
+    if (fullCompaction == null || runningStep != null) {
+      return null;
+    }
+    runningStep = fullCompaction.selectStep(layout, availableBytes);
+    if (runningStep == null) {
+      fullCompaction = null;
+      // It is due again at once if it has skipped what did not fit.
+      nextFullCompactionNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    }
+    return runningStep;
+  }
+
+  private int countIdleRuns(TableLayout layout) {
+    int busyLevel = fullCompaction == null ? Integer.MAX_VALUE : fullCompaction.getSourceLevel();
+    List<SortedRun> runs = layout.runs();
+    int idleCount = 0;
+    while (idleCount < runs.size()
+        && runs.get(idleCount).level() < busyLevel
+        && runs.get(idleCount).files().stream().noneMatch(busyFiles::contains)) {
+      idleCount++;
+    }
+    return idleCount;
+  }
+}

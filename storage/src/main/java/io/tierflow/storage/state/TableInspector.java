@@ -1,0 +1,89 @@
+package io.tierflow.storage.state;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.compaction.TableFile;
+import io.tierflow.storage.state.compaction.TableLayout;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
+
+/** Queries about the table files of a column family, whose handle the caller keeps open. */
+record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
+  TableLayout readLayout() {
+    List<SortedRun> runs = new ArrayList<>();
+    for (LevelMetaData level : db.getColumnFamilyMetaData(handle).levels()) {
+      List<TableFile> files = level.files().stream().map(TableInspector::describeFile).toList();
+      if (level.level() == 0) {
+        files.forEach(file -> runs.add(new SortedRun(0, List.of(file))));
+      } else if (!files.isEmpty()) {
+        runs.add(new SortedRun(level.level(), files));
+      }
+    }
+    return new TableLayout(List.copyOf(runs));
+  }
+
+  private static TableFile describeFile(SstFileMetaData file) {
+    return new TableFile(
+        String.valueOf(Path.of(file.fileName()).getFileName()),
+        file.size(),
+        ByteString.copyFrom(file.smallestKey()),
+        ByteString.copyFrom(file.largestKey()),
+        file.numEntries(),
+        file.numDeletions());
+  }
+
+  /** Returns the size of all filters and indexes. */
+  long sumMetadataBytes() throws RocksDBException {
+    return db.getPropertiesOfAllTables(handle).values().stream()
+        .mapToLong(table -> table.getFilterSize() + table.getIndexSize())
+        .sum();
+  }
+
+  /**
+   * Reads the filter and the index of {@code file} through the cache. The lookup of an absent key
+   * needs the filter, and a size estimate needs the index. Neither needs a data block.
+   */
+  void touchMetadata(TableFile file) throws RocksDBException {
+    byte[] absentKey = getSuccessor(file.smallestKey().toByteArray());
+    var _ = db.get(handle, absentKey);
+    var _ = estimateRangeBytes(absentKey, getSuccessor(absentKey));
+  }
+
+  long estimateRangeBytes(byte[] start, byte[] end) {
+    try (Slice startSlice = new Slice(start);
+        Slice endSlice = new Slice(end)) {
+      return db.getApproximateSizes(
+              handle,
+              List.of(new Range(startSlice, endSlice)),
+              SizeApproximationFlag.INCLUDE_FILES)[0];
+    }
+  }
+
+  /** Returns whether any run has a record that is not deleted in the key range of {@code file}. */
+  boolean hasLiveRecords(TableFile file) throws RocksDBException {
+    try (Slice bound = new Slice(getSuccessor(file.largestKey().toByteArray()));
+        ReadOptions options = new ReadOptions();
+        RocksIterator iterator =
+            db.newIterator(handle, options.setFillCache(false).setIterateUpperBound(bound))) {
+      iterator.seek(file.smallestKey().toByteArray());
+      iterator.status();
+      return iterator.isValid();
+    }
+  }
+
+  private static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+}

@@ -1,0 +1,157 @@
+package io.tierflow.storage.state.compaction;
+
+import static io.tierflow.storage.state.compaction.SortedRun.LAST_LEVEL;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass that drops the overwritten and deleted records of a store, in steps that fit the free
+ * space. With enough space it is one step. Otherwise it merges the oldest upper runs into the
+ * source level, and then merges that level into the last one, one key range at a time.
+ *
+ * <p>Between its steps, no other compaction may change the levels from {@link #getSourceLevel} on.
+ */
+public final class FullCompaction {
+  private final long maxFileBytes;
+  private final Predicate<TableFile> hasLiveRecords;
+  private boolean started;
+  private int sourceLevel = LAST_LEVEL;
+
+  /** The source files up to this key are done. */
+  private @Nullable ByteString cursor;
+
+  private @Nullable TableFile lastSplitFile;
+  private boolean finished;
+
+  /** {@code hasLiveRecords} tells whether a file's key range has a record that is not deleted. */
+  public FullCompaction(long maxFileBytes, Predicate<TableFile> hasLiveRecords) {
+    this.maxFileBytes = maxFileBytes;
+    this.hasLiveRecords = hasLiveRecords;
+  }
+
+  public int getSourceLevel() {
+    return sourceLevel;
+  }
+
+  /**
+   * Returns the next step, or null at the end. A step takes half of {@code availableBytes} at most,
+   * unless it cannot be smaller. A key range that needs more than all of them is skipped.
+   */
+  public @Nullable Compaction selectStep(TableLayout layout, long availableBytes) {
+    if (finished || layout.runs().isEmpty()) {
+      return null;
+    }
+    if (!started) {
+      started = true;
+      Compaction merge = selectFirstMerge(layout, availableBytes);
+      if (merge != null || finished) {
+        return merge;
+      }
+    }
+    SortedRun source = layout.getLevel(sourceLevel);
+    for (TableFile file : source.files()) {
+      if (isPending(file)) {
+        Compaction step = selectRange(layout, file, availableBytes);
+        if (step != null) {
+          return step;
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Compaction selectFirstMerge(TableLayout layout, long availableBytes) {
+    long maxBytes = availableBytes / 2;
+    List<SortedRun> runs = layout.runs();
+    if (layout.getSizeBytes() <= maxBytes) {
+      finished = true;
+      return layout.createMerge(0, runs.size(), maxFileBytes);
+    }
+    int end = runs.size() - (runs.getLast().level() == LAST_LEVEL ? 1 : 0);
+    if (end == 0) {
+      return null;
+    }
+    int start = end;
+    while (start > 0
+        && layout.createMerge(start - 1, end, maxFileBytes).requiredBytes() <= maxBytes) {
+      start--;
+    }
+    sourceLevel = runs.get(end - 1).level();
+    if (start >= end - 1 && sourceLevel > 0) {
+      return null;
+    }
+    // A file of level 0 cannot be compacted in parts.
+    Compaction merge = layout.createMerge(Math.min(start, end - 1), end, maxFileBytes);
+    if (merge.requiredBytes() > availableBytes) {
+      finished = true;
+      return null;
+    }
+    sourceLevel = merge.outputLevel();
+    return merge;
+  }
+
+  /** A file of the last level has deletions if it was written while a snapshot was open. */
+  private boolean isPending(TableFile file) {
+    return (cursor == null || TableFile.KEY_ORDER.compare(file.largestKey(), cursor) > 0)
+        && (sourceLevel < LAST_LEVEL || file.deletionCount() > 0);
+  }
+
+  private @Nullable Compaction selectRange(
+      TableLayout layout, TableFile firstFile, long availableBytes) {
+    SortedRun source = layout.getLevel(sourceLevel);
+    List<TableFile> sources = source.findFiles(firstFile.smallestKey(), firstFile.largestKey());
+    long maxBytes = availableBytes / 2;
+    List<TableFile> inputs = addOverlappingFiles(layout, sources);
+    long requiredBytes = TableFile.sumSizes(inputs);
+    if (requiredBytes > maxBytes) {
+      if (canSplit(sources, inputs, availableBytes)) {
+        lastSplitFile = firstFile;
+        long sourceBytes = TableFile.sumSizes(sources);
+        long partBytes = (long) ((double) sourceBytes * maxBytes / requiredBytes / 2);
+        return new Compaction(sources, sourceLevel, Math.max(1, partBytes), sourceBytes);
+      }
+      // The deletion of a slot range cannot be split, but what it covers is not written again.
+      requiredBytes = TableFile.sumSizes(inputs.stream().filter(hasLiveRecords).toList());
+    } else {
+      // Longer ranges rewrite fewer boundary files twice.
+      for (TableFile next :
+          source.files().subList(source.files().indexOf(firstFile) + 1, source.files().size())) {
+        List<TableFile> extended = source.findFiles(firstFile.smallestKey(), next.largestKey());
+        List<TableFile> extendedInputs = addOverlappingFiles(layout, extended);
+        if (!isPending(next) || TableFile.sumSizes(extendedInputs) > maxBytes) {
+          break;
+        }
+        sources = extended;
+        inputs = extendedInputs;
+        requiredBytes = TableFile.sumSizes(inputs);
+      }
+    }
+    cursor = sources.getLast().largestKey();
+    return requiredBytes > availableBytes
+        ? null
+        : new Compaction(inputs, LAST_LEVEL, maxFileBytes, requiredBytes);
+  }
+
+  /** A split helps if it leaves fewer overlapping files, and if the previous one had an effect. */
+  private boolean canSplit(List<TableFile> sources, List<TableFile> inputs, long maxBytes) {
+    return inputs.size() > sources.size() + 2
+        && TableFile.sumSizes(sources) <= maxBytes
+        && (lastSplitFile == null
+            || !lastSplitFile.smallestKey().equals(sources.getFirst().smallestKey())
+            || TableFile.KEY_ORDER.compare(
+                    sources.getLast().largestKey(), lastSplitFile.largestKey())
+                < 0);
+  }
+
+  private List<TableFile> addOverlappingFiles(TableLayout layout, List<TableFile> sources) {
+    List<TableFile> overlapping =
+        layout
+            .getLevel(LAST_LEVEL)
+            .findFiles(sources.getFirst().smallestKey(), sources.getLast().largestKey());
+    return Stream.concat(sources.stream(), overlapping.stream()).distinct().toList();
+  }
+}

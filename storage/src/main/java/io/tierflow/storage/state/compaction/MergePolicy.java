@@ -1,0 +1,59 @@
+package io.tierflow.storage.state.compaction;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Size-tiered compaction, with the rules of RocksDB's universal style. It costs less CPU than
+ * leveled compaction for random overwrites, and more disk space.
+ */
+public final class MergePolicy {
+  private static final int TRIGGER_RUN_COUNT = 8;
+  private static final int MIN_MERGE_WIDTH = 4;
+  private static final int SIZE_RATIO_PERCENT = 20;
+  private static final int MAX_SIZE_AMPLIFICATION_PERCENT = 40;
+
+  private MergePolicy() {}
+
+  public static boolean isFullCompactionDue(TableLayout layout) {
+    List<SortedRun> runs = layout.runs();
+    return runs.size() >= TRIGGER_RUN_COUNT
+        && layout.getUpperBytes() * 100
+            >= runs.getLast().getSizeBytes() * MAX_SIZE_AMPLIFICATION_PERCENT;
+  }
+
+  /**
+   * Returns a merge of at most {@code maxBytes} among the {@code idleRunCount} newest runs, or null
+   * if none is due.
+   */
+  public static @Nullable Compaction selectMerge(
+      TableLayout layout, int idleRunCount, long maxBytes, long maxFileBytes) {
+    List<SortedRun> runs = layout.runs();
+    if (runs.size() < TRIGGER_RUN_COUNT) {
+      return null;
+    }
+    for (int start = 0; start < idleRunCount; start++) {
+      int end = start + 1;
+      long mergedBytes = runs.get(start).getSizeBytes();
+      while (end < idleRunCount
+          && runs.get(end).getSizeBytes() * 100 <= mergedBytes * (100 + SIZE_RATIO_PERCENT)
+          && mergedBytes + runs.get(end).getSizeBytes() <= maxBytes) {
+        mergedBytes += runs.get(end++).getSizeBytes();
+      }
+      if (end - start >= MIN_MERGE_WIDTH) {
+        return layout.createMerge(start, end, maxFileBytes);
+      }
+    }
+    // No runs have similar sizes, so the newest are merged to return to the trigger.
+    if (idleRunCount > TRIGGER_RUN_COUNT) {
+      int width = Math.max(MIN_MERGE_WIDTH, idleRunCount - TRIGGER_RUN_COUNT + 1);
+      for (; width > 1; width--) {
+        Compaction merge = layout.createMerge(0, width, maxFileBytes);
+        if (merge.requiredBytes() <= maxBytes) {
+          return merge;
+        }
+      }
+    }
+    return null;
+  }
+}

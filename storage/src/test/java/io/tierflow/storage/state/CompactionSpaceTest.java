@@ -1,0 +1,191 @@
+package io.tierflow.storage.state;
+
+import static io.tierflow.storage.state.StoreFixture.createKey;
+import static io.tierflow.storage.state.StoreFixture.createValue;
+import static io.tierflow.storage.state.StoreFixture.deleteRecords;
+import static io.tierflow.storage.state.StoreFixture.deleteSlots;
+import static io.tierflow.storage.state.StoreFixture.getTables;
+import static io.tierflow.storage.state.StoreFixture.measureTableBytes;
+import static io.tierflow.storage.state.StoreFixture.putRecords;
+import static io.tierflow.storage.state.StoreFixture.waitUntil;
+import static java.util.stream.IntStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.runtime.KeyValueStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compactions on a volume whose free space is a capacity less the size of the tables. */
+class CompactionSpaceTest {
+  private static final long MIB = 1 << 20;
+  private static final StateSettings SETTINGS = new StateSettings(16 * MIB, 2, 8 * MIB);
+  private static final int RECORD_COUNT = 20_000;
+  private static final int VALUE_BYTES = 1000;
+
+  @TempDir Path directory;
+  private final AtomicLong capacityBytes = new AtomicLong(1024 * MIB);
+  private RocksStateStorage storage;
+  private KeyValueStore store;
+
+  @BeforeEach
+  void createStorage() {
+    RocksStateStorage.create(directory, SETTINGS).close();
+    openStorage();
+  }
+
+  @AfterEach
+  void closeStorage() {
+    storage.close();
+  }
+
+  @Test
+  void deletionsFreeSpaceWithoutAFlushOrFurtherWrites() {
+    fillStore();
+    deleteRecords(store, range(10, RECORD_COUNT));
+    waitUntil("the space is free", () -> measureTableBytes(directory) < MIB);
+    assertThat(store.get(createKey(9))).isEqualTo(createValue(9, 0, VALUE_BYTES));
+    assertThat(store.get(createKey(10))).isNull();
+  }
+
+  @Test
+  void nearlyFullDiskReclaimsSparseDeletionsWithoutASecondCopy() {
+    fillStore();
+    putRecords(store, range(-4, 0), 0, 1 << 20);
+    store.flush();
+    deleteRecords(store, range(-4, 0));
+    assertReclaimsWithin(4 * MIB, 20 * MIB);
+    for (int id = -4; id < RECORD_COUNT; id++) {
+      assertThat(store.get(createKey(id)))
+          .isEqualTo(id < 0 ? null : createValue(id, 0, VALUE_BYTES));
+    }
+  }
+
+  @Test
+  void nearlyFullDiskReclaimsOverwrittenRecordsAndDeletedSlotsAfterARestart() {
+    fillStore();
+    putRecords(store, range(0, RECORD_COUNT / 4), 1, VALUE_BYTES);
+    deleteSlots(store, 4096, 12_288);
+    storage.close();
+    openStorage();
+    assertReclaimsWithin(5 * MIB, 11 * MIB);
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      int slot = StorageKeys.getSlotOrNamespace(createKey(id));
+      assertThat(store.get(createKey(id)))
+          .isEqualTo(
+              slot >= 4096 && slot < 12_288
+                  ? null
+                  : createValue(id, id < RECORD_COUNT / 4 ? 1 : 0, VALUE_BYTES));
+    }
+  }
+
+  @Test
+  void flushesStillWaitForCompactionAfterOneHasFailed() throws IOException {
+    capacityBytes.set(0);
+    flushRecords(12);
+    // A directory with the name of an output file makes its creation fail.
+    List<Path> obstacles = new ArrayList<>();
+    for (int number = 1; number < 300; number++) {
+      Path path = directory.resolve("%06d.sst".formatted(number));
+      if (!Files.exists(path)) {
+        obstacles.add(Files.createDirectory(path));
+      }
+    }
+    capacityBytes.set(1024 * MIB);
+    waitUntil("a compaction fails", () -> readInfoLog().contains("Compaction error"));
+    for (Path obstacle : obstacles) {
+      Files.deleteIfExists(obstacle);
+    }
+    waitUntil("the retry succeeds", () -> countRuns() < 8);
+
+    capacityBytes.set(0);
+    CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> flushRecords(60));
+    waitUntil("48 runs exist", () -> countRuns() >= 48);
+    assertThat(writer.copy()).failsWithin(Duration.ofMillis(500));
+    assertThat(countRuns()).isEqualTo(48);
+    capacityBytes.set(1024 * MIB);
+    writer.join();
+    assertThat(store.get(createKey(0))).isEqualTo(createValue(0, 59, VALUE_BYTES));
+  }
+
+  @Test
+  void compactionIsAbortedWhenAnotherProgramFillsTheDisk() {
+    fillStore();
+    long initialBytes = measureTableBytes(directory);
+    deleteRecords(store, range(0, RECORD_COUNT / 2));
+    waitUntil("a compaction writes", () -> measureTableBytes(directory) > initialBytes + MIB);
+    capacityBytes.set(0);
+    waitUntil("its output is deleted", () -> measureTableBytes(directory) < initialBytes + MIB);
+    assertThat(measureTableBytes(directory)).isGreaterThan(initialBytes);
+    capacityBytes.set(1024 * MIB);
+    waitUntil("the space is free", () -> measureTableBytes(directory) < initialBytes * 2 / 3);
+  }
+
+  private void flushRecords(int count) {
+    for (int version = 0; version < count; version++) {
+      putRecords(store, range(0, 1), version, VALUE_BYTES);
+      store.flush();
+    }
+  }
+
+  private int countRuns() {
+    return getTables(store).getLayout().runs().size();
+  }
+
+  private String readInfoLog() {
+    try {
+      return Files.readString(directory.resolve("LOG"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Leaves one large run, which a compaction cannot copy within a few MiB. */
+  private void fillStore() {
+    putRecords(store, range(0, RECORD_COUNT), 0, VALUE_BYTES);
+    store.flush();
+    waitUntil(
+        "the oldest run is large",
+        () -> {
+          putRecords(store, range(0, 1), 0, VALUE_BYTES);
+          if (countRuns() < 8 && getTables(store).getLayout().getUpperBytes() > MIB) {
+            store.flush();
+          }
+          return getTables(store).getLayout().getUpperBytes() <= MIB
+              && measureTableBytes(directory) == getTables(store).getLayout().getSizeBytes();
+        });
+  }
+
+  /** {@code temporaryBytes} is what compactions may use beside the minimum of free space. */
+  private void assertReclaimsWithin(long temporaryBytes, long expectedMaxBytes) {
+    long initialBytes = measureTableBytes(directory);
+    assertThat(initialBytes).isGreaterThan(expectedMaxBytes + 2 * MIB);
+    capacityBytes.set(initialBytes + temporaryBytes + SETTINGS.minFreeDiskBytes() / 4);
+    waitUntil(
+        "the space is free",
+        () -> {
+          long sizeBytes = measureTableBytes(directory);
+          assertThat(sizeBytes).isLessThanOrEqualTo(initialBytes + temporaryBytes);
+          return sizeBytes <= expectedMaxBytes;
+        });
+  }
+
+  private void openStorage() {
+    storage =
+        new RocksStateStorage(
+            DatabaseOpener.openDatabase(directory, new RocksOptions(SETTINGS)),
+            new Volume(() -> capacityBytes.get() - measureTableBytes(directory), 0));
+    store = storage.openStore(1);
+  }
+}

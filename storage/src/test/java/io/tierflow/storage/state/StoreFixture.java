@@ -1,0 +1,111 @@
+package io.tierflow.storage.state;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.storage.state.compaction.TableFile;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Records with incompressible values, spread over the slots like those of the engine. */
+final class StoreFixture {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private StoreFixture() {}
+
+  static ByteString createKey(int id) {
+    int slot = id * 7919 & 0x3FFF;
+    return ByteString.copyFrom(ByteBuffer.allocate(6).putShort((short) slot).putInt(id).array());
+  }
+
+  static ByteString createValue(int id, int version, int sizeBytes) {
+    byte[] value = new byte[sizeBytes];
+    new Random(id * 1000L + version).nextBytes(value);
+    return ByteString.copyFrom(value);
+  }
+
+  static void putRecords(KeyValueStore store, IntStream ids, int version, int valueBytes) {
+    writeMutations(
+        store,
+        ids,
+        id ->
+            Mutation.newBuilder()
+                .setKey(createKey(id))
+                .setValue(createValue(id, version, valueBytes)));
+  }
+
+  static void deleteRecords(KeyValueStore store, IntStream ids) {
+    writeMutations(store, ids, id -> Mutation.newBuilder().setKey(createKey(id)));
+  }
+
+  static void deleteSlots(KeyValueStore store, int startSlot, int endSlot) {
+    writeMutations(
+        store,
+        IntStream.of(0),
+        _ ->
+            Mutation.newBuilder()
+                .setKey(StorageKeys.getPrefix(startSlot))
+                .setRangeEnd(StorageKeys.getPrefix(endSlot)));
+  }
+
+  /** Like a replica, this writes the applied position with each batch. */
+  private static void writeMutations(
+      KeyValueStore store, IntStream ids, IntFunction<Mutation.Builder> createMutation) {
+    Mutation.Builder position =
+        Mutation.newBuilder()
+            .setKey(StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE))
+            .setValue(ByteString.EMPTY);
+    ids.forEach(id ->
+        store.write(
+            List.of(
+                MutationBatch.newBuilder()
+                    .addMutations(createMutation.apply(id))
+                    .addMutations(position)
+                    .build())));
+  }
+
+  static RocksStore getTables(KeyValueStore store) {
+    return ((BufferedStore) store).getTables();
+  }
+
+  static List<TableFile> getFiles(KeyValueStore store) {
+    return getTables(store).getLayout().getFiles();
+  }
+
+  static long measureTableBytes(Path directory) {
+    return Arrays.stream(Objects.requireNonNull(directory.toFile().listFiles()))
+        .filter(file -> file.getName().endsWith(".sst"))
+        .mapToLong(File::length)
+        .sum();
+  }
+
+  static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Math.floorMod(offset, bytes.length)] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new AssertionError("Timeout while waiting until " + description);
+      }
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+}
