@@ -52,7 +52,20 @@ public interface EngineHost {
    * may not be visible. The result is a list of hints, one list per range, that a transaction must
    * check. At most {@code maxCount} records are returned per range.
    */
-  void scanRanges(List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback);
+  default void scanRanges(
+      List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+    scanRanges(ranges, maxCount, Integer.MAX_VALUE, callback);
+  }
+
+  /**
+   * Scans an index whose records can be large. It stops once the records of all ranges total {@code
+   * maxTotalBytes}, and returns no list for the ranges that it has not reached.
+   */
+  void scanRanges(
+      List<KeyRange> ranges,
+      int maxCount,
+      int maxTotalBytes,
+      Consumer<List<List<KeyValue>>> callback);
 
   /**
    * Scans for the search {@code callId}, like {@link #scanRanges} but without delaying those scans.

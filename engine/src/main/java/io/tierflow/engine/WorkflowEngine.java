@@ -14,6 +14,8 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.StartTimers;
+import io.tierflow.engine.hold.GatewayCall;
+import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.SlotCommand;
@@ -76,6 +78,7 @@ public final class WorkflowEngine implements Engine {
             new SignalBarrier(host, outbox),
             jobDispatcher,
             new ResultWaiters(host),
+            new Holds(host),
             new RequestRecords(host));
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
@@ -92,6 +95,11 @@ public final class WorkflowEngine implements Engine {
         || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
       new RequestExecutor(new Execution(services, transaction), gateway, request).executeRequest();
     }
+  }
+
+  @Override
+  public boolean isHoldingCall(GatewayId gateway, long callId) {
+    return services.holds().isHoldingCall(new GatewayCall(gateway, callId));
   }
 
   @Override
@@ -140,6 +148,7 @@ public final class WorkflowEngine implements Engine {
     services.signalBarrier().releaseSlots(slots);
     services.jobDispatcher().releaseSlots(slots);
     services.resultWaiters().releaseSlots(slots);
+    services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
   }
 
@@ -155,6 +164,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().onTick();
     dueIndexes.forEach(DueIndex::onTick);
     services.resultWaiters().onTick();
+    services.holds().onTick();
   }
 
   @Override
@@ -189,9 +199,7 @@ public final class WorkflowEngine implements Engine {
   }
 
   private void executeAction(Transaction transaction, Consumer<Execution> action) {
-    Execution execution = new Execution(services, transaction);
-    action.accept(execution);
-    execution.finishExecution();
+    Execution.executeAction(services, transaction, action);
   }
 
   /** A deployment may have been installed while neither owner of a moving slot served it. */

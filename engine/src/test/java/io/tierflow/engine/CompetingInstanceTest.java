@@ -106,7 +106,9 @@ class CompetingInstanceTest extends EngineFixture {
     long callId = client.submitRequest(request, 0);
     cluster.runPending();
     // The large message seals the page that holds the correlated one.
-    client.publishMessage("scan", "k", 0, "{'value':-1,'padding':'" + "x".repeat(1_000) + "'}");
+    client.submitHeldRequest(
+        client.createPublishRequest(
+            "scan", "k", 0, "{'value':-1,'padding':'" + "x".repeat(1_000) + "'}"));
     cluster.lossProbability = 0;
     cluster.waitUntil(() -> cluster.responses.containsKey(callId));
     Response response = cluster.responses.get(callId);
@@ -134,7 +136,10 @@ class CompetingInstanceTest extends EngineFixture {
     cluster.runPending();
     cluster.moveSlots(0);
     cluster.moveSlots(1);
-    assertThat(cluster.responses).as("refusals of executed requests").isEmpty();
+    assertThat(cluster.responses.values())
+        .as("answers to executed requests, which must not be refusals")
+        .extracting(Response::getStatus)
+        .containsOnly(Response.Status.INTERRUPTED);
     cluster.restartPartition(1);
     List<Long> callIds =
         requests.stream()
@@ -174,7 +179,7 @@ class CompetingInstanceTest extends EngineFixture {
 
   private long startWithDelayedOpen() {
     cluster.lossProbability = 1;
-    long key = startCollector("elsewhere");
+    long key = client.createHeldInstance(PROCESS, "elsewhere", "{'key':'k','seen':[]}");
     cluster.advanceTime(10);
     return key;
   }

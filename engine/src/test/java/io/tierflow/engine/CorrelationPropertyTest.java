@@ -131,7 +131,9 @@ class CorrelationPropertyTest {
         Request.Builder request =
             client.createPublishRequest(
                 "scan", "k", 3_600_000, "{'value':" + publishedCount++ + "}");
-        client.sendAndExpectOk(request);
+        // The answer waits for the racing model, whose waits can be shorter than a round trip.
+        client.submitRequest(request, 0);
+        cluster.runPending();
         client.submitRequest(request.setIsRetry(true), random.nextInt(5_000));
       } else if (choice < 50 && remainingQuota.containsKey(processId)) {
         int quota = 1 + random.nextInt(Math.min(30, remainingQuota.get(processId)));

@@ -53,6 +53,7 @@ final class MemoryCluster {
 
   final Map<ByteString, Object> decoded = new HashMap<>();
   final Map<Long, Response> responses = new HashMap<>();
+  final Set<Long> heldCallIds = new HashSet<>();
   final List<Partition> partitions = new ArrayList<>();
   final Statistics statistics = new Statistics();
   long nowMillis = 1_800_000_000_000L;
@@ -62,6 +63,7 @@ final class MemoryCluster {
   double lossProbability;
   double duplicationProbability;
   int maxDelayMillis;
+  long maxScanBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
 
   /** The index of the partition that owns the lower and the upper half of the slots. */
@@ -294,19 +296,28 @@ final class MemoryCluster {
 
     @Override
     public void scanRanges(
-        List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+        List<KeyRange> ranges,
+        int maxCount,
+        int maxTotalBytes,
+        Consumer<List<List<KeyValue>>> callback) {
       statistics.scannedRangeCount += ranges.size();
       List<List<KeyValue>> pages = new ArrayList<>();
+      long byteCount = 0;
       for (KeyRange range : ranges) {
+        if (byteCount >= maxTotalBytes) {
+          break;
+        }
         List<KeyValue> page = new ArrayList<>();
         for (var entry : store.subMap(range.start(), range.end()).entrySet()) {
-          if (page.size() == maxCount) {
+          if (page.size() == maxCount || byteCount >= maxTotalBytes) {
             break;
           }
           page.add(new KeyValue(entry.getKey(), entry.getValue()));
+          byteCount += entry.getKey().size() + entry.getValue().size();
         }
         pages.add(page);
       }
+      maxScanBytes = Math.max(maxScanBytes, byteCount);
       scheduleAction(
           drawLocalDelayMillis(),
           () -> {
@@ -318,7 +329,11 @@ final class MemoryCluster {
 
     @Override
     public void sendResponse(GatewayId gateway, Response response) {
-      responses.put(response.getCallId(), response);
+      if (response.getStatus() == Response.Status.HELD) {
+        heldCallIds.add(response.getCallId());
+      } else {
+        responses.put(response.getCallId(), response);
+      }
     }
 
     @Override

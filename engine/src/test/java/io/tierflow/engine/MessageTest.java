@@ -73,7 +73,7 @@ class MessageTest extends EngineFixture {
   void messageOutlivesItsTtlWhileTheOpenIsDelayed() {
     publishValue(1_000, 1);
     cluster.lossProbability = 1;
-    long key = startCollector("collector", "elsewhere");
+    long key = client.createHeldInstance("collector", "elsewhere", "{'key':'k','seen':[]}");
     cluster.advanceTime(10);
     publishValue(0, -1);
     for (int round = 0; round < 10; round++) {
@@ -97,7 +97,7 @@ class MessageTest extends EngineFixture {
                 createCatch("second", createMessage("stop")),
                 END));
     cluster.lossProbability = 1;
-    client.publishMessage("scan", "remote", 0, "");
+    client.submitHeldRequest(client.createPublishRequest("scan", "remote", 0, ""));
     cluster.advanceTime(5);
     client.publishMessage("stop", "remote", 0, "{'stopped':true}");
     cluster.advanceTime(TTL);
@@ -111,9 +111,9 @@ class MessageTest extends EngineFixture {
     long cancelledKey = startCollector("collector", "elsewhere");
     long nextKey = startCollector("collector", "k");
     cluster.lossProbability = 1;
-    publishValue(0, 1);
+    client.submitHeldRequest(client.createPublishRequest("scan", "k", 0, "{'value':1}"));
     client.cancelInstance(cancelledKey);
-    publishValue(0, -1);
+    client.submitHeldRequest(client.createPublishRequest("scan", "k", 0, "{'value':-1}"));
     cluster.lossProbability = 0;
     assertThat(awaitSeen(nextKey)).isEqualTo("[1,-1]");
     cluster.assertNoRecordRemains();

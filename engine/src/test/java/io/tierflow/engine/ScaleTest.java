@@ -211,9 +211,9 @@ class ScaleTest extends EngineFixture {
     cluster.lossProbability = 1;
     int count = 70_000;
     long startMillis = cluster.nowMillis;
-    long key =
-        deployAndStart(
-            "{'items':" + formatRange(count) + "}",
+    client.deployResource(
+        Models.createProcess(
+            PROCESS,
             connectItems(
                 START,
                 createNode(
@@ -221,7 +221,8 @@ class ScaleTest extends EngineFixture {
                     "each messageRef='scan'",
                     createExtensions(createMappings("input key=item")),
                     createLoop(false, "", "")),
-                END));
+                END)));
+    long key = client.createHeldInstance(PROCESS, "k", "{'items':" + formatRange(count) + "}");
     cluster.runFor(4_000);
     assertThat(cluster.countRecords().get(RecordKind.OUTBOX)).isGreaterThan(count - 100);
     assertThat(cluster.getOwner(Keys.getSlot(key)).engine.getPurgeBoundMillis())

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,7 +93,7 @@ class SignalTest extends EngineFixture {
   }
 
   @Test
-  void largeFanOutIsAcknowledgedBeforeItsDeliveryAndReachesNoLaterWait() {
+  void largeFanOutIsAcknowledgedAfterItsDeliveryAndReachesNoLaterWait() {
     cluster.missProbability = 0;
     client.deployResource(
         createProcess(PROCESS, connectItems(START, createCatch("wait", SIGNAL), END)));
@@ -100,11 +101,11 @@ class SignalTest extends EngineFixture {
       client.createInstance(PROCESS, "k" + index, "");
     }
 
-    client.broadcastSignal("alert", "");
+    long callId = client.submitHeldRequest(client.createBroadcastRequest("alert", ""));
     long lateKey = client.createInstance(PROCESS, "late", "");
 
     assertThat(cluster.countRecords().get(RecordKind.PUBLIC_KEY)).isGreaterThan(99_000);
-    cluster.runFor(60_000);
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
     assertThat(cluster.countRecords()).containsEntry(RecordKind.PUBLIC_KEY, 1);
     assertThat(client.getActiveElementIds(lateKey)).containsExactly("wait");
   }

@@ -8,6 +8,7 @@ import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
@@ -122,8 +123,7 @@ final class TestClient {
   Response sendRequest(Request.Builder request) {
     long callId = submitRequest(request, 0);
     cluster.runPending();
-    cluster.waitUntil(() -> cluster.responses.containsKey(callId));
-    return cluster.responses.remove(callId);
+    return waitForResponse(callId);
   }
 
   Response sendAndExpectOk(Request.Builder request) {
@@ -145,6 +145,27 @@ final class TestClient {
 
   long createInstance(String processId, String placementKey, String variables) {
     return sendAndExpectOk(createInstanceRequest(processId, placementKey, variables)).getKey();
+  }
+
+  /** Creates an instance whose response is held, and returns the key that it would name. */
+  long createHeldInstance(String processId, String placementKey, String variables) {
+    Request.Builder request = createInstanceRequest(processId, placementKey, variables);
+    long key = Keys.createKey(request.getSlot(), Instance.getBlockStart(cluster.nextCounter + 63));
+    submitHeldRequest(request);
+    return key;
+  }
+
+  /** Executes a request that must get no response yet, and returns its call id. */
+  long submitHeldRequest(Request.Builder request) {
+    long callId = submitRequest(request, 0);
+    cluster.runPending();
+    assertThat(cluster.responses).doesNotContainKey(callId);
+    return callId;
+  }
+
+  Response waitForResponse(long callId) {
+    cluster.waitUntil(() -> cluster.responses.containsKey(callId));
+    return cluster.responses.remove(callId);
   }
 
   Request.Builder createPublishRequest(String name, String key, long ttlMillis, String variables) {

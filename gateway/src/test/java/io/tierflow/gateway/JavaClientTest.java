@@ -272,8 +272,8 @@ class JavaClientTest {
                     request.hasListIncidents()
                         ? Page.newBuilder().addIncidents(incident)
                         : Page.newBuilder()
-                            .addUserTasks(task)
-                            .addUserTasks(task.clone().setInstanceKey(5)));
+                            .addUserTasks(
+                                task.setInstanceKey(request.getListUserTasks().getInstanceKey())));
     assertThat(client.newProcessInstanceGetRequest(LARGE_KEY).execute().getHasIncident()).isTrue();
     assertThat(client.newIncidentSearchRequest().execute().items())
         .extracting(item -> item.getIncidentKey())
@@ -285,8 +285,8 @@ class JavaClientTest {
                 .page(page -> page.limit(5))
                 .execute()
                 .items())
-        .extracting(item -> item.getUserTaskKey())
-        .containsExactly(LARGE_KEY + 2);
+        .extracting(item -> List.of(item.getProcessInstanceKey(), item.getUserTaskKey()))
+        .containsExactly(List.of(LARGE_KEY, LARGE_KEY + 2));
     assertThat(
             client
                 .newIncidentSearchRequest()

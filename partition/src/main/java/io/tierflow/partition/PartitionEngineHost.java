@@ -93,7 +93,10 @@ final class PartitionEngineHost implements EngineHost {
 
   @Override
   public void scanRanges(
-      List<KeyRange> ranges, int maxCount, Consumer<List<List<KeyValue>>> callback) {
+      List<KeyRange> ranges,
+      int maxCount,
+      int maxTotalBytes,
+      Consumer<List<List<KeyValue>>> callback) {
     KeyValueReader store = state.session.getStore();
     List<KeyRange> scannedRanges = List.copyOf(ranges);
     Runnable submission =
@@ -101,7 +104,7 @@ final class PartitionEngineHost implements EngineHost {
             state.environment.indexScans.submitScan(
                 state,
                 () -> true,
-                () -> store.scan(scannedRanges, maxCount, Integer.MAX_VALUE),
+                () -> store.scanUpToBytes(scannedRanges, maxCount, maxTotalBytes),
                 callback);
     state.pipeline.runAfterApply(() -> {
       long delayMillis = wideScanStartMillis - getMonotonicMillis();
@@ -132,7 +135,9 @@ final class PartitionEngineHost implements EngineHost {
 
   @Override
   public void sendResponse(GatewayId gateway, Response response) {
-    state.openCalls.onResponse(gateway, response.getCallId());
+    if (response.getStatus() != Response.Status.HELD) {
+      state.openCalls.onResponse(gateway, response.getCallId());
+    }
     state.pipeline.openEffects().addResponse(gateway, response);
   }
 

@@ -1,6 +1,7 @@
 package io.tierflow.runtime;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,4 +17,21 @@ public interface KeyValueReader {
    * once their keys and values total {@code maxBytes}. The limits apply to each range.
    */
   List<List<KeyValue>> scan(List<KeyRange> ranges, int maxCount, int maxBytes);
+
+  /**
+   * Like {@link #scan}, but {@code maxTotalBytes} applies to all ranges together. The ranges that
+   * it leaves unread get no list.
+   */
+  default List<List<KeyValue>> scanUpToBytes(
+      List<KeyRange> ranges, int maxCount, int maxTotalBytes) {
+    if (maxTotalBytes == Integer.MAX_VALUE) {
+      return scan(ranges, maxCount, maxTotalBytes);
+    }
+    List<List<KeyValue>> pages = new ArrayList<>();
+    for (long remaining = maxTotalBytes; remaining > 0 && pages.size() < ranges.size(); ) {
+      pages.addAll(scan(List.of(ranges.get(pages.size())), maxCount, (int) remaining));
+      remaining -= KeyValue.sumSizeBytes(pages.getLast());
+    }
+    return pages;
+  }
 }

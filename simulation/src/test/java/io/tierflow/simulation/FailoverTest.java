@@ -15,6 +15,7 @@ import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload.CaseType;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -321,32 +323,32 @@ class FailoverTest {
     SimulatedNetwork.Filter loss = scenario.dropMessages(Envelope::hasSlotCommands);
     Request.Builder creation =
         Commands.createInstance("child", Commands.createVariables("").put("key", "parcel"));
-    List<CallResult> created = new ArrayList<>();
     // The instance is in the other half of the slots, and so in the other partition.
     Request request =
         creation
             .setSlot((Slots.getSlotOfCorrelationKey("parcel") + Slots.COUNT / 2) % Slots.COUNT)
             .build();
-    gateway
-        .getNode()
-        .loop()
-        .execute(() ->
-            gateway
-                .getNode()
-                .core()
-                .getGateway()
-                .submitRequest(request, 5_000, null, created::add));
-    Request.Builder query =
-        Commands.getInstance(
-            scenario.waitForResult(created).response().getInstance().getInstanceKey());
+    Supplier<CallResult> sendCreation =
+        () -> {
+          List<CallResult> results = new ArrayList<>();
+          RunningNode node = gateway.getNode();
+          node.loop()
+              .execute(
+                  () -> node.core().getGateway().submitRequest(request, 5_000, "id", results::add));
+          return scenario.waitForResult(results);
+        };
+    assertThat(sendCreation.get().outcome()).isEqualTo(Outcome.UNKNOWN);
     scenario.callGateway(
         gateway, Commands.publishMessage("event", "parcel", 1_000, Commands.createVariables("")));
 
     scenario.runForMillis(200_000);
-    assertThat(scenario.callGateway(gateway, query).outcome()).isEqualTo(Outcome.OK);
+    assertThat(sendCreation.get().outcome()).as("the stored result").isEqualTo(Outcome.UNKNOWN);
     scenario.network.removeFilter(loss);
     scenario.runForMillis(2_000);
 
+    CallResult created = sendCreation.get();
+    assertThat(created.outcome()).isEqualTo(Outcome.OK);
+    Request.Builder query = Commands.getInstance(created.response().getKey());
     assertThat(scenario.callGateway(gateway, query).outcome()).isEqualTo(Outcome.NOT_FOUND);
   }
 

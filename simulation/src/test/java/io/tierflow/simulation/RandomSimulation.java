@@ -1,5 +1,6 @@
 package io.tierflow.simulation;
 
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.simulation.cluster.ClusterObserver;
@@ -11,6 +12,7 @@ import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.invariant.ConvergenceCheck;
 import io.tierflow.simulation.invariant.LeakCheck;
 import io.tierflow.simulation.workload.CaseFactory;
+import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.WorkerProfile;
 import io.tierflow.simulation.workload.Workload;
 import io.tierflow.simulation.workload.Workload.CaseType;
@@ -84,15 +86,24 @@ final class RandomSimulation {
       List<FaultType> requiredFaultTypes,
       CaseFactory[] caseTypes,
       List<String> processIds) {
-    return new RandomSimulation(seed, requiredFaultTypes, caseTypes).run(processIds);
+    return runSeed(seed, requiredFaultTypes, caseTypes, Commands.deployModels(processIds, ""));
   }
 
-  private Summary run(List<String> processIds) {
+  /** {@code deployment} has the models that {@code caseTypes} use. */
+  static Summary runSeed(
+      long seed,
+      List<FaultType> requiredFaultTypes,
+      CaseFactory[] caseTypes,
+      ControlRequest deployment) {
+    return new RandomSimulation(seed, requiredFaultTypes, caseTypes).run(deployment);
+  }
+
+  private Summary run(ControlRequest deployment) {
     cluster
         .getMachines()
         .forEach(machine -> scheduler.schedule(random.nextLong(300_000_000), machine::start));
     workload.startWorkers(random.nextInt(1, 5), WorkerProfile.createUnreliable());
-    workload.deployModels(processIds);
+    workload.deployModels(deployment);
     // In the other runs the faults also hit the creation of the cluster.
     if (random.nextInt(5) > 0) {
       workload.waitForDeployment();

@@ -9,6 +9,7 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
@@ -163,6 +164,11 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         tasks.addTask(slot, next -> handler.handleEntries(next, List.of(entry)));
       }
     });
+  }
+
+  /** Scans again, after the retry interval, for a due entry that its handler has left in place. */
+  public void retryEntryLater(ByteString key) {
+    failedDueMillis.merge(StorageKeys.getSlotOrNamespace(key), getDueMillis(key), Math::min);
   }
 
   /** Deletes an entry. A plain {@link Transaction#delete} is also correct, but may cost a scan. */

@@ -14,10 +14,13 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +30,12 @@ import org.jspecify.annotations.Nullable;
  * entries beyond the bound, is scanned when there is capacity.
  */
 public final class Outbox implements SlotProbe.ProbedIndex {
-  private static final long RESEND_INTERVAL_MILLIS = 500;
   private static final int MAX_TRACKED_COUNT = 65_536;
   private static final int MAX_RESENDS_PER_TICK = 512;
+
+  /** Bounds a scan and a tick's resends, because one delivery can have megabytes. */
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+
   private static final int MAX_SLOTS_PER_SCAN = 512;
   private static final int PAGE_SIZE = 16;
   private static final long NO_BOUND = Long.MAX_VALUE;
@@ -40,11 +46,20 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private final EngineHost host;
   private final RecordKind kind;
 
-  /** In the order of their next resend. */
-  private final SequencedMap<ByteString, TrackedEntry> trackedEntries = new LinkedHashMap<>();
+  private final ResendTimeouts timeouts = new ResendTimeouts();
+  private final Map<ByteString, TrackedEntry> trackedEntries = new LinkedHashMap<>();
+
+  /** The tracked entries in the order of their next resend. */
+  private final NavigableSet<TrackedEntry> resendQueue =
+      new TreeSet<>(
+          Comparator.<TrackedEntry>comparingLong(entry -> entry.resendAtMillis)
+              .thenComparingLong(entry -> entry.queueSequence));
 
   /** The sequence of each tracked open of a signal subscription, in ascending order. */
   private final SequencedMap<ByteString, Long> signalOpenSequences = new LinkedHashMap<>();
+
+  /** The number of tracked opens per slot. */
+  private final int[] openCounts = new int[Slots.COUNT];
 
   /** The acquired slots that have not been probed. */
   private final BitSet unprobedSlots = new BitSet();
@@ -56,17 +71,30 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private long purgeBoundMillis = NO_BOUND;
 
   private long nextSignalOpenSequence = SCANNED_SEQUENCE + 1;
+  private long nextQueueSequence;
+  private long resentBytesInTick;
   private boolean isBoundStale;
   private boolean isScanning;
 
   private static final class TrackedEntry {
+    final ByteString key;
+    final int targetSlot;
+    final int sizeBytes;
     final long purgeBoundMillis;
+    final boolean isOpen;
+    final long trackedAtMillis;
+    long timeoutMillis;
     long resendAtMillis;
+    long queueSequence = -1;
     boolean isResending;
 
-    TrackedEntry(OutboxRecord record, long resendAtMillis) {
+    TrackedEntry(ByteString key, OutboxRecord record, long trackedAtMillis) {
+      this.key = key;
+      this.targetSlot = record.getTargetSlot();
+      this.sizeBytes = record.getSerializedSize();
       this.purgeBoundMillis = getPurgeBoundMillis(record);
-      this.resendAtMillis = resendAtMillis;
+      this.isOpen = record.getCommand().hasOpen();
+      this.trackedAtMillis = trackedAtMillis;
     }
   }
 
@@ -106,7 +134,15 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   public void removeEntry(Transaction transaction, long id) {
     ByteString key = createKey(transaction, id);
     transaction.delete(key);
-    transaction.runAfterSuccess(() -> untrackEntry(key));
+    transaction.runAfterSuccess(() -> {
+      TrackedEntry entry = trackedEntries.get(key);
+      if (entry != null) {
+        timeouts.recordAnswer(
+            host.getRoutedPartitionId(entry.targetSlot),
+            host.getMonotonicMillis() - entry.trackedAtMillis);
+        untrackEntry(key);
+      }
+    });
   }
 
   /**
@@ -115,6 +151,11 @@ public final class Outbox implements SlotProbe.ProbedIndex {
    */
   public long getPurgeBoundMillis() {
     return unprobedSlots.isEmpty() ? purgeBoundMillis : 0;
+  }
+
+  /** Returns false if every subscription of {@code slot} is certainly drained. */
+  public boolean mayHaveOpens(int slot) {
+    return openCounts[slot] > 0 || unprobedSlots.get(slot) || unscannedSlots.containsKey(slot);
   }
 
   /** Returns a sequence above those of all opens of signal subscriptions so far. */
@@ -151,18 +192,25 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   public void releaseSlots(SlotRange slots) {
     unprobedSlots.clear(slots.getStart(), slots.getEnd());
-    trackedEntries.keySet().removeIf(key -> Slots.containsSlot(slots, getSlot(key)));
-    signalOpenSequences.keySet().retainAll(trackedEntries.keySet());
+    trackedEntries.keySet().stream()
+        .filter(key -> Slots.containsSlot(slots, getSlot(key)))
+        .toList()
+        .forEach(this::untrackEntry);
     unscannedSlots.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
     isBoundStale = true;
   }
 
   public void resendAll() {
-    trackedEntries.values().forEach(entry -> entry.resendAtMillis = Long.MIN_VALUE);
+    for (TrackedEntry entry : List.copyOf(resendQueue)) {
+      // The new owner or leader may not serve yet.
+      entry.timeoutMillis = getFirstTimeoutMillis(entry);
+      scheduleResend(entry, Long.MIN_VALUE);
+    }
     resendDueEntries();
   }
 
   public void onTick() {
+    resentBytesInTick = 0;
     scanSlots();
     resendDueEntries();
     if (isBoundStale) {
@@ -182,8 +230,8 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private void trackEntry(ByteString key, OutboxRecord record) {
     untrackEntry(key);
     if (trackedEntries.size() < MAX_TRACKED_COUNT) {
-      long resendAtMillis = host.getMonotonicMillis() + RESEND_INTERVAL_MILLIS;
-      trackedEntries.put(key, new TrackedEntry(record, resendAtMillis));
+      TrackedEntry entry = addTrackedEntry(key, record);
+      scheduleResend(entry, entry.trackedAtMillis + entry.timeoutMillis);
       if (isSignalOpen(record)) {
         signalOpenSequences.put(key, nextSignalOpenSequence++);
       }
@@ -193,9 +241,33 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     }
   }
 
+  private TrackedEntry addTrackedEntry(ByteString key, OutboxRecord record) {
+    TrackedEntry entry = new TrackedEntry(key, record, host.getMonotonicMillis());
+    entry.timeoutMillis = getFirstTimeoutMillis(entry);
+    trackedEntries.put(key, entry);
+    openCounts[getSlot(key)] += entry.isOpen ? 1 : 0;
+    return entry;
+  }
+
   private void untrackEntry(ByteString key) {
-    isBoundStale |= trackedEntries.remove(key) != null;
-    signalOpenSequences.remove(key);
+    TrackedEntry entry = trackedEntries.remove(key);
+    if (entry != null) {
+      isBoundStale = true;
+      resendQueue.remove(entry);
+      openCounts[getSlot(key)] -= entry.isOpen ? 1 : 0;
+      signalOpenSequences.remove(key);
+    }
+  }
+
+  private void scheduleResend(TrackedEntry entry, long resendAtMillis) {
+    resendQueue.remove(entry);
+    entry.resendAtMillis = resendAtMillis;
+    entry.queueSequence = nextQueueSequence++;
+    resendQueue.add(entry);
+  }
+
+  private long getFirstTimeoutMillis(TrackedEntry entry) {
+    return timeouts.getFirstTimeoutMillis(host.getRoutedPartitionId(entry.targetSlot));
   }
 
   private void markUnscanned(int slot, long boundMillis) {
@@ -209,22 +281,23 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private void resendDueEntries() {
     long nowMillis = host.getMonotonicMillis();
-    for (int count = 0; count < MAX_RESENDS_PER_TICK && !trackedEntries.isEmpty(); count++) {
-      ByteString key = trackedEntries.firstEntry().getKey();
-      TrackedEntry entry = trackedEntries.firstEntry().getValue();
-      if (entry.resendAtMillis > nowMillis) {
+    for (int count = 0; count < MAX_RESENDS_PER_TICK && !resendQueue.isEmpty(); count++) {
+      TrackedEntry entry = resendQueue.first();
+      if (entry.resendAtMillis > nowMillis || resentBytesInTick >= MAX_BATCH_BYTES) {
         return;
       }
-      entry.resendAtMillis = nowMillis + RESEND_INTERVAL_MILLIS;
-      trackedEntries.putLast(key, entry);
+      entry.timeoutMillis = ResendTimeouts.getNextTimeoutMillis(entry.timeoutMillis);
+      scheduleResend(entry, nowMillis + entry.timeoutMillis);
       if (!entry.isResending) {
         entry.isResending = true;
-        host.submitTask(getSlot(key), transaction -> resendEntry(transaction, key, entry));
+        resentBytesInTick += entry.sizeBytes;
+        host.submitTask(getSlot(entry.key), transaction -> resendEntry(transaction, entry));
       }
     }
   }
 
-  private void resendEntry(Transaction transaction, ByteString key, TrackedEntry entry) {
+  private void resendEntry(Transaction transaction, TrackedEntry entry) {
+    ByteString key = entry.key;
     OutboxRecord record = Records.readRecord(transaction, key, OutboxRecord.parser());
     transaction.runAfterSuccess(() -> {
       entry.isResending = false;
@@ -249,17 +322,22 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     host.scanRanges(
         batch.stream().map(unscanned -> unscanned.range).toList(),
         pageSize,
+        MAX_BATCH_BYTES,
         pages -> {
           isScanning = false;
-          for (int index = 0; index < batch.size(); index++) {
-            trackPage(batch.get(index), pages.get(index), pageSize);
+          long byteCount = 0;
+          for (int index = 0; index < pages.size(); index++) {
+            List<KeyValue> page = pages.get(index);
+            byteCount += KeyValue.sumSizeBytes(page);
+            trackPage(
+                batch.get(index), page, page.size() == pageSize || byteCount >= MAX_BATCH_BYTES);
           }
           resendDueEntries();
           scanSlots();
         });
   }
 
-  private void trackPage(UnscannedSlot unscanned, List<KeyValue> page, int pageSize) {
+  private void trackPage(UnscannedSlot unscanned, List<KeyValue> page, boolean mayHaveMore) {
     if (!unscannedSlots.remove(unscanned.slot, unscanned)) {
       return;
     }
@@ -267,13 +345,13 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     for (KeyValue entry : page) {
       if (!trackedEntries.containsKey(entry.key())) {
         OutboxRecord record = Records.parseRecord(OutboxRecord.parser(), entry.value());
-        trackedEntries.putFirst(entry.key(), new TrackedEntry(record, Long.MIN_VALUE));
+        scheduleResend(addTrackedEntry(entry.key(), record), Long.MIN_VALUE);
         if (isSignalOpen(record)) {
           signalOpenSequences.putFirst(entry.key(), SCANNED_SEQUENCE);
         }
       }
     }
-    if (page.size() == pageSize) {
+    if (mayHaveMore) {
       unscanned.range = unscanned.range.getRangeAfter(page.getLast().key());
       unscannedSlots.put(unscanned.slot, unscanned);
     } else if (unscanned.needsAnotherPass) {
@@ -283,7 +361,10 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private void sendEntry(ByteString key, OutboxRecord record) {
     SlotCommand command =
-        SlotCommandTimes.shiftTimes(record.getCommand(), -host.getTimeOffsetMillis(getSlot(key)));
+        SlotCommandTimes.shiftTimes(record.getCommand(), -host.getTimeOffsetMillis(getSlot(key)))
+            .toBuilder()
+            .setSentAtMillis(host.getTimeMillis())
+            .build();
     host.sendSlotCommand(record.getTargetSlot(), command.toByteString());
   }
 

@@ -12,24 +12,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/**
- * The calls that wait for an instance to end or to apply a message or signal. A gateway repeats a
- * call whose wait was lost.
- */
+/** The calls that wait for an instance to end. A gateway repeats a call whose wait was lost. */
 public final class ResultWaiters {
   private static final int MAX_WAITER_COUNT = 200_000;
   private static final long EXPIRY_INTERVAL_MILLIS = 1_000;
 
   private final EngineHost host;
 
-  /** For each instance or message key, the monotonic deadline of each call. */
+  /** For each instance key, the monotonic deadline of each call. */
   private final Map<Long, Map<Call, Long>> deadlines = new LinkedHashMap<>();
 
   private int waiterCount;
   private long nextExpiryMillis;
 
-  /** {@code hasEffect} is set if the waiting request has already changed state. */
-  public record Call(GatewayId gateway, long callId, boolean hasEffect) {}
+  public record Call(GatewayId gateway, long callId) {}
 
   public ResultWaiters(EngineHost host) {
     this.host = host;
@@ -63,17 +59,12 @@ public final class ResultWaiters {
     waiterCount = deadlines.values().stream().mapToInt(Map::size).sum();
   }
 
-  /**
-   * Refuses the calls for released slots, so that their gateways repeat them at the new owner. A
-   * refusal means "not executed", so a call with an effect gets no answer instead.
-   */
+  /** Refuses the calls for released slots, so that their gateways repeat them at the new owner. */
   public void releaseSlots(SlotRange slots) {
     Response refusal = Response.newBuilder().setStatus(Response.Status.SLOT_NOT_OWNED).build();
     for (long key : List.copyOf(deadlines.keySet())) {
       if (Slots.containsSlot(slots, Keys.getSlot(key))) {
-        removeWaiters(key).stream()
-            .filter(call -> !call.hasEffect())
-            .forEach(call -> sendResponse(call, refusal));
+        answerWaiters(key, refusal);
       }
     }
   }

@@ -14,7 +14,8 @@ public final class SlotCommandTimes {
     if (shiftMillis == 0) {
       return command;
     }
-    SlotCommand.Builder shifted = command.toBuilder();
+    SlotCommand.Builder shifted =
+        command.toBuilder().setSentAtMillis(shiftTime(command.getSentAtMillis(), shiftMillis));
     if (command.hasOpen()) {
       shifted
           .getOpenBuilder()

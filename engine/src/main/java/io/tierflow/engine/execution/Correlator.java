@@ -16,10 +16,13 @@ import io.tierflow.engine.state.MessageLog;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Subscriber;
 import io.tierflow.engine.state.SubscriberGroup;
+import io.tierflow.protocol.Keys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The channel's side of messages and signals: which subscriber or start event gets which message.
@@ -31,6 +34,8 @@ public final class Correlator {
 
   private final Execution execution;
   private final Deque<MatchRequest> requests = new ArrayDeque<>();
+
+  private final Set<Channel> matchedChannels = new LinkedHashSet<>(2);
 
   /** The message that this transaction published. */
   private long publishedKey;
@@ -54,7 +59,7 @@ public final class Correlator {
     List<String> startProcessIds = new ArrayList<>();
     for (StartSubscription start : readStartSubscriptions(channel)) {
       if (channel.isSignal()) {
-        startInstance(start, "", message.getVariables());
+        startInstance(start, channel, publishedKey, message.getVariables());
       } else {
         startProcessIds.add(start.getProcessId());
         SubscriberGroup group = channel.getGroup(start.getProcessId());
@@ -73,6 +78,11 @@ public final class Correlator {
     return publishedKey;
   }
 
+  /** Returns the key of the message that this transaction published, or 0. */
+  long getPublishedKey() {
+    return publishedKey;
+  }
+
   public void requireLocalStart() {
     startsLocally = true;
   }
@@ -83,24 +93,29 @@ public final class Correlator {
         .anyMatch(start -> !channel.getMailbox().isStartLocked(start.getProcessId()));
   }
 
-  /** Registers a subscriber. Returns false, and has no effect, if it is registered. */
-  public boolean addSubscriber(SubscriptionAddress address, OpenSubscription open) {
+  /** Registers a subscriber unless it is registered, and answers its open when that is due. */
+  void addSubscriber(SubscriptionAddress address, OpenSubscription open) {
     Channel channel = getChannel(address);
-    if (channel.findSubscriber(address.getKey()) != null) {
-      return false;
+    SubscriberGroup group = channel.getGroup(address.getProcessId());
+    Subscriber subscriber = channel.findSubscriber(address.getKey());
+    if (subscriber == null) {
+      InstanceRef instance = address.getInstance();
+      boolean isEmbeddedHere = instance.getInstanceKey() == channel.getMailbox().getInstanceKey();
+      subscriber =
+          new Subscriber(
+              address.getKey(),
+              instance.getInstanceKey(),
+              isEmbeddedHere ? "" : instance.getMailboxKey(),
+              open.getCalledInstanceKey(),
+              open.getWaitStartMillis());
+      channel.addSubscriber(group, subscriber);
     }
-    InstanceRef instance = address.getInstance();
-    boolean isEmbeddedHere = instance.getInstanceKey() == channel.getMailbox().getInstanceKey();
-    channel.addSubscriber(
-        channel.getGroup(address.getProcessId()),
-        new Subscriber(
-            address.getKey(),
-            instance.getInstanceKey(),
-            isEmbeddedHere ? "" : instance.getMailboxKey(),
-            open.getCalledInstanceKey(),
-            open.getWaitStartMillis()));
+    if (!channel.isSignal() && !channel.hasEnded(group, subscriber)) {
+      group.addUndrainedKey(subscriber.getKey());
+    } else if (Keys.getSlot(subscriber.getKey()) != execution.getTransaction().getSlot()) {
+      new Deliveries(execution, channel, group).sendOpened(subscriber);
+    }
     requestMatch(channel, address);
-    return true;
   }
 
   /**
@@ -130,6 +145,26 @@ public final class Correlator {
     }
   }
 
+  /** Ends the pending buffered delivery of a subscriber whose close is held. */
+  void onEnded(SubscriptionAddress address, long lastAppliedKey) {
+    Channel channel = getChannel(address);
+    Subscriber subscriber = channel.findSubscriber(address.getKey());
+    SubscriberGroup group = channel.getGroup(address.getProcessId());
+    Deliveries deliveries = new Deliveries(execution, channel, group);
+    if (subscriber != null && deliveries.hasBufferedDelivery(address.getKey())) {
+      deliveries.settleDelivery(subscriber, lastAppliedKey, true);
+      channel.endSubscriber(group, subscriber);
+      // If a late open has recreated the subscriber, no close will follow.
+      deliveries.sendOpened(subscriber);
+      requestMatch(channel, address);
+    }
+  }
+
+  /** Must follow all matching. Only matching ends a message's being live. */
+  void resolveLiveMessages() {
+    matchedChannels.forEach(channel -> LiveMessages.resolveMessages(execution, channel));
+  }
+
   void continueMatching(Channel channel) {
     channel.getAttributes().setMatchScheduled(false);
     channel.getGroups().forEach(group -> requests.add(new MatchRequest(channel, group, 0)));
@@ -153,6 +188,7 @@ public final class Correlator {
     }
     Channel channel = request.channel();
     SubscriberGroup group = request.group();
+    matchedChannels.add(channel);
     boolean isFinished =
         channel.isSignal()
             ? matchSignals(channel, group, request.subscriberKey())
@@ -171,13 +207,20 @@ public final class Correlator {
         requests.add(new MatchRequest(channel, group, 0));
         return true;
       }
-      Deliveries.Outcome outcome =
-          deliveries.deliverNext(channel.getSubscriber(group.getFirstSubscriberKey()));
+      Subscriber first = channel.getSubscriber(group.getFirstSubscriberKey());
+      if (group.hasUndrainedKeys() && deliveries.isBufferEmpty(first)) {
+        for (long key : group.takeUndrainedKeys()) {
+          deliveries.drainSubscriber(channel.getSubscriber(key));
+        }
+        execution.getSettlement().releaseSettledInstances();
+        continue;
+      }
+      Deliveries.Outcome outcome = deliveries.deliverNext(first);
       if (outcome != Deliveries.Outcome.DELIVERED) {
         return outcome == Deliveries.Outcome.WAITING;
       }
     }
-    return matchStartEvent(channel, group);
+    return group.hasSubscribers() || matchStartEvent(channel, group);
   }
 
   /**
@@ -224,12 +267,15 @@ public final class Correlator {
     }
     long nowMillis = execution.getTimeMillis();
     MessageLog log = channel.getLog();
+    long livePosition = channel.getLivePosition(group);
     MessageLog.SearchResult result =
         log.searchMessages(
             Math.max(group.getStartPosition(), group.getCursor().getPosition()),
             message ->
                 message.getStartProcessIds().contains(processId)
-                    && (message.getKey() == publishedKey || message.getExpiryMillis() > nowMillis));
+                    && (message.getKey() == publishedKey
+                        || message.getExpiryMillis() > nowMillis
+                        || (livePosition != 0 && message.getPosition() >= livePosition)));
     BufferedMessage message = result.message();
     group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);
     if (message == null) {
@@ -265,10 +311,11 @@ public final class Correlator {
   private void startByMessage(StartSubscription start, Channel channel, BufferedMessage message) {
     Mailbox mailbox = channel.getMailbox();
     if (mailbox.getCorrelationKey().isEmpty() && !startsLocally) {
-      new Signals(execution).startInOtherSlot(start, message.getVariables());
+      execution.getPendingStarts().addStart(channel, message.getKey());
+      new Signals(execution).startInOtherSlot(start, message);
       return;
     }
-    Instance instance = startInstance(start, mailbox.getCorrelationKey(), message.getVariables());
+    Instance instance = startInstance(start, channel, message.getKey(), message.getVariables());
     if (!mailbox.getCorrelationKey().isEmpty()) {
       mailbox.lockStart(start.getProcessId());
       instance.getAttributes().setHoldsStartLock(true);
@@ -276,12 +323,18 @@ public final class Correlator {
     PendingCorrelations.onStarted(channel, message.getKey(), instance.getKey());
   }
 
-  Instance startInstance(StartSubscription start, String placementKey, ByteString variables) {
+  /** Starts an instance for the message or signal with {@code messageKey} in {@code channel}. */
+  Instance startInstance(
+      StartSubscription start, Channel channel, long messageKey, ByteString variables) {
     Definition definition =
         execution.getState().getDefinitions().getDefinition(start.getDefinitionKey());
-    return execution
-        .getLifecycle()
-        .startInstance(definition, start.getEventIndex(), placementKey, variables);
+    String placementKey = channel.isSignal() ? "" : channel.getMailbox().getCorrelationKey();
+    Instance instance =
+        execution
+            .getLifecycle()
+            .startInstance(definition, start.getEventIndex(), placementKey, variables);
+    execution.getPendingStarts().addLocalStart(channel, messageKey, instance);
+    return instance;
   }
 
   private List<StartSubscription> readStartSubscriptions(Channel channel) {
@@ -292,9 +345,12 @@ public final class Correlator {
         : definitions.getMessageStarts(channel.getName());
   }
 
+  void requestMatch(Channel channel, SubscriberGroup group, long subscriberKey) {
+    requests.add(new MatchRequest(channel, group, subscriberKey));
+  }
+
   private void requestMatch(Channel channel, SubscriptionAddress address) {
-    requests.add(
-        new MatchRequest(channel, channel.getGroup(address.getProcessId()), address.getKey()));
+    requestMatch(channel, channel.getGroup(address.getProcessId()), address.getKey());
   }
 
   private Channel getChannel(SubscriptionAddress address) {

@@ -2,7 +2,6 @@ package io.tierflow.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.Delivery;
@@ -16,12 +15,16 @@ import io.tierflow.engine.state.MessageCursor;
 import io.tierflow.engine.state.MessageLog;
 import io.tierflow.engine.state.Subscriber;
 import io.tierflow.engine.state.SubscriberGroup;
+import io.tierflow.engine.state.Subscription;
 import io.tierflow.protocol.Keys;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands a channel's messages to the subscribers of one group, in publication order. A subscriber in
- * this slot applies a message at once. One in another slot gets a batch through the outbox, which
- * reserves those messages, and blocks the cursor, until the batch is settled.
+ * this slot applies a message at once, unless its instance must settle first. Any other gets a
+ * batch through the outbox, which reserves those messages, and blocks the cursor, until the batch
+ * is answered. A batch is either all buffered or all {@linkplain LiveMessages live}.
  */
 final class Deliveries {
   /** Above every message key. */
@@ -61,7 +64,7 @@ final class Deliveries {
   /** Returns the key of the next message for the first subscriber, if that is in this slot. */
   long peekLocalMessageKey() {
     long subscriberKey = group.getFirstSubscriberKey();
-    if (subscriberKey == 0 || Keys.getSlot(subscriberKey) != execution.getTransaction().getSlot()) {
+    if (subscriberKey == 0 || !isLocal(subscriberKey)) {
       return NO_MESSAGE;
     }
     Subscriber subscriber = channel.getSubscriber(subscriberKey);
@@ -69,6 +72,57 @@ final class Deliveries {
     BufferedMessage message =
         cursor.getPendingSubscriberKey() == 0 ? cursor.searchFirst(subscriber).message() : null;
     return message == null ? NO_MESSAGE : message.getKey();
+  }
+
+  /**
+   * Returns whether no buffered message, reserved or not, is left for {@code first}, which matches
+   * all that a later subscriber does. A pending live delivery may wait for draining, so it does not
+   * count.
+   */
+  boolean isBufferEmpty(Subscriber first) {
+    MessageCursor cursor = channel.getCursor(group);
+    return cursor.getPendingSubscriberKey() == 0
+        ? cursor.searchFirst(first).position() >= first.getOpenPosition()
+        : !hasBufferedDelivery(cursor.getPendingSubscriberKey());
+  }
+
+  boolean hasBufferedDelivery(long subscriberKey) {
+    OutboxRecord entry = getOutbox().findEntry(execution.getTransaction(), subscriberKey);
+    return entry != null
+        && entry.getCommand().hasDelivery()
+        && !entry.getCommand().getDelivery().getIsLive();
+  }
+
+  /** Tells a subscription that it is registered, and that no buffered message is left for it. */
+  void drainSubscriber(Subscriber subscriber) {
+    if (!isLocal(subscriber.getKey())) {
+      sendOpened(subscriber);
+      return;
+    }
+    Instance instance = execution.getState().findInstance(subscriber.getInstance());
+    Subscription subscription =
+        instance == null ? null : instance.findSubscription(subscriber.getKey());
+    if (instance != null && subscription != null) {
+      execution.getSubscriptions().drainLocalSubscription(instance, subscription);
+    } else if (Subscriptions.findHeldClose(instance, subscriber.getKey()) == null) {
+      execution.getCorrelator().removeSubscriber(createAddress(subscriber), 0);
+    }
+  }
+
+  /**
+   * An open that arrives after its close recreates the subscriber, and nothing else would remove
+   * it. So {@code opened} stays in the outbox until the instance has answered. A delivery takes its
+   * place there, because a delivery gets the same answer if the subscription has ended.
+   */
+  void sendOpened(Subscriber subscriber) {
+    SlotCommand.Builder opened = SlotCommand.newBuilder().setOpened(true);
+    if (channel.getCursor(group, subscriber).getPendingSubscriberKey() == subscriber.getKey()) {
+      execution.sendSlotCommand(
+          Keys.getSlot(subscriber.getKey()), opened.setSubscription(createAddress(subscriber)));
+    } else {
+      opened.setRegistrationKey(execution.getTransaction().generateKey());
+      putOutboxEntry(subscriber, opened, OutboxRecord.newBuilder());
+    }
   }
 
   Outcome deliverNext(Subscriber subscriber) {
@@ -84,56 +138,133 @@ final class Deliveries {
     if (message == null || !execution.getState().getBudget().allowsDelivery()) {
       return Outcome.OUT_OF_BUDGET;
     }
-    if (Keys.getSlot(subscriber.getKey()) != execution.getTransaction().getSlot()) {
-      cursor.setPendingSubscriberKey(subscriber.getKey());
-      sendBatch(cursor, subscriber, message);
-      return Outcome.WAITING;
-    }
-    Instance instance = requireNonNull(execution.getState().findInstance(subscriber.getInstance()));
-    DeliveredMessage delivered = createDelivered(subscriber, message).build();
-    if (execution.getSubscriptions().applyMessage(instance, subscriber.getKey(), delivered)) {
-      consumeMessage(cursor, subscriber, delivered);
-    }
-    return Outcome.DELIVERED;
+    return isLocal(subscriber.getKey())
+        ? deliverLocally(cursor, subscriber, message)
+        : sendBatch(cursor, subscriber, message);
   }
 
   /**
    * Consumes the subscriber's pending messages up to {@code lastAppliedKey}. The others are freed
-   * if it is closed. Otherwise they stay reserved, since a repeat of the batch may still apply
+   * if it has ended. Otherwise they stay reserved, since a repeat of the batch may still apply
    * them.
    */
-  void settleDelivery(Subscriber subscriber, long lastAppliedKey, boolean isClosed) {
+  void settleDelivery(Subscriber subscriber, long lastAppliedKey, boolean hasEnded) {
     MessageCursor cursor = channel.getCursor(group, subscriber);
     if (cursor.getPendingSubscriberKey() != subscriber.getKey()) {
       return;
     }
-    Outbox outbox = execution.getServices().outbox();
-    Transaction transaction = execution.getTransaction();
-    OutboxRecord entry = requireNonNull(outbox.findEntry(transaction, subscriber.getKey()));
-    Delivery.Builder remainder = Delivery.newBuilder();
-    for (DeliveredMessage message : entry.getCommand().getDelivery().getMessagesList()) {
-      if (message.getKey() <= lastAppliedKey) {
-        consumeMessage(cursor, subscriber, message);
-      } else {
-        remainder.addMessages(message);
-      }
+    Delivery delivery =
+        requireNonNull(getOutbox().findEntry(execution.getTransaction(), subscriber.getKey()))
+            .getCommand()
+            .getDelivery();
+    List<DeliveredMessage> messages = delivery.getMessagesList();
+    int appliedCount = (int) messages.stream().filter(m -> m.getKey() <= lastAppliedKey).count();
+    List<DeliveredMessage> applied = messages.subList(0, appliedCount);
+    applied.forEach(message -> consumeMessage(cursor, subscriber, message));
+    if (delivery.getIsLive() && appliedCount > 0) {
+      keepMessageIds(applied);
     }
-    if (isClosed || remainder.getMessagesCount() == 0) {
+    if (hasEnded || appliedCount == messages.size()) {
       cursor.setPendingSubscriberKey(0);
-      outbox.removeEntry(transaction, subscriber.getKey());
-    } else if (remainder.getMessagesCount() < entry.getCommand().getDelivery().getMessagesCount()) {
-      putDelivery(subscriber, remainder);
+      getOutbox().removeEntry(execution.getTransaction(), subscriber.getKey());
+    } else if (appliedCount > 0) {
+      putDelivery(
+          subscriber,
+          Delivery.newBuilder()
+              .setIsLive(delivery.getIsLive())
+              .addAllMessages(messages.subList(appliedCount, messages.size())));
     }
   }
 
-  private void sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {
-    Delivery.Builder batch = Delivery.newBuilder().addMessages(createDelivered(subscriber, first));
+  /** The client of a publication that an outage has held repeats it, and relies on its id. */
+  private void keepMessageIds(List<DeliveredMessage> messages) {
+    long nowMillis = execution.getTimeMillis();
+    if (!channel.isSignal()
+        && nowMillis - messages.getFirst().getMatchTimeMillis() >= Outages.MIN_DELAY_MILLIS) {
+      long endPosition = messages.getLast().getPosition() + 1;
+      channel.getLog().restartTimeToLive(messages.getFirst().getPosition(), endPosition, nowMillis);
+    }
+  }
+
+  private Outcome deliverLocally(
+      MessageCursor cursor, Subscriber subscriber, BufferedMessage message) {
+    Instance instance = execution.getState().findInstance(subscriber.getInstance());
+    Subscription subscription =
+        instance == null ? null : instance.findSubscription(subscriber.getKey());
+    if (instance == null || subscription == null) {
+      return deliverToEnded(cursor, subscriber, message, instance);
+    }
+    Settlement settlement = execution.getSettlement();
+    boolean isLive = isLive(subscriber, message);
+    if (isLive) {
+      execution.getSubscriptions().drainLocalSubscription(instance, subscription);
+      if (instance.getAttributes().getHeldClosesCount() > 0
+          || !settlement.acceptsInput(instance, null)) {
+        return sendBatch(cursor, subscriber, message);
+      }
+    }
+    DeliveredMessage delivered = createDelivered(subscriber, message).build();
+    long lastAppliedKey = subscription.getLastAppliedMessageKey();
+    if (!execution
+        .getSubscriptions()
+        .applyMessage(instance, subscription, delivered, delivered.getMatchTimeMillis())) {
+      return Outcome.DELIVERED;
+    }
+    if (isLive && !settlement.isSettled(instance)) {
+      holdAnswer(cursor, subscriber, delivered, instance);
+      return Outcome.WAITING;
+    }
+    // No command will repeat this message, so the instance's record need not name it.
+    subscription.setLastAppliedMessageKey(lastAppliedKey);
+    consumeMessage(cursor, subscriber, delivered);
+    return Outcome.DELIVERED;
+  }
+
+  /** Handles a local subscriber whose close is held, or which a late open has recreated. */
+  private Outcome deliverToEnded(
+      MessageCursor cursor,
+      Subscriber subscriber,
+      BufferedMessage message,
+      @Nullable Instance instance) {
+    if (Subscriptions.findHeldClose(instance, subscriber.getKey()) == null) {
+      execution.getCorrelator().removeSubscriber(createAddress(subscriber), 0);
+    } else if (isLive(subscriber, message)) {
+      return sendBatch(cursor, subscriber, message);
+    } else {
+      channel.endSubscriber(group, subscriber);
+    }
+    return Outcome.DELIVERED;
+  }
+
+  /** Keeps an applied message live until its instance has settled. */
+  private void holdAnswer(
+      MessageCursor cursor, Subscriber subscriber, DeliveredMessage message, Instance instance) {
+    cursor.setPendingSubscriberKey(subscriber.getKey());
+    Runnable onSettled =
+        () -> {
+          cursor.setPendingSubscriberKey(0);
+          consumeMessage(cursor, subscriber, message);
+          execution.getCorrelator().requestMatch(channel, group, subscriber.getKey());
+        };
+    Runnable onUnsettled =
+        () -> putDelivery(subscriber, Delivery.newBuilder().setIsLive(true).addMessages(message));
+    execution
+        .getSettlement()
+        .holdLocalAnswer(new Settlement.LocalAnswer(instance, onSettled, onUnsettled));
+  }
+
+  private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {
+    cursor.setPendingSubscriberKey(subscriber.getKey());
+    Delivery.Builder batch =
+        Delivery.newBuilder()
+            .setIsLive(isLive(subscriber, first))
+            .addMessages(createDelivered(subscriber, first));
     int byteCount = first.getVariables().size();
     long position = first.getPosition();
     while (batch.getMessagesCount() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES) {
       MessageLog.SearchResult next = cursor.searchNext(subscriber, position);
       BufferedMessage message = next.message();
-      if (message == null) {
+      if (message == null || isLive(subscriber, message) != batch.getIsLive()) {
         break;
       }
       batch.addMessages(
@@ -143,26 +274,33 @@ final class Deliveries {
     }
     execution.getState().getBudget().chargeBytes(byteCount);
     putDelivery(subscriber, batch);
+    return Outcome.WAITING;
   }
 
   private void putDelivery(Subscriber subscriber, Delivery.Builder delivery) {
-    SubscriptionAddress.Builder address =
-        SubscriptionAddress.newBuilder()
-            .setKey(subscriber.getKey())
-            .setName(channel.getName())
-            .setCorrelationKey(channel.getMailbox().getCorrelationKey())
-            .setProcessId(group.getProcessId())
-            .setInstance(subscriber.getInstance());
-    OutboxRecord entry =
+    putOutboxEntry(
+        subscriber,
+        SlotCommand.newBuilder().setDelivery(delivery),
         OutboxRecord.newBuilder()
-            .setTargetSlot(Keys.getSlot(subscriber.getKey()))
-            .setCommand(SlotCommand.newBuilder().setSubscription(address).setDelivery(delivery))
-            .setPurgeBoundMillis(delivery.getMessages(0).getMatchTimeMillis())
-            .build();
-    execution
-        .getServices()
-        .outbox()
-        .putEntry(execution.getTransaction(), subscriber.getKey(), entry);
+            .setPurgeBoundMillis(delivery.getMessages(0).getMatchTimeMillis()));
+  }
+
+  private void putOutboxEntry(
+      Subscriber subscriber, SlotCommand.Builder command, OutboxRecord.Builder entry) {
+    entry
+        .setTargetSlot(Keys.getSlot(subscriber.getKey()))
+        .setCommand(command.setSubscription(createAddress(subscriber)));
+    getOutbox().putEntry(execution.getTransaction(), subscriber.getKey(), entry.build());
+  }
+
+  private SubscriptionAddress createAddress(Subscriber subscriber) {
+    return SubscriptionAddress.newBuilder()
+        .setKey(subscriber.getKey())
+        .setName(channel.getName())
+        .setCorrelationKey(channel.getMailbox().getCorrelationKey())
+        .setProcessId(group.getProcessId())
+        .setInstance(subscriber.getInstance())
+        .build();
   }
 
   private void consumeMessage(
@@ -181,5 +319,17 @@ final class Deliveries {
                 ? message.getPublishTimeMillis()
                 : Math.max(subscriber.getWaitStartMillis(), message.getPublishTimeMillis()))
         .setVariables(message.getVariables());
+  }
+
+  private static boolean isLive(Subscriber subscriber, BufferedMessage message) {
+    return message.getPosition() >= subscriber.getOpenPosition();
+  }
+
+  private boolean isLocal(long subscriberKey) {
+    return Keys.getSlot(subscriberKey) == execution.getTransaction().getSlot();
+  }
+
+  private Outbox getOutbox() {
+    return execution.getServices().outbox();
   }
 }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
@@ -65,11 +67,18 @@ public final class DueTasks {
     if (task == null) {
       return;
     }
+    if ((task.hasTimer() && tryHoldEntry(key, task.getTimer()))
+        || (task.hasRemoval() && tryHoldEntry(key, task.getRemoval()))) {
+      return;
+    }
     execution.getTransaction().delete(key);
     long dueMillis = DueIndex.getDueMillis(key);
     int eventIndex = (int) task.getIndex();
     switch (task.getTaskCase()) {
-      case TIMER -> runOnLiveElement(task.getTimer(), owner -> runTimer(owner, key, task));
+      case TIMER ->
+          runOnLiveElement(
+              task.getTimer(),
+              owner -> execution.getEvents().fireTimer(owner, eventIndex, dueMillis));
       case AGENDA -> {
         Instance instance = execution.getState().findInstance(task.getAgenda());
         execution.getInterpreter().resumeAgenda(requireNonNull(instance));
@@ -128,12 +137,32 @@ public final class DueTasks {
     execution.getTransaction().delete(createKey(dueMillis, element.getKey(), JOB_BACKOFF));
   }
 
-  /** A timer that is due waits for the deferred steps of its instance, which may cancel it. */
-  private void runTimer(Element owner, ByteString key, DueTask task) {
-    if (execution.getInterpreter().hasDeferredSteps(owner.getInstance())) {
-      putTask(key, task.toBuilder());
-    } else {
-      execution.getEvents().fireTimer(owner, (int) task.getIndex(), DueIndex.getDueMillis(key));
+  /**
+   * Returns true if the entry must wait for its instance to settle. It stays in the index, whose
+   * cursor moves on, so that it delays no other instance and a new term finds it.
+   */
+  private boolean tryHoldEntry(ByteString key, ElementRef owner) {
+    Instance instance = execution.getState().findInstance(owner.getInstance());
+    if (instance == null || execution.getSettlement().acceptsInput(instance, key)) {
+      return false;
+    }
+    DueIndex index = execution.getServices().dueTasks();
+    EngineHost.Task task = new HeldEntry(execution.getServices(), key);
+    if (!execution.getSettlement().tryHoldInput(instance, new HeldInputs.Input(key, 0, task))) {
+      execution.getTransaction().runAfterSuccess(() -> index.retryEntryLater(key));
+    }
+    return true;
+  }
+
+  private record HeldEntry(EngineServices services, ByteString key) implements EngineHost.Task {
+    @Override
+    public void executeTransaction(Transaction transaction) {
+      Execution.executeAction(services, transaction, resumed -> resumed.getDueTasks().run(key));
+    }
+
+    @Override
+    public void onFailure(RuntimeException failure) {
+      services.dueTasks().retryEntryLater(key);
     }
   }
 
@@ -157,7 +186,7 @@ public final class DueTasks {
   }
 
   private Channel getChannel(ChannelRef ref) {
-    return execution.getState().getMailbox(ref.getCorrelationKey()).getChannel(ref.getName());
+    return execution.getState().getChannel(ref);
   }
 
   private void putTask(ByteString key, DueTask.Builder task) {

@@ -6,6 +6,7 @@ import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.background.SignalBarrier;
+import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.state.DefinitionCache;
 import java.util.function.Function;
@@ -27,4 +28,5 @@ public record EngineServices(
     SignalBarrier signalBarrier,
     JobDispatcher jobDispatcher,
     ResultWaiters resultWaiters,
+    Holds holds,
     RequestRecords requestRecords) {}

@@ -6,6 +6,7 @@ import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.WorkflowState;
+import java.util.function.Consumer;
 
 /**
  * The context of one run of a transaction. A caller changes state through its parts, which queue
@@ -19,6 +20,8 @@ public final class Execution {
   private final Subscriptions subscriptions = new Subscriptions(this);
   private final Correlator correlator = new Correlator(this);
   private final Jobs jobs = new Jobs(this);
+  private final Settlement settlement = new Settlement(this);
+  private final PendingStarts pendingStarts = new PendingStarts(this);
 
   public Execution(EngineServices services, Transaction transaction) {
     this.services = services;
@@ -70,6 +73,14 @@ public final class Execution {
     return jobs;
   }
 
+  public Settlement getSettlement() {
+    return settlement;
+  }
+
+  public PendingStarts getPendingStarts() {
+    return pendingStarts;
+  }
+
   public Incidents getIncidents() {
     return new Incidents(this);
   }
@@ -92,8 +103,11 @@ public final class Execution {
   /** Runs what is queued, leases or enqueues the new jobs, and writes all changes. */
   public void finishExecution() {
     runUntilIdle();
+    pendingStarts.countLocalStarts();
     interpreter.saveRemainingWork();
     jobs.dispatchActivatableJobs();
+    settlement.finishTransaction();
+    correlator.resolveLiveMessages();
     Retention retention = new Retention(this);
     for (Channel channel : state.getLoadedChannels()) {
       PendingCorrelations.settleRequests(this, channel);
@@ -103,10 +117,19 @@ public final class Execution {
     state.saveChanges();
   }
 
+  /** Runs {@code action} and all that it causes in {@code transaction}. */
+  public static void executeAction(
+      EngineServices services, Transaction transaction, Consumer<Execution> action) {
+    Execution execution = new Execution(services, transaction);
+    action.accept(execution);
+    execution.finishExecution();
+  }
+
   /** Runs the queued steps without correlating messages. */
   void runSteps() {
     interpreter.runAgendas();
     subscriptions.closeDetached();
+    settlement.releaseSettledInstances();
   }
 
   void sendSlotCommand(int slot, SlotCommand.Builder command) {

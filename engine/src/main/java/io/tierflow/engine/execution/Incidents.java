@@ -66,6 +66,7 @@ public final class Incidents {
     if (incidentKey != 0) {
       execution.getTransaction().delete(RecordKind.INCIDENT.createKey(incidentKey));
       element.editDetails().clearIncidentKey();
+      element.getInstance().retireIncidentKey(incidentKey);
     }
   }
 }

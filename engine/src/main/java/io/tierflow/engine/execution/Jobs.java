@@ -123,7 +123,11 @@ public final class Jobs {
     Element element =
         execution.getState().findElement(Records.parseRecord(ElementRef.parser(), entry.value()));
     if (isInState(element, JobRecord.State.ACTIVATABLE, KeyBuilder.readLastLong(entry.key()))) {
-      leaseJob(requireNonNull(element), consumer);
+      if (execution.getSettlement().acceptsInput(requireNonNull(element).getInstance(), null)) {
+        leaseJob(element, consumer);
+      } else {
+        HeldJob.holdJob(execution, element);
+      }
     }
   }
 
@@ -166,7 +170,9 @@ public final class Jobs {
           reservedByType.computeIfAbsent(job.getType(), _ -> new ArrayList<>());
       boolean mayLease = leaseCount < MAX_DIRECT_LEASE_COUNT && pushedBytes < Limits.BATCH_BYTES;
       JobConsumer consumer =
-          mayLease && element.isLive() ? dispatcher.selectConsumer(job.getType(), reserved) : null;
+          mayLease && element.isLive() && execution.getSettlement().isSettled(element.getInstance())
+              ? dispatcher.selectConsumer(job.getType(), reserved)
+              : null;
       if (consumer == null) {
         addToBacklog(element);
       } else {

@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingCorrelation;
 import io.tierflow.engine.state.Channel;
@@ -9,9 +9,9 @@ import io.tierflow.protocol.schema.Response;
 import java.util.List;
 
 /**
- * The requests with {@code require_correlation} whose outcome is open. A subscriber in another slot
- * may have stopped waiting, so such a request succeeds only once an instance has applied its
- * message. It fails once the channel has nothing left to deliver, and its message is then removed.
+ * The requests with {@code require_correlation} whose outcome is open. It is known once the message
+ * is no longer live and the instances that it started are settled. If no instance has applied the
+ * message by then, the request fails and the message is removed.
  */
 public final class PendingCorrelations {
   public static final int MAX_COUNT_PER_CHANNEL = 256;
@@ -60,19 +60,18 @@ public final class PendingCorrelations {
     if (record.getPendingCorrelationsCount() == 0) {
       return;
     }
-    boolean isDelivering =
-        record.getMatchScheduled()
-            || channel.getGroups().stream()
-                .anyMatch(group -> group.getCursor().getPendingSubscriberKey() != 0);
     List<PendingCorrelation> requests = List.copyOf(record.getPendingCorrelationsList());
     record.clearPendingCorrelations();
     for (PendingCorrelation pending : requests) {
       Response.Builder response = Response.newBuilder();
-      if (pending.getInstanceKey() != 0) {
+      if (record.getMatchScheduled()
+          || LiveMessages.isLive(channel, pending.getMessageKey())
+          || (pending.getHasStarted()
+              && execution.getPendingStarts().isPending(pending.getMessageKey()))) {
+        record.addPendingCorrelations(pending);
+      } else if (pending.getInstanceKey() != 0) {
         response.getInstanceBuilder().setInstanceKey(pending.getInstanceKey());
         answerRequest(execution, pending, response.setKey(pending.getMessageKey()).build());
-      } else if (isDelivering) {
-        record.addPendingCorrelations(pending);
       } else {
         channel.getLog().removeMessage(pending.getPosition());
         response.setStatus(Response.Status.NOT_FOUND).setErrorMessage(formatNotFound(channel));
@@ -82,11 +81,14 @@ public final class PendingCorrelations {
   }
 
   private static void setInstanceKey(
-      ChannelAttributes.Builder record, long messageKey, long instanceKey, boolean overwrites) {
+      ChannelAttributes.Builder record, long messageKey, long instanceKey, boolean isStart) {
     for (int index = 0; index < record.getPendingCorrelationsCount(); index++) {
       PendingCorrelation pending = record.getPendingCorrelations(index);
-      if (pending.getMessageKey() == messageKey && (overwrites || pending.getInstanceKey() == 0)) {
-        record.getPendingCorrelationsBuilder(index).setInstanceKey(instanceKey);
+      if (pending.getMessageKey() == messageKey && (isStart || pending.getInstanceKey() == 0)) {
+        record
+            .getPendingCorrelationsBuilder(index)
+            .setInstanceKey(instanceKey)
+            .setHasStarted(isStart);
       }
     }
   }
@@ -99,9 +101,9 @@ public final class PendingCorrelations {
           .requestRecords()
           .putResponse(execution, pending.getRequest(), response);
     }
-    ResultWaiters waiters = execution.getServices().resultWaiters();
+    HeldAnswers answers = execution.getServices().holds().getAnswers();
     execution
         .getTransaction()
-        .runAfterSuccess(() -> waiters.answerWaiters(pending.getMessageKey(), response));
+        .runAfterSuccess(() -> answers.releaseOutcome(pending.getMessageKey(), response));
   }
 }

@@ -1,6 +1,6 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PendingSignal;
 import io.tierflow.engine.state.Channel;
@@ -10,14 +10,12 @@ import java.util.List;
 
 /**
  * The published signals whose acknowledgement waits until each subscriber has applied them or has
- * ended. The sender's next signal then finds the waits that this one caused.
+ * ended, and the instances that they started are settled. The sender's next signal then finds the
+ * waits that this one caused.
  */
 public final class PendingSignals {
-  /** A larger fan-out could outlast a client's deadline, so it is acknowledged when published. */
-  private static final int MAX_SUBSCRIBER_COUNT = 1_000;
-
-  /** Bounds the channel's record. A further signal is acknowledged when published. */
-  private static final int MAX_COUNT_PER_CHANNEL = 256;
+  /** Bounds the channel's record. */
+  public static final int MAX_COUNT_PER_CHANNEL = 256;
 
   private PendingSignals() {}
 
@@ -31,20 +29,19 @@ public final class PendingSignals {
         .anyMatch(pending -> pending.getOutboxId() == outboxId);
   }
 
+  public static boolean hasCapacity(Channel channel) {
+    return channel.getAttributes().getPendingSignalsCount() < MAX_COUNT_PER_CHANNEL;
+  }
+
   /** Must precede the signal's matching. */
   static void addSignal(Channel channel, long signalKey, long position, long outboxId) {
-    int subscriberCount = channel.getSubscriberCount();
-    if (subscriberCount > 0
-        && subscriberCount <= MAX_SUBSCRIBER_COUNT
-        && channel.getAttributes().getPendingSignalsCount() < MAX_COUNT_PER_CHANNEL) {
-      channel
-          .getAttributes()
-          .addPendingSignalsBuilder()
-          .setKey(signalKey)
-          .setPosition(position)
-          .setOutboxId(outboxId)
-          .setRemainingSubscriberCount(subscriberCount);
-    }
+    channel
+        .getAttributes()
+        .addPendingSignalsBuilder()
+        .setKey(signalKey)
+        .setPosition(position)
+        .setOutboxId(outboxId)
+        .setRemainingSubscriberCount(channel.getSubscriberCount());
   }
 
   /** A subscriber that applying the signal has removed was counted by {@link #onRemoved}. */
@@ -70,16 +67,17 @@ public final class PendingSignals {
     List<PendingSignal> signals = List.copyOf(record.getPendingSignalsList());
     record.clearPendingSignals();
     for (PendingSignal pending : signals) {
-      if (pending.getRemainingSubscriberCount() > 0) {
+      if (pending.getRemainingSubscriberCount() > 0
+          || execution.getPendingStarts().isPending(pending.getKey())) {
         record.addPendingSignals(pending);
       } else if (pending.getOutboxId() != 0) {
         new Signals(execution).acknowledgeSignal(pending.getOutboxId());
       } else {
-        ResultWaiters waiters = execution.getServices().resultWaiters();
+        HeldAnswers answers = execution.getServices().holds().getAnswers();
         Response response = Response.newBuilder().setKey(pending.getKey()).build();
         execution
             .getTransaction()
-            .runAfterSuccess(() -> waiters.answerWaiters(pending.getKey(), response));
+            .runAfterSuccess(() -> answers.releaseOutcome(pending.getKey(), response));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.MessageLog;
 
@@ -79,7 +80,7 @@ final class Retention {
 
   /**
    * The partition's own bound applies as well, because the watermark may not yet reflect a delivery
-   * that has just become pending.
+   * that has just become pending. A live message never expires.
    */
   private long getPurgeLimitMillis(Channel channel) {
     if (channel.getAttributes().getMatchScheduled()) {
@@ -89,6 +90,9 @@ final class Retention {
     long boundMillis =
         Math.min(
             services.outbox().getPurgeBoundMillis(), services.host().getPurgeWatermarkMillis());
-    return Math.min(execution.getTimeMillis(), execution.toSlotTime(boundMillis));
+    BufferedMessage firstLive = LiveMessages.findFirstLive(channel);
+    return Math.min(
+        firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis(),
+        execution.toSlotTime(boundMillis));
   }
 }

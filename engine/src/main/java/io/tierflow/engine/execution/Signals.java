@@ -5,6 +5,7 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.SignalBarrier;
+import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StartSubscription;
@@ -12,6 +13,7 @@ import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
@@ -77,16 +79,20 @@ public final class Signals {
    * share one slot, and their instances must not. The start travels as a signal whose name no model
    * can contain, and which therefore needs no barrier.
    */
-  void startInOtherSlot(StartSubscription start, ByteString variables) {
+  void startInOtherSlot(StartSubscription start, BufferedMessage message) {
     long outboxId = execution.getTransaction().generateKey();
     sendSignal(
-        ThrownSignal.newBuilder().setOutboxId(outboxId).setName("\0" + outboxId).setStart(start),
-        variables);
+        ThrownSignal.newBuilder()
+            .setOutboxId(outboxId)
+            .setName("\0" + outboxId)
+            .setStart(start)
+            .setStartMessageKey(message.getKey()),
+        message.getVariables());
   }
 
   /**
-   * A signal that the barrier refuses, and a start whose deployment has not reached this partition,
-   * get no answer and are resent.
+   * A signal that the barrier or its channel has no room for, and a start whose deployment has not
+   * reached this partition, get no answer and are resent.
    */
   void receiveSignal(ThrownSignal signal, boolean hasPassedBarrier) {
     if (isPublished(signal)) {
@@ -94,11 +100,16 @@ public final class Signals {
     } else if (signal.hasStart()) {
       long definitionKey = signal.getStart().getDefinitionKey();
       if (execution.getState().getDefinitions().findByKey(definitionKey) != null) {
-        publishThrown(signal, ByteString.EMPTY);
-        execution.getCorrelator().startInstance(signal.getStart(), "", signal.getVariables());
+        long key = publishThrown(signal, ByteString.EMPTY);
+        Channel channel = getChannel(signal.getName());
+        execution
+            .getCorrelator()
+            .startInstance(signal.getStart(), channel, key, signal.getVariables());
       }
     } else if (hasPassedBarrier) {
-      publishThrown(signal, signal.getVariables());
+      if (PendingSignals.hasCapacity(getChannel(signal.getName()))) {
+        publishThrown(signal, signal.getVariables());
+      }
     } else {
       EngineHost.Task task = createPublishTask(execution.getServices(), signal);
       tryDelaySignal(signal.getOutboxId(), signal.getSerializedSize(), task);
@@ -111,8 +122,14 @@ public final class Signals {
     if (entry == null) {
       return;
     }
-    outbox.removeEntry(execution.getTransaction(), outboxId);
     ThrownSignal signal = entry.getCommand().getSignal();
+    if (signal.hasThrower() && tryHoldAcknowledgement(signal)) {
+      return;
+    }
+    outbox.removeEntry(execution.getTransaction(), outboxId);
+    if (signal.getStartMessageKey() != 0) {
+      execution.getPendingStarts().removeStart(signal.getStartMessageKey());
+    }
     Element thrower =
         signal.hasThrower() ? execution.getState().findElement(signal.getThrower()) : null;
     if (thrower != null && thrower.isLive()) {
@@ -125,12 +142,23 @@ public final class Signals {
         Keys.getSlot(outboxId), SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId));
   }
 
+  /** Completing the thrower is an input. If it cannot be held, the signal's resend repeats it. */
+  private boolean tryHoldAcknowledgement(ThrownSignal signal) {
+    Long outboxId = signal.getOutboxId();
+    Instance instance = execution.getState().findInstance(signal.getThrower().getInstance());
+    if (instance == null || execution.getSettlement().acceptsInput(instance, outboxId)) {
+      return false;
+    }
+    SlotCommand command = SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId).build();
+    EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
+    execution.getSettlement().tryHoldInput(instance, new HeldInputs.Input(outboxId, 0, task));
+    return true;
+  }
+
   private static EngineHost.Task createPublishTask(EngineServices services, ThrownSignal signal) {
-    return transaction -> {
-      Execution delayed = new Execution(services, transaction);
-      new Signals(delayed).receiveSignal(signal, true);
-      delayed.finishExecution();
-    };
+    return transaction ->
+        Execution.executeAction(
+            services, transaction, delayed -> new Signals(delayed).receiveSignal(signal, true));
   }
 
   private void sendSignal(ThrownSignal.Builder signal, ByteString variables) {
@@ -162,9 +190,8 @@ public final class Signals {
         .anyMatch(candidate -> candidate.getRequestId().equals(record.getRequestId()));
   }
 
-  private void publishThrown(ThrownSignal signal, ByteString variables) {
-    publishSignal(signal.getName(), createLogEntry(signal, variables), signal.getOutboxId());
-    acknowledgeUnlessPending(signal);
+  private long publishThrown(ThrownSignal signal, ByteString variables) {
+    return publishSignal(signal.getName(), createLogEntry(signal, variables), signal.getOutboxId());
   }
 
   private void acknowledgeUnlessPending(ThrownSignal signal) {

@@ -1,13 +1,15 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.SignalBarrier;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.state.Channel;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.UnknownFormatException;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -22,20 +24,30 @@ public final class SlotCommands {
   /** Returns the correlation key of a mailbox that the command will read, or the empty string. */
   public static String getMailboxKey(SlotCommand command) {
     return switch (command.getCommandCase()) {
-      case DELIVERY -> command.getSubscription().getInstance().getMailboxKey();
+      case DELIVERY, OPENED -> command.getSubscription().getInstance().getMailboxKey();
       case OPEN, CLOSE_AFTER_MESSAGE_KEY -> command.getSubscription().getCorrelationKey();
       default -> "";
     };
+  }
+
+  /** Returns a task that executes {@code command} again. */
+  static EngineHost.Task createTask(EngineServices services, SlotCommand command) {
+    return transaction ->
+        Execution.executeAction(
+            services, transaction, resumed -> new SlotCommands(resumed).executeCommand(command));
   }
 
   public void executeCommand(SlotCommand command) {
     SubscriptionAddress address = command.getSubscription();
     Correlator correlator = execution.getCorrelator();
     switch (command.getCommandCase()) {
-      case OPEN -> registerSubscriber(address, command.getOpen());
-      case OPENED -> execution.getSubscriptions().onOpened(address, command.getRegistrationKey());
+      case OPEN -> registerSubscriber(command);
+      case OPENED -> new SubscriptionCommands(execution, command).confirmOpen();
+      case REFRESH_OPEN -> new SubscriptionCommands(execution, command).refreshOpen();
       case CONFIRMED -> removeOpened(address, key -> key == command.getRegistrationKey());
-      case DELIVERY -> execution.getSubscriptions().onDelivery(address, command.getDelivery());
+      case DELIVERY -> new SubscriptionCommands(execution, command).applyDelivery();
+      case ENDED_AFTER_MESSAGE_KEY ->
+          correlator.onEnded(address, command.getEndedAfterMessageKey());
       case ACCEPTED_MESSAGE_KEY -> correlator.onAccepted(address, command.getAcceptedMessageKey());
       case CLOSE_AFTER_MESSAGE_KEY -> {
         removeOpened(address, _ -> true);
@@ -57,27 +69,34 @@ public final class SlotCommands {
               .getServices()
               .outbox()
               .removeEntry(execution.getTransaction(), command.getSettledOutboxId());
-      case COMMAND_NOT_SET -> {}
+      case COMMAND_NOT_SET -> throw new UnknownFormatException("a command between slots");
     }
   }
 
   /**
-   * An open that arrives after its close recreates the subscriber, and nothing else would remove
-   * it. So the acknowledgement stays in the outbox until the instance has answered. A delivery
-   * replaces it there, because a delivery gets the same answer if the subscription has ended.
+   * A copy of an open that seems old was delayed on its way, or comes from a slower clock. Only a
+   * new copy tells which, and that matters only if a message may have expired meanwhile.
    */
-  private void registerSubscriber(SubscriptionAddress address, OpenSubscription open) {
-    int instanceSlot = Keys.getSlot(address.getKey());
-    SlotCommand.Builder opened = SlotCommand.newBuilder().setSubscription(address).setOpened(true);
-    if (!execution.getCorrelator().addSubscriber(address, open)) {
-      execution.sendSlotCommand(instanceSlot, opened);
-      return;
+  private void registerSubscriber(SlotCommand command) {
+    SubscriptionAddress address = command.getSubscription();
+    OpenSubscription.Builder open = command.getOpen().toBuilder();
+    long nowMillis = execution.getTimeMillis();
+    Channel channel =
+        execution.getState().getMailbox(address.getCorrelationKey()).getChannel(address.getName());
+    if (!channel.isSignal()) {
+      if (!open.getIsRefreshed()
+          && nowMillis - command.getSentAtMillis() >= Outages.MIN_DELAY_MILLIS
+          && channel.getLog().getMaxExpiryMillis() > open.getWaitStartMillis()) {
+        execution.sendSlotCommand(
+            Keys.getSlot(address.getKey()),
+            SlotCommand.newBuilder().setSubscription(address).setRefreshOpen(true));
+        return;
+      }
+      open.setWaitStartMillis(
+          Outages.estimateStartMillis(
+              open.getWaitStartMillis(), command.getSentAtMillis(), nowMillis));
     }
-    Transaction transaction = execution.getTransaction();
-    opened.setRegistrationKey(transaction.generateKey());
-    OutboxRecord entry =
-        OutboxRecord.newBuilder().setTargetSlot(instanceSlot).setCommand(opened).build();
-    execution.getServices().outbox().putEntry(transaction, address.getKey(), entry);
+    execution.getCorrelator().addSubscriber(address, open.build());
   }
 
   private void removeOpened(SubscriptionAddress address, LongPredicate matchesRegistration) {

@@ -3,9 +3,9 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
-import io.tierflow.engine.schema.Delivery;
+import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
@@ -17,7 +17,9 @@ import io.tierflow.engine.state.Records;
 import io.tierflow.engine.state.Subscription;
 import io.tierflow.protocol.Slots;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +30,18 @@ import org.jspecify.annotations.Nullable;
  * same name and key again, the new element takes it over, so a loop changes nothing in the channel
  * and sends no command to another slot. A signal subscription is never taken over, because it would
  * bring the signals that are on their way to the earlier wait.
+ *
+ * <p>An open leaves at once. A close shows the instance's step, so it waits for {@link Settlement}.
  */
 public final class Subscriptions {
+  /** Beyond this many held closes, that of a subscription which no client has seen is not held. */
+  private static final int MAX_OPTIONAL_HELD_CLOSES = 64;
+
   private final Execution execution;
   private final List<DetachedSubscription> detached = new ArrayList<>();
+
+  /** By subscription key: this transaction's opens in its own slot that are not drained yet. */
+  private final Map<Long, SlotCommand.Builder> localOpens = new LinkedHashMap<>(2);
 
   /** While a delivery's steps run, its match time; otherwise 0. */
   private long matchTimeMillis;
@@ -42,56 +52,17 @@ public final class Subscriptions {
     this.execution = execution;
   }
 
-  /** Applies the new messages of a delivery from another slot, as far as the budget allows. */
-  public void onDelivery(SubscriptionAddress address, Delivery delivery) {
-    Instance instance = execution.getState().findInstance(address.getInstance());
-    Subscription subscription =
-        instance == null ? null : instance.findSubscription(address.getKey());
-    if (instance == null || subscription == null) {
-      answerUnknown(address);
-      return;
-    }
-    for (DeliveredMessage message : delivery.getMessagesList()) {
-      if (message.getKey() <= subscription.getLastAppliedMessageKey()) {
-        continue;
-      }
-      if (execution.getInterpreter().hasDeferredSteps(instance)) {
-        break;
-      }
-      applyMessage(instance, address.getKey(), message);
-      if (instance.findSubscription(address.getKey()) == null) {
-        return;
-      }
-      if (!execution.getState().getBudget().allowsDelivery()) {
-        break;
-      }
-    }
-    execution.sendSlotCommand(
-        getChannelSlot(address),
-        SlotCommand.newBuilder()
-            .setSubscription(address)
-            .setAcceptedMessageKey(subscription.getLastAppliedMessageKey()));
+  static int getChannelSlot(SubscriptionAddress address) {
+    return Slots.getSlotOfCorrelationKey(address.getCorrelationKey());
   }
 
-  /** Settles the open, or removes the subscriber that a late duplicate of it has recreated. */
-  public void onOpened(SubscriptionAddress address, long registrationKey) {
-    Outbox outbox = execution.getServices().outbox();
-    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), address.getKey());
-    if (entry != null && entry.getCommand().hasOpen()) {
-      outbox.removeEntry(execution.getTransaction(), address.getKey());
-    } else {
-      Instance instance = execution.getState().findInstance(address.getInstance());
-      if (instance == null || instance.findSubscription(address.getKey()) == null) {
-        answerUnknown(address);
-        return;
-      }
-    }
-    execution.sendSlotCommand(
-        getChannelSlot(address),
-        SlotCommand.newBuilder()
-            .setSubscription(address)
-            .setConfirmed(true)
-            .setRegistrationKey(registrationKey));
+  static @Nullable HeldClose findHeldClose(@Nullable Instance instance, long subscriptionKey) {
+    return instance == null
+        ? null
+        : instance.getAttributes().getHeldClosesList().stream()
+            .filter(close -> close.getSubscription().getKey() == subscriptionKey)
+            .findFirst()
+            .orElse(null);
   }
 
   void openSubscription(Element owner, FlowNode event, String name, String correlationKey) {
@@ -108,6 +79,19 @@ public final class Subscriptions {
     owner.addSubscriptionKey(subscription.getKey());
   }
 
+  /** Notes that the channel, which is in this slot, has no buffered message for a subscription. */
+  void drainLocalSubscription(Instance instance, Subscription subscription) {
+    if (!subscription.isDrained()) {
+      instance.markDrained(subscription);
+      withdrawLocalOpen(subscription.getKey());
+    }
+  }
+
+  /** An open that its own transaction did not drain continues like one to another slot. */
+  void storeLocalOpens() {
+    localOpens.values().forEach(this::putOutboxEntry);
+  }
+
   void detachSubscriptions(Element owner, Predicate<FlowNode> filter) {
     for (long key : owner.takeSubscriptionKeys()) {
       Subscription record = requireNonNull(owner.getInstance().findSubscription(key));
@@ -121,41 +105,58 @@ public final class Subscriptions {
     }
   }
 
-  /** Closes the subscriptions that no element has taken over. */
+  /** Ends the subscriptions that no element has taken over. */
   void closeDetached() {
     for (DetachedSubscription subscription : detached) {
       Subscription record = subscription.record();
-      SubscriptionAddress address = createAddress(subscription.process(), record);
-      subscription.process().getInstance().removeSubscription(record.getKey());
-      if (execution.getState().ownsCorrelationKey(record.getCorrelationKey())) {
-        execution.getCorrelator().removeSubscriber(address, 0);
+      Instance instance = subscription.process().getInstance();
+      instance.removeSubscription(record);
+      if (!record.isDrained() && isLocal(record)) {
+        withdrawLocalOpen(record.getKey());
+      }
+      HeldClose close =
+          HeldClose.newBuilder()
+              .setSubscription(createAddress(subscription.process(), record))
+              .setLastAppliedMessageKey(record.getLastAppliedMessageKey())
+              .build();
+      if (record.isDrained() || shouldHoldUndrained(instance, close.getSubscription())) {
+        instance.getAttributes().addHeldCloses(close);
       } else {
-        SlotCommand.Builder close =
-            SlotCommand.newBuilder().setCloseAfterMessageKey(record.getLastAppliedMessageKey());
-        putOutboxEntry(address, close, OutboxRecord.newBuilder());
+        sendClose(close);
       }
     }
     detached.clear();
+  }
+
+  /** Sends the held closes of the instances that are settled. */
+  void releaseCloses() {
+    for (Instance instance : execution.getState().listLoadedInstances()) {
+      InstanceAttributes.Builder attributes = instance.getAttributes();
+      if (attributes.getHeldClosesCount() > 0 && execution.getSettlement().isSettled(instance)) {
+        attributes.getHeldClosesList().forEach(this::sendClose);
+        attributes.clearHeldCloses();
+      }
+    }
   }
 
   /**
    * Triggers the subscription's event and runs the resulting steps. If its element is terminated
    * but not yet removed, closes the subscription instead and returns false. If the instance has
    * deferred steps, which precede the message, takes those instead and returns false.
+   *
+   * @param startMillis when the waits that the message causes begin, in this slot's time
    */
-  boolean applyMessage(Instance instance, long subscriptionKey, DeliveredMessage message) {
+  boolean applyMessage(
+      Instance instance, Subscription subscription, DeliveredMessage message, long startMillis) {
     if (execution.getInterpreter().hasDeferredSteps(instance)) {
       execution.getInterpreter().resumeAgenda(instance);
       execution.runSteps();
       return false;
     }
-    Subscription subscription = requireNonNull(instance.findSubscription(subscriptionKey));
     Element owner = requireNonNull(instance.findElement(subscription.getElementKey()));
     boolean isLive = owner.isLive();
     if (isLive) {
-      if (!execution.getState().ownsCorrelationKey(subscription.getCorrelationKey())) {
-        subscription.setLastAppliedMessageKey(message.getKey());
-      }
+      subscription.setLastAppliedMessageKey(message.getKey());
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
       execution
@@ -164,10 +165,34 @@ public final class Subscriptions {
     } else {
       detachSubscriptions(owner, _ -> true);
     }
-    matchTimeMillis = message.getMatchTimeMillis();
+    matchTimeMillis = startMillis;
     execution.runSteps();
     matchTimeMillis = 0;
     return isLive;
+  }
+
+  /**
+   * No client has seen an undrained subscription. Its subscriber stays only to keep new messages
+   * live, without which a loop over busy keys would never settle. One per channel suffices.
+   */
+  private static boolean shouldHoldUndrained(Instance instance, SubscriptionAddress address) {
+    List<HeldClose> closes = instance.getAttributes().getHeldClosesList();
+    return closes.size() < MAX_OPTIONAL_HELD_CLOSES
+        && closes.stream()
+            .map(HeldClose::getSubscription)
+            .noneMatch(other -> other.toBuilder().setKey(address.getKey()).build().equals(address));
+  }
+
+  private void sendClose(HeldClose close) {
+    SubscriptionAddress address = close.getSubscription();
+    if (execution.getState().ownsCorrelationKey(address.getCorrelationKey())) {
+      execution.getCorrelator().removeSubscriber(address, close.getLastAppliedMessageKey());
+    } else {
+      putOutboxEntry(
+          SlotCommand.newBuilder()
+              .setSubscription(address)
+              .setCloseAfterMessageKey(close.getLastAppliedMessageKey()));
+    }
   }
 
   private @Nullable Subscription takeDetached(Element process, String name, String correlationKey) {
@@ -190,13 +215,20 @@ public final class Subscriptions {
             .setWaitStartMillis(getWaitStartMillis(subscription))
             .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
             .build();
-    if (execution.getState().ownsCorrelationKey(subscription.getCorrelationKey())) {
-      execution.getCorrelator().addSubscriber(address, open);
-    } else {
-      putOutboxEntry(
-          address,
-          SlotCommand.newBuilder().setOpen(open),
-          OutboxRecord.newBuilder().setPurgeBoundMillis(open.getWaitStartMillis()));
+    SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
+    if (!isLocal(subscription)) {
+      putOutboxEntry(command);
+      return;
+    }
+    execution.getCorrelator().addSubscriber(address, open);
+    if (!subscription.isDrained()) {
+      localOpens.put(subscription.getKey(), command);
+    }
+  }
+
+  private void withdrawLocalOpen(long subscriptionKey) {
+    if (localOpens.remove(subscriptionKey) == null) {
+      execution.getServices().outbox().removeEntry(execution.getTransaction(), subscriptionKey);
     }
   }
 
@@ -212,19 +244,17 @@ public final class Subscriptions {
     return matchTimeMillis == 0 ? nowMillis : Math.min(nowMillis, matchTimeMillis);
   }
 
-  /** While the close is in the outbox it is the answer, and it names what was applied. */
-  private void answerUnknown(SubscriptionAddress address) {
-    if (execution.getServices().outbox().findEntry(execution.getTransaction(), address.getKey())
-        == null) {
-      execution.sendSlotCommand(
-          getChannelSlot(address),
-          SlotCommand.newBuilder().setSubscription(address).setUnknown(true));
-    }
+  private boolean isLocal(Subscription subscription) {
+    return execution.getState().ownsCorrelationKey(subscription.getCorrelationKey());
   }
 
-  private void putOutboxEntry(
-      SubscriptionAddress address, SlotCommand.Builder command, OutboxRecord.Builder entry) {
-    entry.setTargetSlot(getChannelSlot(address)).setCommand(command.setSubscription(address));
+  private void putOutboxEntry(SlotCommand.Builder command) {
+    SubscriptionAddress address = command.getSubscription();
+    OutboxRecord.Builder entry =
+        OutboxRecord.newBuilder().setTargetSlot(getChannelSlot(address)).setCommand(command);
+    if (command.hasOpen()) {
+      entry.setPurgeBoundMillis(command.getOpen().getWaitStartMillis());
+    }
     execution
         .getServices()
         .outbox()
@@ -240,9 +270,5 @@ public final class Subscriptions {
         .setProcessId(isSignal ? "" : process.getDefinition().getProcessId())
         .setInstance(process.getInstance().getRef())
         .build();
-  }
-
-  private static int getChannelSlot(SubscriptionAddress address) {
-    return Slots.getSlotOfCorrelationKey(address.getCorrelationKey());
   }
 }

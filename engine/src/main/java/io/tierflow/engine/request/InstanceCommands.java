@@ -87,7 +87,7 @@ final class InstanceCommands {
     if (waiters.isFull()) {
       throw new Rejection(Response.Status.OVERLOADED, "Too many calls wait for a result");
     }
-    ResultWaiters.Call call = new ResultWaiters.Call(gateway, callId, false);
+    ResultWaiters.Call call = new ResultWaiters.Call(gateway, callId);
     execution
         .getTransaction()
         .runAfterSuccess(() -> waiters.addWaiter(call, key, command.getTimeoutMillis()));

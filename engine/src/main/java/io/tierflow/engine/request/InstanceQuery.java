@@ -7,8 +7,10 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
@@ -73,5 +75,30 @@ final class InstanceQuery {
       }
     }
     return Records.joinVariables(included);
+  }
+
+  Response confirmHit(ConfirmHit hit) throws Rejection {
+    Element element = execution.getState().findLiveElement(hit.getKey());
+    if (element == null
+        || (hit.hasCorrelationKey() && !hasCorrelationKey(element, hit))
+        || (hit.getIncidentKey() != 0
+            && element.getDetails().getIncidentKey() != hit.getIncidentKey())) {
+      throw Rejection.createNotFound("confirm", "element instance", hit.getKey());
+    }
+    return Response.getDefaultInstance();
+  }
+
+  /** The process may have replaced the subscriptions of the hit by others with the same key. */
+  private static boolean hasCorrelationKey(Element process, ConfirmHit hit) {
+    Instance instance = process.getInstance();
+    if (process.isRoot() && instance.getPlacementKey().equals(hit.getCorrelationKey())) {
+      return true;
+    }
+    // Reading a spilled subscription adds it to the loaded ones.
+    hit.getSubscriptionKeysList().forEach(instance::findSubscription);
+    return instance.getLoadedSubscriptions().stream()
+        .filter(subscription -> subscription.getCorrelationKey().equals(hit.getCorrelationKey()))
+        .map(subscription -> requireNonNull(instance.findElement(subscription.getElementKey())))
+        .anyMatch(owner -> owner.isLive() && owner.getProcess().equals(process));
   }
 }

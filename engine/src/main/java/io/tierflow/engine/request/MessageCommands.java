@@ -2,16 +2,17 @@ package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.execution.Correlator;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.LiveMessages;
 import io.tierflow.engine.execution.PendingCorrelations;
 import io.tierflow.engine.execution.RequestRecords;
+import io.tierflow.engine.hold.GatewayCall;
+import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
-import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -69,11 +70,15 @@ final class MessageCommands {
     for (BufferedMessage candidate : candidates) {
       if (!command.getMessageId().isEmpty()
           && candidate.getMessageId().equals(message.getMessageId())
-          && candidate.getExpiryMillis() > execution.getTimeMillis()) {
-        throw new Rejection(
-            Response.Status.ALREADY_EXISTS,
-            "Expected to publish a new message with id '%s', but a message with that id was already published"
-                .formatted(command.getMessageId()));
+          && hasUnexpiredId(channel, candidate)) {
+        // The key makes this rejection wait like the answer to the first publication.
+        return Response.newBuilder()
+            .setStatus(Response.Status.ALREADY_EXISTS)
+            .setKey(candidate.getKey())
+            .setErrorMessage(
+                "Expected to publish a new message with id '%s', but a message with that id was already published"
+                    .formatted(command.getMessageId()))
+            .build();
       }
     }
     return Response.newBuilder()
@@ -84,11 +89,18 @@ final class MessageCommands {
   private void awaitCorrelation(GatewayId gateway, Channel channel) throws Rejection {
     long pendingKey = PendingCorrelations.findMessageKey(channel, request);
     long messageKey = pendingKey == 0 ? startCorrelation(channel) : pendingKey;
-    ResultWaiters waiters = execution.getServices().resultWaiters();
-    ResultWaiters.Call call = new ResultWaiters.Call(gateway, request.getCallId(), true);
+    HeldAnswers answers = execution.getServices().holds().getAnswers();
+    GatewayCall call = new GatewayCall(gateway, request.getCallId());
+    List<HeldAnswers.Condition> conditions = List.of(new HeldAnswers.OutcomeKnown(messageKey));
     execution
         .getTransaction()
-        .runAfterSuccess(() -> waiters.addWaiter(call, messageKey, Limits.MAX_RETRY_MILLIS));
+        .runAfterSuccess(() -> answers.addAnswer(call, Response.getDefaultInstance(), conditions));
+  }
+
+  /** The TTL of a live message has not started. */
+  private boolean hasUnexpiredId(Channel channel, BufferedMessage message) {
+    return message.getExpiryMillis() > execution.getTimeMillis()
+        || (message.getTimeToLiveMillis() > 0 && LiveMessages.isLive(channel, message.getKey()));
   }
 
   /** Publishes the message and returns its key. */

@@ -1,13 +1,20 @@
 package io.tierflow.engine.request;
 
+import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
+import io.tierflow.engine.hold.GatewayCall;
+import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,22 +35,66 @@ public final class RequestExecutor {
     this.request = request;
   }
 
+  /** Returns a task that executes the request again, and answers it if that fails. */
+  static EngineHost.Task createTask(
+      EngineServices services, GatewayId gateway, Request request, boolean hasPassedBarrier) {
+    return new EngineHost.Task() {
+      @Override
+      public void executeTransaction(Transaction transaction) {
+        RequestExecutor executor =
+            new RequestExecutor(new Execution(services, transaction), gateway, request);
+        executor.hasPassedBarrier = hasPassedBarrier;
+        executor.executeRequest();
+      }
+
+      @Override
+      public void onFailure(RuntimeException failure) {
+        Response.Builder response =
+            Response.newBuilder()
+                .setCallId(request.getCallId())
+                .setStatus(Response.Status.INTERNAL)
+                .setErrorMessage("The command failed and was not applied: " + failure.getMessage());
+        services.host().sendResponse(gateway, response.build());
+      }
+    };
+  }
+
   public void executeRequest() {
+    RequestGate gate = new RequestGate(execution, request);
+    Instance target = gate.findTarget();
+    GatewayCall call = new GatewayCall(gateway, request.getCallId());
+    if (target != null && !execution.getSettlement().acceptsInput(target, call)) {
+      holdRequest(target, call);
+      return;
+    }
+    if (hasPassedBarrier) {
+      new SignalCommands(execution, gateway, request).endBarrierHold();
+    }
     Response response = request.hasRequestId() ? executeOnce() : executeCommand();
-    boolean isDeferred =
-        response != null
-            && request.hasBroadcastSignal()
-            && new SignalCommands(execution, gateway, request).tryAwaitDelivery(response);
+    execution.runUntilIdle();
+    List<HeldAnswers.Condition> conditions =
+        response == null ? List.of() : gate.listConditions(target, response);
+    if (response != null && !conditions.isEmpty()) {
+      // This precedes the end of the transaction, which may already fulfil a condition.
+      HeldAnswers answers = execution.getServices().holds().getAnswers();
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> answers.addAnswer(call, response, conditions));
+    }
     execution.finishExecution();
-    if (response != null && !isDeferred) {
+    if (response != null && conditions.isEmpty()) {
       execution.getTransaction().runAfterSuccess(() -> sendResponse(response));
     }
   }
 
-  /** Executes a broadcast whose earlier run was delayed by the signal barrier. */
-  void executeAfterBarrier() {
-    hasPassedBarrier = true;
-    executeRequest();
+  private void holdRequest(Instance target, GatewayCall call) {
+    EngineHost.Task task = createTask(execution.getServices(), gateway, request, false);
+    HeldInputs.Input input = new HeldInputs.Input(call, request.getSerializedSize(), task);
+    if (!execution.getSettlement().tryHoldInput(target, input)) {
+      Rejection refusal =
+          new Rejection(Response.Status.OVERLOADED, "Too many calls wait for other partitions");
+      execution.getTransaction().runAfterSuccess(() -> sendResponse(refusal.toResponse()));
+    }
   }
 
   private @Nullable Response executeOnce() {
@@ -135,11 +186,14 @@ public final class RequestExecutor {
         case RESOLVE_INCIDENT -> instances.resolveIncident(request.getResolveIncident());
         case COMPLETE_USER_TASK -> instances.completeUserTask(request.getCompleteUserTask());
         case GET_INSTANCE -> new InstanceQuery(execution).getInstance(request.getGetInstance());
-        case FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS -> {
-          new PageQuery(execution.getServices().host(), request, this::sendResponse)
-              .start(execution);
+        case FIND_INSTANCES -> {
+          new KeySearch(execution, createSearchCall()).startSearch();
           yield null;
         }
+        case LIST_INCIDENTS, LIST_USER_TASKS ->
+            new RecordListing(execution.getServices().outbox(), createSearchCall())
+                .startListing(execution);
+        case CONFIRM_HIT -> new InstanceQuery(execution).confirmHit(request.getConfirmHit());
         case COMMAND_NOT_SET ->
             throw new Rejection(
                 Response.Status.INVALID_ARGUMENT, "The request's command is unknown");
@@ -156,6 +210,10 @@ public final class RequestExecutor {
       String placementKey = request.getCreateInstance().getPlacementKey();
       transaction.prefetchKey(Mailbox.createStorageKey(transaction.getSlot(), placementKey));
     }
+  }
+
+  private SearchCall createSearchCall() {
+    return new SearchCall(execution.getServices().host(), gateway, request);
   }
 
   private void sendResponse(Response response) {

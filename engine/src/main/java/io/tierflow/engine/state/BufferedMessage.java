@@ -27,6 +27,9 @@ public final class BufferedMessage {
   long key;
   long position;
 
+  /** By how much the start of the TTL follows the publication. The log derives it. */
+  long restartDelayMillis;
+
   /** {@code messageId} is UTF-8, and empty if the message has none. */
   public BufferedMessage(
       long publishTimeMillis, long timeToLiveMillis, ByteString messageId, ByteString variables) {
@@ -50,7 +53,11 @@ public final class BufferedMessage {
 
   /** Returns the first instant at which the TTL has ended. */
   public long getExpiryMillis() {
-    return publishTimeMillis + timeToLiveMillis;
+    return publishTimeMillis + restartDelayMillis + timeToLiveMillis;
+  }
+
+  public long getTimeToLiveMillis() {
+    return timeToLiveMillis;
   }
 
   public ByteString getMessageId() {
@@ -82,7 +89,7 @@ public final class BufferedMessage {
 
   /** Returns the time after which the entry is needed neither as message nor as request record. */
   long getPurgeTimeMillis() {
-    return publishTimeMillis + Math.max(timeToLiveMillis, requestRetentionMillis);
+    return Math.max(getExpiryMillis(), publishTimeMillis + requestRetentionMillis);
   }
 
   /**

@@ -129,6 +129,16 @@ public final class Channel {
     }
   }
 
+  /**
+   * Returns the end of the log when the group last went from no subscriber to one, or 0 if it has
+   * had none in this transaction. All its subscribers share that open position.
+   */
+  public long getLivePosition(SubscriberGroup group) {
+    return group.getFirstSubscriberKey() == 0
+        ? group.livePosition
+        : getSubscriber(group.getFirstSubscriberKey()).getOpenPosition();
+  }
+
   /** Inserts a new subscriber behind those of its group that began to wait no later. */
   public void addSubscriber(SubscriberGroup group, Subscriber subscriber) {
     long previousKey =
@@ -137,17 +147,35 @@ public final class Channel {
             : findPredecessor(group, subscriber.getWaitStartMillis());
     long nextKey =
         previousKey == 0 ? group.getFirstSubscriberKey() : getSubscriber(previousKey).getNextKey();
-    subscriber.openPosition = log.getEndPosition();
+    long livePosition = isSignal() ? 0 : getLivePosition(group);
+    subscriber.openPosition = livePosition == 0 ? log.getEndPosition() : livePosition;
     subscribers.addEntry(subscriber.getKey(), subscriber);
     linkSubscribers(group, previousKey, subscriber.getKey());
     linkSubscribers(group, subscriber.getKey(), nextKey);
   }
 
-  public void removeSubscriber(SubscriberGroup group, Subscriber subscriber) {
+  /** Takes a subscriber out of its queue. Until its removal, it still keeps messages live. */
+  public void endSubscriber(SubscriberGroup group, Subscriber subscriber) {
     linkSubscribers(group, subscriber.previousKey, subscriber.getNextKey());
     if (group.getFanOutKey() == subscriber.getKey()) {
       group.setFanOutKey(subscriber.getNextKey());
     }
+    subscriber.previousKey = 0;
+    subscriber.nextKey = 0;
+    group.removeUndrainedKey(subscriber.getKey());
+    group.livePosition = isSignal() ? 0 : subscriber.getOpenPosition();
+    group.endedSubscriberCount++;
+  }
+
+  public boolean hasEnded(SubscriberGroup group, Subscriber subscriber) {
+    return subscriber.previousKey == 0 && group.getFirstSubscriberKey() != subscriber.getKey();
+  }
+
+  public void removeSubscriber(SubscriberGroup group, Subscriber subscriber) {
+    if (!hasEnded(group, subscriber)) {
+      endSubscriber(group, subscriber);
+    }
+    group.endedSubscriberCount--;
     subscribers.removeEntry(subscriber.getKey());
   }
 
@@ -156,8 +184,7 @@ public final class Channel {
     long firstPosition = log.getFirstPosition();
     for (Iterator<SubscriberGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
       SubscriberGroup group = iterator.next();
-      if (group.getFirstSubscriberKey() == 0
-          && (log.isEmpty() || isAtOrBefore(group, firstPosition))) {
+      if (!group.hasSubscribers() && (log.isEmpty() || isAtOrBefore(group, firstPosition))) {
         rangePages.purgeRanges(group.getCursor(), Long.MAX_VALUE);
         iterator.remove();
       }
@@ -165,7 +192,8 @@ public final class Channel {
     return groups.isEmpty()
         && log.isEmpty()
         && attributes.getRequestRecordsUntilMillis() == 0
-        && attributes.getPendingCorrelationsCount() == 0;
+        && attributes.getPendingCorrelationsCount() == 0
+        && attributes.getPendingSignalsCount() == 0;
   }
 
   RangePages getRangePages() {

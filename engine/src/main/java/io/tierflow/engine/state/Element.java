@@ -239,7 +239,7 @@ public final class Element {
       getVariables().deleteRecords();
     }
     if (stored.isIndexed) {
-      instance.getState().getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(getKey()));
+      instance.getAttributes().addRetiredKeys(getKey());
     }
     isRemoved = true;
     instance.removeElement(getKey());

@@ -9,6 +9,9 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ public final class Instance {
   /** How many of the keys that follow the instance's own have been given to jobs. */
   private int usedBlockKeyCount;
 
+  private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
 
   /** The aligned block of keys that was prefetched last. */
@@ -157,10 +161,48 @@ public final class Instance {
 
   public void addSubscription(Subscription subscription) {
     subscriptions.addEntry(subscription.getKey(), subscription);
+    countUndrained(subscription, 1);
   }
 
-  public void removeSubscription(long subscriptionKey) {
-    subscriptions.removeEntry(subscriptionKey);
+  public void markDrained(Subscription subscription) {
+    countUndrained(subscription, -1);
+    subscription.isDrained = true;
+  }
+
+  public void removeSubscription(Subscription subscription) {
+    subscriptions.removeEntry(subscription.getKey());
+    countUndrained(subscription, -1);
+  }
+
+  /** Returns the inline subscriptions and the spilled ones that this transaction has used. */
+  public Collection<Subscription> getLoadedSubscriptions() {
+    return subscriptions.getLoadedEntries();
+  }
+
+  /** Notes the end of an incident, whose key has no key record. */
+  public void retireIncidentKey(long incidentKey) {
+    retiredIncidentKeys.add(incidentKey);
+  }
+
+  /**
+   * Keeps the keys of removed elements and incidents resolvable until the instance is settled, so
+   * that a command for one waits instead of showing the removal.
+   */
+  public void saveRetiredKeys(boolean isSettled) {
+    if (!isSettled) {
+      retiredIncidentKeys.forEach(this::indexKey);
+      attributes.addAllRetiredKeys(retiredIncidentKeys);
+    } else if (attributes.getRetiredKeysCount() > 0) {
+      for (long retiredKey : attributes.getRetiredKeysList()) {
+        state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(retiredKey));
+      }
+      attributes.clearRetiredKeys();
+    }
+  }
+
+  /** Returns whether this transaction created the instance. */
+  public boolean isNew() {
+    return stored.isEmpty();
   }
 
   WorkflowState getState() {
@@ -242,6 +284,12 @@ public final class Instance {
       embeddingMailbox.embedInstance(key, updated);
     } else if (!updated.hasSameBytes(stored)) {
       putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
+    }
+  }
+
+  private void countUndrained(Subscription subscription, int delta) {
+    if (!subscription.isDrained) {
+      attributes.setUndrainedSubscriptionCount(attributes.getUndrainedSubscriptionCount() + delta);
     }
   }
 

@@ -41,6 +41,7 @@ public final class MessageLog {
   private final List<PageSummary> summaries = new ArrayList<>();
 
   private final Map<Long, List<BufferedMessage>> loadedPages = new HashMap<>();
+  private final TimeToLiveRestarts restarts = new TimeToLiveRestarts();
 
   /** A position is the page number times 256 plus the index in the page. 0 means none. */
   private long endPosition;
@@ -80,6 +81,10 @@ public final class MessageLog {
       summaries.add(PageSummary.decode(reader));
     }
     this.tail = BufferedMessage.decodeList(reader);
+    if (reader.getVersion() >= 2) {
+      restarts.decode(reader);
+      restarts.applyRestarts(tail);
+    }
   }
 
   public boolean isEmpty() {
@@ -154,6 +159,32 @@ public final class MessageLog {
       }
     }
     return new SearchResult(null, position, skippedExpiryMillis);
+  }
+
+  /** Returns the first message at or after {@code startPosition}, whatever the budget. */
+  public @Nullable BufferedMessage findMessage(long startPosition) {
+    SearchResult result = searchMessages(startPosition, _ -> true);
+    while (result.message() == null && result.position() < endPosition) {
+      result = searchMessages(result.position(), _ -> true);
+    }
+    return result.message();
+  }
+
+  /** Makes the TTLs of the messages from {@code start} to {@code end} exclusive count from now. */
+  public void restartTimeToLive(long start, long end, long nowMillis) {
+    BufferedMessage first = findMessage(start);
+    long maxDelayMillis = first == null ? 0 : nowMillis - first.getPublishTimeMillis();
+    if (maxDelayMillis == 0) {
+      return;
+    }
+    restarts.addRestart(start, end, nowMillis);
+    restarts.applyRestarts(tail);
+    loadedPages.values().forEach(restarts::applyRestarts);
+    if (start < sealedEndPosition) {
+      maxPageExpiryMillis += maxDelayMillis;
+      summaries.replaceAll(summary ->
+          summary.page >= start >>> PAGE_BITS ? summary.postponePurge(maxDelayMillis) : summary);
+    }
   }
 
   /** Returns messages that include all those with the message id or request id of {@code probe}. */
@@ -280,6 +311,10 @@ public final class MessageLog {
       summary.encode(writer);
     }
     BufferedMessage.encodeList(tail, writer);
+    if (!restarts.isEmpty()) {
+      restarts.removeRestartsBefore(isEmpty() ? endPosition : getFirstPosition());
+    }
+    restarts.encode(writer);
   }
 
   private long getTailPage() {
@@ -320,7 +355,10 @@ public final class MessageLog {
       return List.of();
     }
     state.getBudget().chargeBytes(stored.size());
-    return BufferedMessage.decodeList(new RecordReader(RecordSection.copyFrom(stored)));
+    List<BufferedMessage> messages =
+        BufferedMessage.decodeList(new RecordReader(RecordSection.copyFrom(stored)));
+    restarts.applyRestarts(messages);
+    return messages;
   }
 
   /** Returns the size of the page's record in bytes. */

@@ -14,6 +14,10 @@ final class PageSummary {
     this.fingerprints = fingerprints;
   }
 
+  PageSummary postponePurge(long delayMillis) {
+    return new PageSummary(page, purgeTimeMillis + delayMillis, sizeKibibytes, fingerprints);
+  }
+
   boolean containsFingerprint(int fingerprint) {
     for (int candidate : fingerprints) {
       if (candidate == fingerprint) {

@@ -59,7 +59,7 @@ public final class Subscriber {
     return waitStartMillis;
   }
 
-  /** Returns the end of the log at registration. Every later message matches, whatever its TTL. */
+  /** Every message from this position on is live, and matches whatever its TTL. */
   public long getOpenPosition() {
     return openPosition;
   }

@@ -1,14 +1,31 @@
 package io.tierflow.engine.state;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The subscribers of one process id, which compete for messages. They form a doubly linked list,
  * ordered by the time at which they began to wait. A signal channel has one group with an empty id.
  */
 public final class SubscriberGroup {
+  /** An undrained subscriber beyond this many is noted again when its open is resent. */
+  private static final int MAX_STORED_UNDRAINED_COUNT = 128;
+
   private final String processId;
   private final ConsumerCursor cursor = new ConsumerCursor();
   long firstSubscriberKey;
   long lastSubscriberKey;
+
+  /** The subscribers that have left the list, and whose close has not arrived. */
+  int endedSubscriberCount;
+
+  /**
+   * The open position of the subscriber that left the list last, or 0. It outlives the transaction
+   * only while there are ended subscribers.
+   */
+  long livePosition;
+
+  private List<Long> undrainedKeys = List.of();
   private long startPosition;
   private long fanOutKey;
   private boolean fanOutAgain;
@@ -23,6 +40,35 @@ public final class SubscriberGroup {
 
   public long getFirstSubscriberKey() {
     return firstSubscriberKey;
+  }
+
+  /** Counts ended subscribers too. */
+  public boolean hasSubscribers() {
+    return firstSubscriberKey != 0 || endedSubscriberCount > 0;
+  }
+
+  public boolean hasUndrainedKeys() {
+    return !undrainedKeys.isEmpty();
+  }
+
+  /** Notes a subscriber that waits to learn that the group has no buffered message left. */
+  public void addUndrainedKey(long subscriberKey) {
+    if (!undrainedKeys.contains(subscriberKey)) {
+      undrainedKeys = new ArrayList<>(undrainedKeys);
+      undrainedKeys.add(subscriberKey);
+    }
+  }
+
+  public List<Long> takeUndrainedKeys() {
+    List<Long> keys = undrainedKeys;
+    undrainedKeys = List.of();
+    return keys;
+  }
+
+  void removeUndrainedKey(long subscriberKey) {
+    if (hasUndrainedKeys()) {
+      undrainedKeys.remove(Long.valueOf(subscriberKey));
+    }
   }
 
   public ConsumerCursor getCursor() {
@@ -64,6 +110,13 @@ public final class SubscriberGroup {
     group.startPosition = reader.readLong();
     group.fanOutKey = reader.readKey();
     group.fanOutAgain = reader.readLong() != 0;
+    if (reader.getVersion() >= 2) {
+      group.endedSubscriberCount = reader.readInt();
+      group.livePosition = group.endedSubscriberCount > 0 ? reader.readLong() : 0;
+      for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+        group.addUndrainedKey(reader.readKey());
+      }
+    }
     return group;
   }
 
@@ -75,5 +128,14 @@ public final class SubscriberGroup {
     writer.writeLong(startPosition);
     writer.writeKey(fanOutKey);
     writer.writeLong(fanOutAgain ? 1 : 0);
+    writer.writeLong(endedSubscriberCount);
+    if (endedSubscriberCount > 0) {
+      writer.writeLong(livePosition);
+    }
+    int undrainedCount = Math.min(undrainedKeys.size(), MAX_STORED_UNDRAINED_COUNT);
+    writer.writeLong(undrainedCount);
+    for (int index = 0; index < undrainedCount; index++) {
+      writer.writeKey(undrainedKeys.get(index));
+    }
   }
 }

@@ -5,17 +5,22 @@ package io.tierflow.engine.state;
  * key.
  */
 public final class Subscription {
+  private static final int OWN_KEY_FLAG = 1;
+  private static final int UNDRAINED_FLAG = 2;
+
   private final long key;
   private final String name;
   private final String correlationKey;
   private long elementKey;
   private int eventIndex;
   private long lastAppliedMessageKey;
+  boolean isDrained;
 
   public Subscription(long key, String name, String correlationKey) {
     this.key = key;
     this.name = name;
     this.correlationKey = correlationKey;
+    this.isDrained = name.equals(Channel.SIGNAL_NAME);
   }
 
   public long getKey() {
@@ -44,7 +49,15 @@ public final class Subscription {
     this.eventIndex = eventIndex;
   }
 
-  /** Deliveries up to this key are duplicates. It is 0 if the channel is in the same slot. */
+  /**
+   * Returns whether the channel has registered the subscription and has no buffered message left
+   * for it. A signal is never buffered, and waits for all registrations itself.
+   */
+  public boolean isDrained() {
+    return isDrained;
+  }
+
+  /** Deliveries up to this key are duplicates. */
   public long getLastAppliedMessageKey() {
     return lastAppliedMessageKey;
   }
@@ -54,11 +67,12 @@ public final class Subscription {
   }
 
   static Subscription decode(RecordReader reader, String mailboxKey) {
+    long key = reader.readKey();
+    String name = reader.readString();
+    int flags = reader.readInt();
     Subscription subscription =
-        new Subscription(
-            reader.readKey(),
-            reader.readString(),
-            reader.readLong() == 0 ? mailboxKey : reader.readString());
+        new Subscription(key, name, (flags & OWN_KEY_FLAG) == 0 ? mailboxKey : reader.readString());
+    subscription.isDrained = (flags & UNDRAINED_FLAG) == 0;
     subscription.setOwner(reader.readKey(), reader.readInt());
     subscription.lastAppliedMessageKey = reader.readKey();
     return subscription;
@@ -68,10 +82,9 @@ public final class Subscription {
   void encode(RecordWriter writer, String mailboxKey) {
     writer.writeKey(key);
     writer.writeString(name);
-    if (correlationKey.equals(mailboxKey)) {
-      writer.writeLong(0);
-    } else {
-      writer.writeLong(1);
+    boolean hasOwnKey = !correlationKey.equals(mailboxKey);
+    writer.writeLong((hasOwnKey ? OWN_KEY_FLAG : 0) | (isDrained ? 0 : UNDRAINED_FLAG));
+    if (hasOwnKey) {
       writer.writeString(correlationKey);
     }
     writer.writeKey(elementKey);

@@ -3,6 +3,7 @@ package io.tierflow.engine.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
@@ -59,6 +60,15 @@ public final class WorkflowState {
   /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
   public Mailbox getMailbox(String correlationKey) {
     return mailboxes.computeIfAbsent(correlationKey, key -> new Mailbox(this, key));
+  }
+
+  public Channel getChannel(ChannelRef ref) {
+    return getMailbox(ref.getCorrelationKey()).getChannel(ref.getName());
+  }
+
+  /** Returns the instances that are in memory, including those that this transaction ended. */
+  public List<Instance> listLoadedInstances() {
+    return List.copyOf(instances.values());
   }
 
   /** Returns the channels that are in memory. */

@@ -85,7 +85,10 @@ public final class GatewayCore {
       @Nullable String idempotencyKey,
       Consumer<CallResult> callback) {
     Request keyed = IdempotencyKeys.applyKey(request, idempotencyKey);
-    router.submitCall(keyed, timeoutMillis, trackJobEnd(keyed, callback));
+    router.submitCall(
+        keyed,
+        timeoutMillis,
+        HitConfirmation.wrapCallback(context, router, timeoutMillis, trackJobEnd(keyed, callback)));
   }
 
   /** Returns {@code callback}, extended to free the lease that {@code request} ends. */
@@ -155,7 +158,11 @@ public final class GatewayCore {
    * slot is reached. The result's page has {@code next_key} if more records may follow.
    */
   public void listRecords(Request request, long timeoutMillis, Consumer<CallResult> callback) {
-    continueListing(request, Page.newBuilder(), getMonotonicMillis() + timeoutMillis, callback);
+    continueListing(
+        request,
+        Page.newBuilder(),
+        getMonotonicMillis() + timeoutMillis,
+        HitConfirmation.wrapCallback(context, router, timeoutMillis, callback));
   }
 
   private void continueListing(

@@ -147,6 +147,7 @@ final class RequestRouter {
           RETURN_JOB,
           GET_INSTANCE,
           FIND_INSTANCES,
+          CONFIRM_HIT,
           LIST_INCIDENTS,
           LIST_USER_TASKS ->
           true;
@@ -265,7 +266,14 @@ final class RequestRouter {
     Outcome outcome = getFinalOutcome(response.getStatus());
     if (outcome == null) {
       if (call.isInFlight && response.getCallId() == call.getLatestCallId()) {
-        handleRefusal(call, response.getStatus(), nowNanos);
+        switch (response.getStatus()) {
+          case HELD -> call.channel.holdCall(call);
+          case INTERRUPTED -> {
+            call.delayNextAttempt(nowNanos);
+            repeatLostCall(call);
+          }
+          default -> handleRefusal(call, response.getStatus(), nowNanos);
+        }
       }
     } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {
       PartitionChannel channel = call.channel;

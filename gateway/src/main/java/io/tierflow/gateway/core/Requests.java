@@ -37,6 +37,7 @@ public final class Requests {
       case SET_VARIABLES -> request.getSetVariables().getElementInstanceKey();
       case RESOLVE_INCIDENT -> request.getResolveIncident().getIncidentKey();
       case COMPLETE_USER_TASK -> request.getCompleteUserTask().getUserTaskKey();
+      case CONFIRM_HIT -> request.getConfirmHit().getKey();
       case LIST_INCIDENTS -> request.getListIncidents().getStartKey();
       case LIST_USER_TASKS -> request.getListUserTasks().getStartKey();
       default ->

@@ -1,6 +1,5 @@
 package io.tierflow.gateway.rest;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.Commands;
@@ -8,12 +7,8 @@ import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
-import io.tierflow.protocol.Keys;
-import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.ListRecords;
-import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.UserTaskView;
 import java.util.List;
 import java.util.function.Function;
 
@@ -33,8 +28,7 @@ public final class RestQueries {
       this.state = state;
     }
 
-    Request createRequest(long startKey, int limit) {
-      ListRecords.Builder list = ListRecords.newBuilder().setStartKey(startKey).setLimit(limit);
+    Request createRequest(ListRecords.Builder list) {
       Request.Builder request = Request.newBuilder();
       return Requests.addressToSlot(
           this == INCIDENT ? request.setListIncidents(list) : request.setListUserTasks(list));
@@ -93,8 +87,7 @@ public final class RestQueries {
         Commands.findInstances(correlationKey, limit),
         false,
         response ->
-            RestViews.describePage(
-                response.getPage(), response.getPage().getInstanceKeysCount() >= limit));
+            RestViews.describePage(response.getPage(), response.getPage().getHasMoreInstances()));
   }
 
   public static JsonQuery searchIncidents(byte[] document) {
@@ -113,43 +106,17 @@ public final class RestQueries {
     Checks.requireCondition(startKey >= 0, "page.after must be the endCursor of an earlier page");
     int limit = takeLimit(page);
     body.rejectUnreadFields();
+    ListRecords.Builder list = ListRecords.newBuilder().setStartKey(startKey).setLimit(limit);
     if (!instanceKeyText.isEmpty()) {
       long instanceKey = Checks.parseLong("filter.processInstanceKey", instanceKeyText);
+      Checks.requireCondition(instanceKey > 0, "filter.processInstanceKey must be positive");
       // An instance's records are in its slot and have higher keys.
-      return new JsonQuery(
-          kind.createRequest(Math.max(startKey, instanceKey), MAX_LIMIT),
-          false,
-          response -> describeRecords(selectRecords(response.getPage(), instanceKey, limit)));
+      list.setInstanceKey(instanceKey).setStartKey(Math.max(startKey, instanceKey));
     }
     return new JsonQuery(
-        kind.createRequest(startKey, limit), true, response -> describeRecords(response.getPage()));
-  }
-
-  private static JsonNode describeRecords(Page page) {
-    return RestViews.describePage(page, page.hasNextKey());
-  }
-
-  private static Page selectRecords(Page page, long instanceKey, int limit) {
-    List<IncidentView> incidents =
-        page.getIncidentsList().stream()
-            .filter(incident -> incident.getInstanceKey() == instanceKey)
-            .toList();
-    List<UserTaskView> tasks =
-        page.getUserTasksList().stream()
-            .filter(task -> task.getInstanceKey() == instanceKey)
-            .toList();
-    Page.Builder selected =
-        Page.newBuilder()
-            .addAllIncidents(incidents.stream().limit(limit).toList())
-            .addAllUserTasks(tasks.stream().limit(limit).toList());
-    if (incidents.size() > limit) {
-      selected.setNextKey(incidents.get(limit).getIncidentKey());
-    } else if (tasks.size() > limit) {
-      selected.setNextKey(tasks.get(limit).getUserTaskKey());
-    } else if (page.hasNextKey() && Keys.getSlot(page.getNextKey()) == Keys.getSlot(instanceKey)) {
-      selected.setNextKey(page.getNextKey());
-    }
-    return selected.build();
+        kind.createRequest(list),
+        instanceKeyText.isEmpty(),
+        response -> RestViews.describePage(response.getPage(), response.getPage().hasNextKey()));
   }
 
   private static int takeLimit(JsonBody page) {

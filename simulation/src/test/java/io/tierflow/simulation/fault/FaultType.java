@@ -1,5 +1,6 @@
 package io.tierflow.simulation.fault;
 
+import io.tierflow.protocol.schema.Envelope.BodyCase;
 import java.util.function.Consumer;
 
 /** Everything that can happen to a cluster in a random run. */
@@ -14,6 +15,8 @@ public enum FaultType {
   LINK_CUT(NetworkFaults::cutLinks),
   CONNECTION_RESET(NetworkFaults::resetConnection),
   MESSAGE_TYPE_DELAY(NetworkFaults::delayMessageType),
+  SLOT_COMMAND_DELAY(injector -> NetworkFaults.delayMessages(injector, BodyCase.SLOT_COMMANDS)),
+  LINK_DELAY(NetworkFaults::delayIncomingLinks),
   KILL(ProcessFaults::killProcess),
   POWER_LOSS(ProcessFaults::cutPower),
   POWER_LOSS_IN_WRITE(ProcessFaults::cutPowerInWrite),

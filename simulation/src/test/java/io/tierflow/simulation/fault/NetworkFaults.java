@@ -104,7 +104,10 @@ final class NetworkFaults {
 
   /** Drops or delays most messages of one type, so that the other protocols run ahead of it. */
   static void delayMessageType(FaultInjector injector) {
-    BodyCase type = injector.pickElement(MESSAGE_TYPES);
+    delayMessages(injector, injector.pickElement(MESSAGE_TYPES));
+  }
+
+  static void delayMessages(FaultInjector injector, BodyCase type) {
     Latency delay = injector.pickElement(DELAYS);
     double dropProbability = injector.pickElement(List.of(0.0, 0.5, 1.0));
     SimulatedNetwork.Filter filter =
@@ -119,6 +122,19 @@ final class NetworkFaults {
     injector.network.addFilter(filter);
     injector.scheduleUndo(
         type + " loss " + dropProbability + ", delay " + delay,
+        () -> injector.network.removeFilter(filter));
+  }
+
+  /** Makes the links into one node slower than its clients, and its clock samples late. */
+  static void delayIncomingLinks(FaultInjector injector) {
+    int nodeId = injector.pickMachine().getNodeId();
+    long delayNanos = Latency.ofMillis(5, 250).sampleNanos(injector.random);
+    SimulatedNetwork.Filter filter =
+        (fromNodeId, toNodeId, _) ->
+            toNodeId == nodeId && fromNodeId != nodeId ? delayNanos : SimulatedNetwork.Filter.PASS;
+    injector.network.addFilter(filter);
+    injector.scheduleUndo(
+        "delay of " + delayNanos / 1_000_000 + " ms into node " + nodeId,
         () -> injector.network.removeFilter(filter));
   }
 }

@@ -125,7 +125,7 @@ public final class Commands {
   }
 
   /** Each {@code revision} of a model that contains the word REVISION is a new version. */
-  static ControlRequest deployModels(List<String> processIds, String revision) {
+  public static ControlRequest deployModels(List<String> processIds, String revision) {
     Deployment.Builder deployment = Deployment.newBuilder();
     for (String processId : processIds) {
       deployment

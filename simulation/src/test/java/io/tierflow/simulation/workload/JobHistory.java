@@ -24,6 +24,7 @@ final class JobHistory {
 
     int acknowledgedReceipt;
     int failureCount;
+    boolean isInterruptible;
   }
 
   private final Map<Long, JobRecord> jobs = new HashMap<>();
@@ -55,6 +56,11 @@ final class JobHistory {
     jobs.get(jobKey).failureCount++;
   }
 
+  /** An event may end this job, so that every completion is rejected. */
+  void markInterruptible(long jobKey) {
+    jobs.get(jobKey).isInterruptible = true;
+  }
+
   /** Returns the unique receipt of a completion that is about to be sent. */
   int beginCompletion(long jobKey) {
     jobs.get(jobKey).candidateReceipts.add(nextReceipt);
@@ -70,7 +76,9 @@ final class JobHistory {
     } else if (result.outcome() != Outcome.UNKNOWN) {
       job.candidateReceipts.remove(receipt);
       Violation.require(
-          ClusterClient.isRefusal(result) || !job.candidateReceipts.isEmpty(),
+          ClusterClient.isRefusal(result)
+              || job.isInterruptible
+              || !job.candidateReceipts.isEmpty(),
           "a completion is rejected only after another one",
           () -> "job " + jobKey + " got " + result);
     }

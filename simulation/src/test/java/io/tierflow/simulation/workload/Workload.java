@@ -1,6 +1,7 @@
 package io.tierflow.simulation.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.runtime.EventLoop;
@@ -85,8 +86,12 @@ public final class Workload {
   }
 
   public void deployModels(List<String> processIds) {
+    deployModels(Commands.deployModels(processIds, ""));
+  }
+
+  public void deployModels(ControlRequest deployment) {
     client.sendControlUntilAnswered(
-        Commands.deployModels(processIds, ""),
+        deployment,
         response -> {
           Violation.require(
               response.getStatus() == ControlResponse.Status.OK,

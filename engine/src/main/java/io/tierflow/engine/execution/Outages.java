@@ -1,0 +1,27 @@
+package io.tierflow.engine.execution;
+
+/**
+ * Extends a message's life while an outage delays a wait that had begun. The delay is a duration on
+ * the sender's clock, so a difference between two partitions' clocks extends nothing.
+ */
+final class Outages {
+  /**
+   * The outbox's longest resend timeout. After a shorter delay, the receiver's own time decides.
+   */
+  static final long MIN_DELAY_MILLIS = 500;
+
+  private Outages() {}
+
+  /**
+   * Converts the start of a wait to the receiver's time. The result is late by the transit time of
+   * the command, and is never before {@code startMillis}, in case the sender's time has jumped.
+   *
+   * @param startMillis and {@code sentAtMillis} are times of the sender
+   */
+  static long estimateStartMillis(long startMillis, long sentAtMillis, long nowMillis) {
+    long delayMillis = sentAtMillis - startMillis;
+    return delayMillis < MIN_DELAY_MILLIS
+        ? nowMillis
+        : Math.clamp(startMillis, nowMillis - delayMillis, nowMillis);
+  }
+}

@@ -1,0 +1,100 @@
+package io.tierflow.engine.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.schema.PendingStartRecord;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.RecordKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts, for a message or signal, the instances that it started and that are not settled. Its
+ * answer waits for them. An instance that settles in the starting transaction costs no record.
+ */
+public final class PendingStarts {
+  private final Execution execution;
+  private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
+
+  /** Until this transaction writes a record, the message that it published has none. */
+  private boolean hasWrittenRecord;
+
+  private record LocalStart(Channel channel, long messageKey, Instance instance) {}
+
+  PendingStarts(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Must follow {@link Execution#runUntilIdle}. */
+  public boolean isPending(long messageKey) {
+    countLocalStarts();
+    return findRecord(messageKey) != null;
+  }
+
+  void addLocalStart(Channel channel, long messageKey, Instance instance) {
+    uncountedStarts.add(new LocalStart(channel, messageKey, instance));
+  }
+
+  /** Counts an instance until {@link #removeStart}. */
+  void addStart(Channel channel, long messageKey) {
+    PendingStartRecord stored = findRecord(messageKey);
+    putRecord(
+        messageKey,
+        PendingStartRecord.newBuilder()
+            .setChannel(channel.getRef())
+            .setInstanceCount(stored == null ? 1 : stored.getInstanceCount() + 1));
+  }
+
+  void removeStart(long messageKey) {
+    PendingStartRecord stored = requireNonNull(findRecord(messageKey));
+    if (stored.getInstanceCount() > 1) {
+      putRecord(messageKey, stored.toBuilder().setInstanceCount(stored.getInstanceCount() - 1));
+      return;
+    }
+    execution.getTransaction().delete(RecordKind.PENDING_START.createKey(messageKey));
+    // The end of the transaction answers the pending correlations and signals of a loaded channel.
+    execution.getState().getChannel(stored.getChannel());
+    HeldAnswers answers = execution.getServices().holds().getAnswers();
+    execution
+        .getTransaction()
+        .runAfterSuccess(() -> answers.releaseCondition(new HeldAnswers.StartsSettled(messageKey)));
+  }
+
+  /** Must follow {@link Execution#runUntilIdle}. */
+  void countLocalStarts() {
+    for (LocalStart start : uncountedStarts) {
+      if (!execution.getSettlement().isSettled(start.instance())) {
+        start.instance().getAttributes().setStartMessageKey(start.messageKey());
+        addStart(start.channel(), start.messageKey());
+      }
+    }
+    uncountedStarts.clear();
+  }
+
+  void onInstanceSettled(Instance instance) {
+    long messageKey = instance.getAttributes().getStartMessageKey();
+    if (messageKey != 0) {
+      instance.getAttributes().clearStartMessageKey();
+      removeStart(messageKey);
+    }
+  }
+
+  private @Nullable PendingStartRecord findRecord(long messageKey) {
+    return !hasWrittenRecord && messageKey == execution.getCorrelator().getPublishedKey()
+        ? null
+        : execution
+            .getState()
+            .readRecord(
+                RecordKind.PENDING_START.createKey(messageKey), PendingStartRecord.parser());
+  }
+
+  private void putRecord(long messageKey, PendingStartRecord.Builder record) {
+    hasWrittenRecord = true;
+    execution
+        .getTransaction()
+        .put(RecordKind.PENDING_START.createKey(messageKey), record.build().toByteString());
+  }
+}

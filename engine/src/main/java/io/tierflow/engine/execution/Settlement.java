@@ -1,0 +1,94 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.hold.Holds;
+import io.tierflow.engine.state.Instance;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a step and the registration of its waits in other slots appear atomic. An instance is
+ * <em>settled</em> when it has no deferred steps and each of its message subscriptions is drained:
+ * registered, with no buffered message left for it. Until then it applies only buffered messages,
+ * and nothing that shows its state leaves. See journal/held-effects.md.
+ *
+ * <p>Draining waits only for answers to buffered deliveries, which never wait, so there is no
+ * deadlock.
+ */
+public final class Settlement {
+  private final Execution execution;
+  private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
+
+  /**
+   * The answer to a live message that an instance applied in its channel's transaction.
+   *
+   * @param onSettled runs if the instance settles within this transaction
+   * @param onUnsettled runs otherwise, and makes the delivery durable
+   */
+  record LocalAnswer(Instance instance, Runnable onSettled, Runnable onUnsettled) {}
+
+  Settlement(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** The result is final for this transaction only after {@link Execution#runUntilIdle}. */
+  public boolean isSettled(Instance instance) {
+    return instance.getAttributes().getUndrainedSubscriptionCount() == 0
+        && !execution.getInterpreter().hasDeferredSteps(instance);
+  }
+
+  /**
+   * Returns whether the instance may take a command, timer or live delivery now.
+   *
+   * @param source as in {@link HeldInputs.Input}, or null for an input that was never held
+   */
+  public boolean acceptsInput(Instance instance, @Nullable Object source) {
+    Holds holds = execution.getServices().holds();
+    return isSettled(instance)
+        && !holds.getInputs().hasEarlierInput(instance.getKey(), source)
+        && !holds.getAnswers().isAwaited(new HeldAnswers.InstanceSettled(instance.getKey()));
+  }
+
+  /** Runs {@code input} after the instance has settled. Returns false if too much is held. */
+  public boolean tryHoldInput(Instance instance, HeldInputs.Input input) {
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    boolean hasCapacity = inputs.hasCapacity(instance.getKey(), input.source());
+    if (hasCapacity) {
+      execution.getTransaction().runAfterSuccess(() -> inputs.addInput(instance.getKey(), input));
+    }
+    return hasCapacity;
+  }
+
+  void holdLocalAnswer(LocalAnswer answer) {
+    localAnswers.add(answer);
+  }
+
+  /** Releases the local answers, and then the closes, of the instances that have settled. */
+  void releaseSettledInstances() {
+    for (int index = 0; index < localAnswers.size(); index++) {
+      if (isSettled(localAnswers.get(index).instance())) {
+        localAnswers.remove(index--).onSettled().run();
+      }
+    }
+    execution.getSubscriptions().releaseCloses();
+  }
+
+  /** Stores what unsettled instances hold, and wakes what waited for the others. */
+  void finishTransaction() {
+    localAnswers.forEach(answer -> answer.onUnsettled().run());
+    execution.getSubscriptions().storeLocalOpens();
+    Holds holds = execution.getServices().holds();
+    for (Instance instance : execution.getState().listLoadedInstances()) {
+      boolean isSettled = isSettled(instance);
+      instance.saveRetiredKeys(isSettled);
+      if (isSettled) {
+        execution.getPendingStarts().onInstanceSettled(instance);
+        execution
+            .getTransaction()
+            .runAfterSuccess(() -> holds.onInstanceSettled(instance.getKey()));
+      }
+    }
+  }
+}

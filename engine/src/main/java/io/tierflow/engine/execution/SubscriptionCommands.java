@@ -1,0 +1,200 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.engine.background.Outbox;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.schema.DeliveredMessage;
+import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Subscription;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Executes a command that a channel has sent to one of this slot's subscriptions. */
+final class SubscriptionCommands {
+  private final Execution execution;
+  private final SlotCommand command;
+  private final SubscriptionAddress address;
+  private final Outbox outbox;
+
+  /** Equal for the repeats of one delivery. */
+  private record DeliverySource(long subscriptionKey, long firstMessageKey) {}
+
+  SubscriptionCommands(Execution execution, SlotCommand command) {
+    this.execution = execution;
+    this.command = command;
+    address = command.getSubscription();
+    outbox = execution.getServices().outbox();
+  }
+
+  /**
+   * Marks the subscription as drained, or removes the subscriber that a late open has recreated.
+   */
+  void confirmOpen() {
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    Subscription subscription = findSubscription(instance);
+    if (instance == null || subscription == null) {
+      answerUnknown(instance);
+      return;
+    }
+    markDrained(instance, subscription);
+    sendAnswer(
+        SlotCommand.newBuilder()
+            .setConfirmed(true)
+            .setRegistrationKey(command.getRegistrationKey()));
+  }
+
+  /** Sends the open again, with the delay that it has now. */
+  void refreshOpen() {
+    OutboxRecord entry = findOpenEntry();
+    if (entry != null) {
+      SlotCommand.Builder open = entry.getCommand().toBuilder();
+      open.setSentAtMillis(execution.getTimeMillis()).getOpenBuilder().setIsRefreshed(true);
+      sendAnswer(open);
+    }
+  }
+
+  void applyDelivery() {
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    Subscription subscription = findSubscription(instance);
+    if (instance == null || subscription == null) {
+      answerEnded(instance);
+    } else if (command.getDelivery().getIsLive()) {
+      applyLive(instance, subscription);
+    } else {
+      applyBuffered(instance, subscription);
+    }
+  }
+
+  /** Applies and answers buffered messages at once, because settling waits for that answer. */
+  private void applyBuffered(Instance instance, Subscription subscription) {
+    for (DeliveredMessage message : listUnapplied(subscription)) {
+      if (!applyMessage(instance, subscription, message)
+          || !execution.getState().getBudget().allowsDelivery()) {
+        break;
+      }
+    }
+    if (findSubscription(instance) != null) {
+      answerAccepted(subscription);
+    } else {
+      execution.runUntilIdle();
+      answerEnded(instance);
+    }
+  }
+
+  /** Applies each message to a settled instance, and answers only while it is settled. */
+  private void applyLive(Instance instance, Subscription subscription) {
+    Settlement settlement = execution.getSettlement();
+    List<DeliveredMessage> unapplied = listUnapplied(subscription);
+    if (!subscription.isDrained()) {
+      // A channel delivers its buffered messages first, so `opened` was lost or is on its way.
+      markDrained(instance, subscription);
+      execution.runUntilIdle();
+    }
+    if (findSubscription(instance) == null) {
+      return;
+    }
+    if (!settlement.acceptsInput(instance, getSource())) {
+      holdDelivery(instance);
+      return;
+    }
+    if (!unapplied.isEmpty() && unapplied.size() < command.getDelivery().getMessagesCount()) {
+      // The next message may leave the instance unsettled, which must not delay this answer.
+      answerAccepted(subscription);
+    }
+    for (DeliveredMessage message : unapplied) {
+      applyMessage(instance, subscription, message);
+      execution.runUntilIdle();
+      if (findSubscription(instance) == null) {
+        return;
+      }
+      if (!settlement.isSettled(instance)) {
+        holdDelivery(instance);
+        return;
+      }
+      if (!execution.getState().getBudget().allowsDelivery()) {
+        break;
+      }
+    }
+    answerAccepted(subscription);
+  }
+
+  /** Returns whether the message was applied and the subscription is still open. */
+  private boolean applyMessage(
+      Instance instance, Subscription subscription, DeliveredMessage message) {
+    long startMillis =
+        Outages.estimateStartMillis(
+            message.getMatchTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
+    return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
+        && findSubscription(instance) != null;
+  }
+
+  /** Beyond the limit of held inputs the delivery is dropped, and the channel repeats it. */
+  private void holdDelivery(Instance instance) {
+    execution
+        .getSettlement()
+        .tryHoldInput(
+            instance,
+            new HeldInputs.Input(
+                getSource(),
+                command.getSerializedSize(),
+                SlotCommands.createTask(execution.getServices(), command)));
+  }
+
+  private DeliverySource getSource() {
+    return new DeliverySource(address.getKey(), command.getDelivery().getMessages(0).getKey());
+  }
+
+  private List<DeliveredMessage> listUnapplied(Subscription subscription) {
+    return command.getDelivery().getMessagesList().stream()
+        .filter(message -> message.getKey() > subscription.getLastAppliedMessageKey())
+        .toList();
+  }
+
+  private void markDrained(Instance instance, Subscription subscription) {
+    instance.markDrained(subscription);
+    if (findOpenEntry() != null) {
+      outbox.removeEntry(execution.getTransaction(), address.getKey());
+    }
+  }
+
+  private @Nullable OutboxRecord findOpenEntry() {
+    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), address.getKey());
+    return entry != null && entry.getCommand().hasOpen() ? entry : null;
+  }
+
+  private @Nullable Subscription findSubscription(@Nullable Instance instance) {
+    return instance == null ? null : instance.findSubscription(address.getKey());
+  }
+
+  private void answerAccepted(Subscription subscription) {
+    sendAnswer(
+        SlotCommand.newBuilder().setAcceptedMessageKey(subscription.getLastAppliedMessageKey()));
+  }
+
+  /** A buffered delivery must not wait for a held close, because that waits for draining. */
+  private void answerEnded(@Nullable Instance instance) {
+    HeldClose close = Subscriptions.findHeldClose(instance, address.getKey());
+    if (close != null && !command.getDelivery().getIsLive()) {
+      sendAnswer(
+          SlotCommand.newBuilder().setEndedAfterMessageKey(close.getLastAppliedMessageKey()));
+    } else {
+      answerUnknown(instance);
+    }
+  }
+
+  /** While the close is held or in the outbox it is the answer, and it names what was applied. */
+  private void answerUnknown(@Nullable Instance instance) {
+    if (Subscriptions.findHeldClose(instance, address.getKey()) == null
+        && outbox.findEntry(execution.getTransaction(), address.getKey()) == null) {
+      sendAnswer(SlotCommand.newBuilder().setUnknown(true));
+    }
+  }
+
+  private void sendAnswer(SlotCommand.Builder answer) {
+    execution.sendSlotCommand(
+        Subscriptions.getChannelSlot(address), answer.setSubscription(address));
+  }
+}

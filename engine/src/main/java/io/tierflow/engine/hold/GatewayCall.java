@@ -1,0 +1,6 @@
+package io.tierflow.engine.hold;
+
+import io.tierflow.engine.GatewayId;
+
+/** One attempt of a gateway's call. */
+public record GatewayCall(GatewayId gateway, long callId) {}

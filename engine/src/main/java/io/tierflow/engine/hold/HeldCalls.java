@@ -1,0 +1,108 @@
+package io.tierflow.engine.hold;
+
+import io.tierflow.engine.EngineHost;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Response;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the number, size and lifetime of the held calls, and tells each gateway that its call is
+ * held, so that it takes the delay neither for a loss nor for this leader's load.
+ */
+final class HeldCalls {
+  private static final int MAX_CALL_COUNT = 100_000;
+  private static final long MAX_CALL_BYTES = 64 << 20;
+
+  /** Most holds end sooner, and then cost no message. */
+  private static final long NOTICE_DELAY_MILLIS = 30;
+
+  private final EngineHost host;
+
+  /** Both in the order of registration. */
+  private final SequencedSet<Registration> unannounced = new LinkedHashSet<>();
+
+  private final SequencedSet<Registration> announced = new LinkedHashSet<>();
+  private final Map<GatewayCall, Integer> holdCountsByCall = new HashMap<>();
+  private long byteCount;
+
+  /** One hold of one call. */
+  final class Registration {
+    private final GatewayCall call;
+    private final int sizeBytes;
+    private final Runnable onExpiry;
+    private final long startMillis = host.getMonotonicMillis();
+
+    private Registration(GatewayCall call, int sizeBytes, Runnable onExpiry) {
+      this.call = call;
+      this.sizeBytes = sizeBytes;
+      this.onExpiry = onExpiry;
+    }
+
+    /** Returns false if the registration had ended already. */
+    boolean endHold() {
+      boolean wasHeld = unannounced.remove(this) || announced.remove(this);
+      if (wasHeld) {
+        byteCount -= sizeBytes;
+        holdCountsByCall.computeIfPresent(call, (_, count) -> count == 1 ? null : count - 1);
+      }
+      return wasHeld;
+    }
+
+    /** Ends the hold with {@code response}, unless it has ended already. */
+    void answerCall(Response response) {
+      if (endHold()) {
+        sendResponse(call, response);
+      }
+    }
+  }
+
+  HeldCalls(EngineHost host) {
+    this.host = host;
+  }
+
+  boolean containsCall(GatewayCall call) {
+    return holdCountsByCall.containsKey(call);
+  }
+
+  boolean isFull() {
+    return unannounced.size() + announced.size() >= MAX_CALL_COUNT || byteCount >= MAX_CALL_BYTES;
+  }
+
+  /** {@code onExpiry} runs if the hold outlasts the longest deadline of a call. */
+  Registration registerCall(GatewayCall call, int sizeBytes, Runnable onExpiry) {
+    Registration registration = new Registration(call, sizeBytes, onExpiry);
+    unannounced.add(registration);
+    byteCount += sizeBytes;
+    holdCountsByCall.merge(call, 1, Integer::sum);
+    return registration;
+  }
+
+  void sendResponse(GatewayCall call, Response response) {
+    host.sendResponse(call.gateway(), response.toBuilder().setCallId(call.callId()).build());
+  }
+
+  static Response createStatus(Response.Status status) {
+    return Response.newBuilder().setStatus(status).build();
+  }
+
+  void onTick() {
+    while (isFirstOlder(unannounced, NOTICE_DELAY_MILLIS)) {
+      Registration registration = unannounced.removeFirst();
+      announced.add(registration);
+      sendResponse(registration.call, createStatus(Response.Status.HELD));
+    }
+    while (isFirstOlder(announced, Limits.MAX_RETRY_MILLIS)) {
+      Registration registration = announced.getFirst();
+      registration.answerCall(createStatus(Response.Status.INTERRUPTED));
+      registration.onExpiry.run();
+    }
+  }
+
+  private boolean isFirstOlder(SequencedSet<Registration> registrations, long ageMillis) {
+    return !registrations.isEmpty()
+        && host.getMonotonicMillis() - registrations.getFirst().startMillis >= ageMillis;
+  }
+}

@@ -1,0 +1,175 @@
+package io.tierflow.engine.hold;
+
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.Transaction;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.SlotRange;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests, timers and deliveries that wait for an instance to settle. Those of one instance
+ * run one at a time in arrival order, and a new one queues behind them, so none starves.
+ */
+public final class HeldInputs {
+  /** The limits of the inputs that are not calls. */
+  private static final int MAX_TASK_COUNT = 100_000;
+
+  private static final long MAX_TASK_BYTES = 64 << 20;
+
+  /**
+   * Work that has not run yet.
+   *
+   * @param source equal for the repeats of one input. A request's source is its {@link
+   *     GatewayCall}.
+   * @param task checks the instance again, and adds the input again if it must keep waiting
+   */
+  public record Input(Object source, int sizeBytes, EngineHost.Task task) {}
+
+  private record Entry(Input input, HeldCalls.@Nullable Registration registration) {}
+
+  private final EngineHost host;
+  private final HeldCalls calls;
+  private final Map<Long, InputQueue> queuesByInstanceKey = new LinkedHashMap<>();
+  private int taskCount;
+  private long taskBytes;
+
+  HeldInputs(EngineHost host, HeldCalls calls) {
+    this.host = host;
+    this.calls = calls;
+  }
+
+  /** Returns whether an input other than that of {@code source} is next for the instance. */
+  public boolean hasEarlierInput(long instanceKey, @Nullable Object source) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    return queue != null && !queue.isRunning(source);
+  }
+
+  public boolean hasCapacity(long instanceKey, Object source) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    if (queue != null && queue.entries.containsKey(source)) {
+      return true;
+    }
+    return source instanceof GatewayCall
+        ? !calls.isFull()
+        : taskCount < MAX_TASK_COUNT && taskBytes < MAX_TASK_BYTES;
+  }
+
+  /** An input that is queued already keeps its position. */
+  public void addInput(long instanceKey, Input input) {
+    queuesByInstanceKey.computeIfAbsent(instanceKey, InputQueue::new).addInput(input);
+  }
+
+  void resumeInputs(long instanceKey) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    if (queue != null) {
+      queue.submitFirst();
+    }
+  }
+
+  void releaseSlots(SlotRange slots) {
+    for (InputQueue queue : List.copyOf(queuesByInstanceKey.values())) {
+      if (Slots.containsSlot(slots, Keys.getSlot(queue.instanceKey))) {
+        queue.refuseInputs();
+      }
+    }
+  }
+
+  private final class InputQueue {
+    final long instanceKey;
+    final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
+
+    /** The first entry, while the host has its task. */
+    @Nullable Entry running;
+
+    /** The running entry's transaction has added its input again. */
+    boolean keepsWaiting;
+
+    InputQueue(long instanceKey) {
+      this.instanceKey = instanceKey;
+    }
+
+    boolean isRunning(@Nullable Object source) {
+      return running != null && running.input().source().equals(source);
+    }
+
+    void addInput(Input input) {
+      Object source = input.source();
+      if (entries.containsKey(source)) {
+        keepsWaiting |= isRunning(source);
+      } else if (source instanceof GatewayCall call) {
+        Runnable onExpiry = () -> removeEntry(source);
+        entries.put(
+            source, new Entry(input, calls.registerCall(call, input.sizeBytes(), onExpiry)));
+      } else {
+        entries.put(source, new Entry(input, null));
+        taskCount++;
+        taskBytes += input.sizeBytes();
+      }
+    }
+
+    void submitFirst() {
+      if (running != null || entries.isEmpty()) {
+        return;
+      }
+      Entry entry = entries.firstEntry().getValue();
+      running = entry;
+      host.submitTask(
+          Keys.getSlot(instanceKey),
+          new EngineHost.Task() {
+            @Override
+            public void executeTransaction(Transaction transaction) {
+              // A slot can move away and back before the host runs a task.
+              if (entry.equals(running)) {
+                transaction.runAfterSuccess(() -> keepsWaiting = false);
+                entry.input().task().executeTransaction(transaction);
+                transaction.runAfterSuccess(() -> finishEntry(entry, keepsWaiting));
+              }
+            }
+
+            @Override
+            public void onFailure(RuntimeException failure) {
+              entry.input().task().onFailure(failure);
+              finishEntry(entry, false);
+            }
+          });
+    }
+
+    void refuseInputs() {
+      running = null;
+      for (Entry entry : List.copyOf(entries.values())) {
+        if (entry.registration() != null) {
+          entry.registration().answerCall(HeldCalls.createStatus(Response.Status.SLOT_NOT_OWNED));
+        }
+        removeEntry(entry.input().source());
+      }
+      queuesByInstanceKey.remove(instanceKey, this);
+    }
+
+    private void finishEntry(Entry entry, boolean isStillHeld) {
+      running = null;
+      if (!isStillHeld) {
+        removeEntry(entry.input().source());
+        submitFirst();
+      }
+    }
+
+    private void removeEntry(Object source) {
+      Entry entry = entries.remove(source);
+      if (entry != null && entry.registration() != null) {
+        entry.registration().endHold();
+      } else if (entry != null) {
+        taskCount--;
+        taskBytes -= entry.input().sizeBytes();
+      }
+      if (entries.isEmpty() && running == null) {
+        queuesByInstanceKey.remove(instanceKey, this);
+      }
+    }
+  }
+}

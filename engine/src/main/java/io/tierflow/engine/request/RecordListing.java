@@ -1,0 +1,183 @@
+package io.tierflow.engine.request;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.background.Outbox;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.KeyBuilder;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Lists one page of incidents or user tasks, of all instances or of one. */
+final class RecordListing {
+  private static final int MAX_SLOTS_PER_SCAN = 1_024;
+  private static final int RECORDS_PER_SCAN = 4_096;
+
+  /** The records of a larger instance are found by a scan of its slot. */
+  private static final int MAX_VISITED_ELEMENTS = 64;
+
+  private final EngineHost host;
+  private final Outbox outbox;
+  private final SearchCall call;
+  private final RecordKind kind;
+  private final ListRecords query;
+  private final int limit;
+  private final Page.Builder page = Page.newBuilder();
+
+  RecordListing(Outbox outbox, SearchCall call) {
+    this.outbox = outbox;
+    this.call = call;
+    host = call.host();
+    Request request = call.request();
+    kind = request.hasListIncidents() ? RecordKind.INCIDENT : RecordKind.USER_TASK;
+    query = request.hasListIncidents() ? request.getListIncidents() : request.getListUserTasks();
+    limit = SearchCall.clampLimit(query.getLimit());
+  }
+
+  /** Returns null if the response follows a scan. */
+  @Nullable Response startListing(Execution execution) {
+    if (query.getInstanceKey() != 0) {
+      Element process = execution.getState().findLiveElement(query.getInstanceKey());
+      if (process == null || !process.isProcess()) {
+        return createResponse();
+      }
+      if (process.getInstance().getElementCount() <= MAX_VISITED_ELEMENTS) {
+        readRecords(execution, process);
+        return createResponse();
+      }
+    }
+    long startKey =
+        Math.max(query.getStartKey(), Keys.createKey(execution.getTransaction().getSlot(), 0));
+    execution.getTransaction().runAfterSuccess(() -> scanRecords(startKey));
+    return null;
+  }
+
+  private void readRecords(Execution execution, Element process) {
+    NavigableSet<Long> keys = new TreeSet<>();
+    collectKeys(process, keys);
+    keys.forEach(key -> execution.getTransaction().prefetchKey(kind.createKey(key)));
+    for (long key : keys.tailSet(query.getStartKey())) {
+      if (getRemainingCount() == 0) {
+        page.setNextKey(key);
+        break;
+      }
+      addRecord(requireNonNull(execution.getTransaction().get(kind.createKey(key))), false);
+    }
+  }
+
+  /** A called instance has its own records. */
+  private void collectKeys(Element element, NavigableSet<Long> keys) {
+    if (kind == RecordKind.INCIDENT && element.getDetails().getIncidentKey() != 0) {
+      keys.add(element.getDetails().getIncidentKey());
+    } else if (kind == RecordKind.USER_TASK && element.getDetails().getUserTask()) {
+      keys.add(element.getKey());
+    }
+    element.listLiveChildren(MAX_VISITED_ELEMENTS).stream()
+        .filter(child -> !child.isProcess())
+        .forEach(child -> collectKeys(child, keys));
+  }
+
+  /** Scans consecutive owned slots from {@code startKey} until the page is full. */
+  private void scanRecords(long startKey) {
+    int firstSlot = Keys.getSlot(startKey);
+    if (query.getInstanceKey() != 0 && call.tryRefuseMovedSlot()) {
+      return;
+    }
+    // A scan that continues within a slot has met a full slot, and reads that slot alone.
+    int endSlot =
+        Math.min(
+            Slots.COUNT, firstSlot + (Keys.getCounter(startKey) == 0 ? MAX_SLOTS_PER_SCAN : 1));
+    List<KeyRange> ranges = new ArrayList<>();
+    for (int slot = firstSlot; slot < endSlot && host.ownsSlot(slot); slot++) {
+      ByteString start = kind.createKey(Math.max(startKey, Keys.createKey(slot, 0)));
+      ranges.add(new KeyRange(start, kind.startKey(slot).buildRange().end()));
+    }
+    if (ranges.isEmpty() || getRemainingCount() == 0) {
+      page.setNextKey(startKey);
+      call.sendPage(page);
+      return;
+    }
+    int pageSize =
+        query.getInstanceKey() == 0
+            ? Math.min(getRemainingCount(), RECORDS_PER_SCAN / ranges.size())
+            : SearchCall.MAX_LIMIT;
+    call.scanRanges(ranges, pageSize, results -> addResults(startKey, pageSize, results));
+  }
+
+  private void addResults(long startKey, int pageSize, List<List<KeyValue>> results) {
+    int slot = Keys.getSlot(startKey);
+    for (List<KeyValue> entries : results) {
+      if (!host.ownsSlot(slot)) {
+        scanRecords(Math.max(startKey, Keys.createKey(slot, 0)));
+        return;
+      }
+      for (int index = 0; index < entries.size(); index++) {
+        addRecord(entries.get(index).value(), outbox.mayHaveOpens(slot));
+        if (getRemainingCount() == 0 || index == pageSize - 1) {
+          scanRecords(KeyBuilder.readLastLong(entries.get(index).key()) + 1);
+          return;
+        }
+      }
+      slot++;
+    }
+    if (slot == Slots.COUNT || query.getInstanceKey() != 0) {
+      call.sendPage(page);
+    } else {
+      scanRecords(Keys.createKey(slot, 0));
+    }
+  }
+
+  /** An instance that waits for another slot has an open in the outbox. */
+  private void addRecord(ByteString record, boolean mayBeUnsettled) {
+    if (kind == RecordKind.INCIDENT) {
+      IncidentView incident = Records.parseRecord(IncidentRecord.parser(), record).getView();
+      if (isSelected(incident.getInstanceKey())) {
+        page.addIncidents(incident);
+        addHit(mayBeUnsettled, incident.getElementInstanceKey(), incident.getIncidentKey());
+      }
+    } else {
+      UserTaskView task = Records.parseRecord(UserTaskView.parser(), record);
+      if (isSelected(task.getInstanceKey())) {
+        page.addUserTasks(task);
+        addHit(mayBeUnsettled, task.getElementInstanceKey(), 0);
+      }
+    }
+  }
+
+  private void addHit(boolean isNeeded, long elementKey, long incidentKey) {
+    if (isNeeded) {
+      page.addUnconfirmedHitsBuilder().setKey(elementKey).setIncidentKey(incidentKey);
+    }
+  }
+
+  private boolean isSelected(long instanceKey) {
+    return query.getInstanceKey() == 0 || query.getInstanceKey() == instanceKey;
+  }
+
+  private int getRemainingCount() {
+    return limit - page.getIncidentsCount() - page.getUserTasksCount();
+  }
+
+  private Response createResponse() {
+    return Response.newBuilder().setPage(page).build();
+  }
+}

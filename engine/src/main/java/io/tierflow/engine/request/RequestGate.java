@@ -1,0 +1,110 @@
+package io.tierflow.engine.request;
+
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.LiveMessages;
+import io.tierflow.engine.execution.PendingSignals;
+import io.tierflow.engine.execution.Signals;
+import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.hold.HeldAnswers.Condition;
+import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Instance;
+import io.tierflow.protocol.schema.PublishMessage;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a request and its response must wait for. It reads only the request, the response and
+ * stored state, so a retry that finds a stored response waits like the first attempt.
+ */
+final class RequestGate {
+  private final Execution execution;
+  private final Request request;
+
+  RequestGate(Execution execution, Request request) {
+    this.execution = execution;
+    this.request = request;
+  }
+
+  /** Returns the existing instance that the request reads or changes, or null. */
+  @Nullable Instance findTarget() {
+    return switch (request.getCommandCase()) {
+      case COMPLETE_JOB -> findJobOwner(request.getCompleteJob().getJobKey());
+      case FAIL_JOB -> findJobOwner(request.getFailJob().getJobKey());
+      case THROW_ERROR -> findJobOwner(request.getThrowError().getJobKey());
+      case UPDATE_JOB -> findJobOwner(request.getUpdateJob().getJobKey());
+      case RETURN_JOB -> findJobOwner(request.getReturnJob().getJobKey());
+      case CANCEL_INSTANCE -> findOwner(request.getCancelInstance().getInstanceKey());
+      case SET_VARIABLES -> findOwner(request.getSetVariables().getElementInstanceKey());
+      case RESOLVE_INCIDENT -> findIncidentOwner(request.getResolveIncident().getIncidentKey());
+      case COMPLETE_USER_TASK -> findOwner(request.getCompleteUserTask().getUserTaskKey());
+      case GET_INSTANCE -> findOwner(request.getGetInstance().getInstanceKey());
+      case LIST_INCIDENTS -> findOwner(request.getListIncidents().getInstanceKey());
+      case LIST_USER_TASKS -> findOwner(request.getListUserTasks().getInstanceKey());
+      case CONFIRM_HIT -> findOwner(request.getConfirmHit().getKey());
+      // A result shows only an instance that has ended, which waits for nothing.
+      case AWAIT_RESULT,
+          CREATE_INSTANCE,
+          PUBLISH_MESSAGE,
+          BROADCAST_SIGNAL,
+          FIND_INSTANCES,
+          COMMAND_NOT_SET ->
+          null;
+    };
+  }
+
+  /** Must follow {@link Execution#runUntilIdle}. */
+  List<Condition> listConditions(@Nullable Instance target, Response response) {
+    List<Condition> conditions = new ArrayList<>(0);
+    Instance shown = request.hasCreateInstance() ? findOwner(response.getKey()) : target;
+    for (Instance instance : execution.getState().listLoadedInstances()) {
+      // The end of an instance can start the next one for its correlation key.
+      if ((instance.equals(shown) || instance.isNew())
+          && !execution.getSettlement().isSettled(instance)) {
+        conditions.add(new HeldAnswers.InstanceSettled(instance.getKey()));
+      }
+    }
+    long key = response.getKey();
+    if (key != 0 && request.hasPublishMessage()) {
+      addPublicationConditions(conditions, request.getPublishMessage(), key);
+    } else if (request.hasBroadcastSignal()
+        && PendingSignals.containsKey(
+            new Signals(execution).getChannel(request.getBroadcastSignal().getName()), key)) {
+      conditions.add(new HeldAnswers.OutcomeKnown(key));
+    }
+    return conditions;
+  }
+
+  private void addPublicationConditions(
+      List<Condition> conditions, PublishMessage command, long messageKey) {
+    Channel channel =
+        execution.getState().getMailbox(command.getCorrelationKey()).getChannel(command.getName());
+    if (LiveMessages.isLive(channel, messageKey)) {
+      conditions.add(
+          new HeldAnswers.MessageResolved(LiveMessages.getChannelId(channel), messageKey));
+    }
+    if (execution.getPendingStarts().isPending(messageKey)) {
+      conditions.add(new HeldAnswers.StartsSettled(messageKey));
+    }
+  }
+
+  private @Nullable Instance findJobOwner(long jobKey) {
+    // This lookup knows the instances of recently pushed jobs, which saves a read.
+    execution.getJobs().findJob(jobKey);
+    return findOwner(jobKey);
+  }
+
+  private @Nullable Instance findIncidentOwner(long incidentKey) {
+    IncidentRecord incident = execution.getIncidents().findIncident(incidentKey);
+    return incident == null
+        ? findOwner(incidentKey)
+        : execution.getState().findInstance(incident.getInstance());
+  }
+
+  private @Nullable Instance findOwner(long key) {
+    return key == 0 ? null : execution.getState().findInstanceOfKey(key);
+  }
+}

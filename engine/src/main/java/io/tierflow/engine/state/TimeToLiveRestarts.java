@@ -1,0 +1,59 @@
+package io.tierflow.engine.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The ranges of a log whose TTL started after their publication, because they were live until then.
+ * Noting a range takes constant time, whereas rewriting its pages would not.
+ */
+final class TimeToLiveRestarts {
+  /** The TTLs of an older range count from their publication again. */
+  private static final int MAX_RANGE_COUNT = 16;
+
+  private record Restart(long startPosition, long endPosition, long timeMillis) {}
+
+  /** In the order of their times. */
+  private final List<Restart> restarts = new ArrayList<>(0);
+
+  void addRestart(long startPosition, long endPosition, long timeMillis) {
+    if (restarts.size() == MAX_RANGE_COUNT) {
+      restarts.removeFirst();
+    }
+    restarts.add(new Restart(startPosition, endPosition, timeMillis));
+  }
+
+  void applyRestarts(List<BufferedMessage> messages) {
+    for (int index = 0; index < restarts.size(); index++) {
+      Restart restart = restarts.get(index);
+      for (BufferedMessage message : messages) {
+        if (message.position >= restart.startPosition && message.position < restart.endPosition) {
+          message.restartDelayMillis = restart.timeMillis - message.getPublishTimeMillis();
+        }
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return restarts.isEmpty();
+  }
+
+  void removeRestartsBefore(long position) {
+    restarts.removeIf(restart -> restart.endPosition <= position);
+  }
+
+  void decode(RecordReader reader) {
+    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
+      restarts.add(new Restart(reader.readLong(), reader.readLong(), reader.readLong()));
+    }
+  }
+
+  void encode(RecordWriter writer) {
+    writer.writeLong(restarts.size());
+    for (int index = 0; index < restarts.size(); index++) {
+      writer.writeLong(restarts.get(index).startPosition);
+      writer.writeLong(restarts.get(index).endPosition);
+      writer.writeLong(restarts.get(index).timeMillis);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.tierflow.gateway.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Request;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Asks the instance behind each unconfirmed hit of a search, and removes the hits that do not hold.
+ * The answer then shows no step whose waits are still being registered.
+ */
+final class HitConfirmation {
+  private static final int MAX_PARALLEL_CALLS = 16;
+
+  private final CoreContext context;
+  private final RequestRouter router;
+  private final long deadlineNanos;
+  private final Consumer<CallResult> callback;
+  private final CallResult search;
+  private final Iterator<ConfirmHit> remainingHits;
+  private final Set<Long> refutedKeys = new HashSet<>();
+  private int pendingCount;
+  private boolean hasFailed;
+
+  private HitConfirmation(
+      CoreContext context,
+      RequestRouter router,
+      long deadlineNanos,
+      CallResult search,
+      Consumer<CallResult> callback) {
+    this.context = context;
+    this.router = router;
+    this.deadlineNanos = deadlineNanos;
+    this.search = search;
+    this.callback = callback;
+    remainingHits = search.response().getPage().getUnconfirmedHitsList().iterator();
+  }
+
+  /** Returns a callback for a call that starts now, which confirms the hits of its result first. */
+  static Consumer<CallResult> wrapCallback(
+      CoreContext context,
+      RequestRouter router,
+      long timeoutMillis,
+      Consumer<CallResult> callback) {
+    long deadlineNanos = context.getNanos() + MILLISECONDS.toNanos(timeoutMillis);
+    return result -> {
+      if (result.response().getPage().getUnconfirmedHitsCount() == 0) {
+        callback.accept(result);
+      } else {
+        new HitConfirmation(context, router, deadlineNanos, result, callback).continueCalls();
+      }
+    };
+  }
+
+  /** The search has passed overload control, so these calls are exempt. */
+  private void continueCalls() {
+    for (; pendingCount < MAX_PARALLEL_CALLS && remainingHits.hasNext(); pendingCount++) {
+      ConfirmHit hit = remainingHits.next();
+      router.startCall(
+          Requests.addressToSlot(Request.newBuilder().setConfirmHit(hit)),
+          NANOSECONDS.toMillis(deadlineNanos - context.getNanos()),
+          result -> recordResult(hit, result));
+    }
+    if (pendingCount == 0) {
+      callback.accept(
+          new CallResult(Outcome.OK, search.response().toBuilder().setPage(filterPage()).build()));
+    }
+  }
+
+  private void recordResult(ConfirmHit hit, CallResult result) {
+    pendingCount--;
+    if (hasFailed) {
+      return;
+    }
+    if (result.outcome() == Outcome.NOT_FOUND) {
+      refutedKeys.add(hit.getIncidentKey() == 0 ? hit.getKey() : hit.getIncidentKey());
+    } else if (!result.isOk()) {
+      hasFailed = true;
+      callback.accept(result);
+      return;
+    }
+    continueCalls();
+  }
+
+  private Page.Builder filterPage() {
+    Page found = search.response().getPage();
+    Page.Builder page =
+        found.toBuilder()
+            .clearUnconfirmedHits()
+            .clearInstanceKeys()
+            .clearIncidents()
+            .clearUserTasks();
+    found.getInstanceKeysList().stream()
+        .filter(key -> !refutedKeys.contains(key))
+        .forEach(page::addInstanceKeys);
+    found.getIncidentsList().stream()
+        .filter(incident -> !refutedKeys.contains(incident.getIncidentKey()))
+        .forEach(page::addIncidents);
+    found.getUserTasksList().stream()
+        .filter(task -> !refutedKeys.contains(task.getElementInstanceKey()))
+        .forEach(page::addUserTasks);
+    return page;
+  }
+}
