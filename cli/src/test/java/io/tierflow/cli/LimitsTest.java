@@ -1,22 +1,28 @@
 package io.tierflow.cli;
 
 import static io.grpc.Status.Code.INVALID_ARGUMENT;
+import static io.grpc.Status.Code.OUT_OF_RANGE;
 import static io.grpc.Status.Code.UNIMPLEMENTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.camunda.client.api.CamundaFuture;
 import io.camunda.client.api.search.enums.IncidentErrorType;
 import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
+import io.tierflow.bpmn.expression.Expression;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,6 +31,62 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The documented limits, and models that would occupy a partition if the engine let them. */
 class LimitsTest extends ClusterTest {
   private static final int MIB = 1 << 20;
+
+  /** A run's budget, then a transaction's, then one step with its reads and writes. */
+  private static final double MAX_RUN_WORK = Expression.MAX_COST + 750_000;
+
+  /** The metric is the maximum of at least the last minute, on any node's partitions. */
+  @AfterEach
+  void assertThatNoEngineHeldItsEventLoop() throws Exception {
+    assertThat(readMetric("tierflow_engine_run_work_max").getMax()).isLessThan(MAX_RUN_WORK);
+    assertThat(readMetric("tierflow_engine_failures_total").getSum()).isZero();
+  }
+
+  @Test
+  void yieldsBetweenCostlyExpressions() throws Exception {
+    deployModel(
+        startModel()
+            .scriptTask("sum")
+            .zeebeExpression("sum(for i in 1..5000 return i)")
+            .zeebeResultVariable("sum")
+            .multiInstance(loop ->
+                loop.zeebeInputCollectionExpression("for i in 1..100 return i")
+                    .zeebeOutputCollection("sums")
+                    .zeebeOutputElementExpression("sum"))
+            .done());
+    double workBefore = readMetric("tierflow_engine_run_work_sum").getSum();
+
+    JsonNode sums = parseJson(runInstance("{}")).path("sums");
+
+    assertThat(sums).hasSize(100).allMatch(sum -> sum.asInt() == 12_502_500);
+    assertThat(readMetric("tierflow_engine_run_work_sum").getSum() - workBefore)
+        .isGreaterThan(5 * MAX_RUN_WORK);
+  }
+
+  @Test
+  void saysThatAnInstanceWithTooLargeAResultHasCompleted() {
+    deployModel(createScript("text"));
+    String variables = "{'text':'" + "x".repeat(3 * MIB) + "'}";
+
+    String message = assertRejected(OUT_OF_RANGE, () -> runInstance(variables));
+    HttpResponse<String> response =
+        sendRest(
+            "POST",
+            "/process-instances",
+            "{'processDefinitionId':'%s','awaitCompletion':true,'variables':%s}"
+                .formatted(processId, variables));
+
+    assertThat(response.statusCode()).isEqualTo(507);
+    assertThat(List.of(message, response.body()))
+        .allSatisfy(text -> assertThat(text).containsPattern("instance \\d+ completed.*4190208"));
+    assertThat(
+            prepareCreation(variables)
+                .withResult()
+                .fetchVariables("r")
+                .execute()
+                .getVariablesAsMap())
+        .containsOnlyKeys("r");
+  }
 
   @ParameterizedTest
   @EnumSource(Protocol.class)
@@ -37,6 +99,13 @@ class LimitsTest extends ClusterTest {
     assertRefused("4", () -> createInstance("{'a':'" + "x".repeat(4 * MIB) + "'}"));
     assertRefused("128", () -> createInstance("{'a':" + "[".repeat(128) + "]".repeat(128) + "}"));
     assertRefused("1024", () -> createInstance("{'" + "n".repeat(1025) + "':1}"));
+    assertRefused(
+        "10000",
+        () ->
+            createInstance(
+                IntStream.rangeClosed(0, 10_000)
+                    .mapToObj("'v%d':0"::formatted)
+                    .collect(Collectors.joining(",", "{", "}"))));
     assertRefused("1024", () -> publishMessage(longText, "k", "{}"));
     assertRefused("1024", () -> publishMessage("m", longText, "{}"));
     assertRefused("1024", prepareMessage("m", "k", "{}").messageId(longText)::execute);
@@ -146,7 +215,7 @@ class LimitsTest extends ClusterTest {
           .forEach(CamundaFuture::join);
     }
 
-    runNeighbors("expired messages", () -> true);
+    runNeighbors(() -> true);
   }
 
   @Test
@@ -165,7 +234,7 @@ class LimitsTest extends ClusterTest {
     publishMessage("go", "k", "{}");
     long firstCount = getInstance(instanceKey).at("/variables/count").asLong();
 
-    runNeighbors("infinite loop", () -> true);
+    runNeighbors(() -> true);
 
     assertThat(getInstance(instanceKey).at("/variables/count").asLong()).isGreaterThan(firstCount);
     client.newCancelInstanceCommand(instanceKey).execute();
@@ -187,20 +256,18 @@ class LimitsTest extends ClusterTest {
     publishMessage("go", "k", "{}");
     AtomicInteger jobCount = new AtomicInteger();
 
-    runNeighbors(
-        "fan-out",
-        () -> {
-          var activation = prepareActivation("work", 5000).fetchVariables("item");
-          return jobCount.addAndGet(activation.execute().getJobs().size()) >= 2000;
-        });
+    runNeighbors(() -> {
+      var activation = prepareActivation("work", 5000).fetchVariables("item");
+      return jobCount.addAndGet(activation.execute().getJobs().size()) >= 2000;
+    });
 
     client.newCancelInstanceCommand(instanceKey).execute();
     awaitEnd(instanceKey);
-    runNeighbors("cancelled fan-out", () -> true);
+    runNeighbors(() -> true);
   }
 
   /** Runs short instances in the slot of the key "k": at least 50, and until {@code isDone}. */
-  private void runNeighbors(String label, BooleanSupplier isDone) {
+  private void runNeighbors(BooleanSupplier isDone) {
     String id = qualifyName("neighbor");
     deployModel(
         Bpmn.createExecutableProcess(id)
@@ -208,15 +275,26 @@ class LimitsTest extends ClusterTest {
             .intermediateCatchEvent()
             .message(setMessage("neighbor", "\"k\""))
             .done());
-    long maxNanos = 0;
     for (int index = 0; index < 50 || !isDone.getAsBoolean(); index++) {
-      long startNanos = System.nanoTime();
       publishMessage("neighbor", "k", "{}");
       var creation = client.newCreateInstanceCommand().bpmnProcessId(id).latestVersion();
       assertJson(creation.withResult().execute().getVariables(), "{}");
-      maxNanos = Math.max(maxNanos, System.nanoTime() - startNanos);
     }
-    System.out.printf("Slowest neighbor of the %s: %d ms%n", label, maxNanos / 1_000_000);
+  }
+
+  /** Returns the values of {@code metricName} on all nodes. */
+  private static DoubleSummaryStatistics readMetric(String metricName) throws Exception {
+    DoubleSummaryStatistics values = new DoubleSummaryStatistics();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      NodeEndpoints.forNode(cluster, nodeId)
+          .fetchPage("/metrics")
+          .body()
+          .lines()
+          .filter(line -> line.startsWith(metricName + " "))
+          .forEach(line -> values.accept(Double.parseDouble(line.substring(metricName.length()))));
+    }
+    assertThat(values.getCount()).as("nodes with " + metricName).isEqualTo(3);
+    return values;
   }
 
   private BpmnModelInstance createScript(String expression) {
@@ -232,10 +310,7 @@ class LimitsTest extends ClusterTest {
   }
 
   private static void assertRefused(String expectedText, ThrowingCallable call) {
-    long startNanos = System.nanoTime();
     String message = assertRejected(INVALID_ARGUMENT, call);
-    System.out.printf(
-        "Refused in %d ms: %s%n", (System.nanoTime() - startNanos) / 1_000_000, message);
     assertThat(message.replace(",", "")).contains(expectedText);
   }
 }

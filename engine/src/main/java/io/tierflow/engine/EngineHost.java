@@ -35,6 +35,8 @@ public interface EngineHost {
   /** Messages that expired before this calendar time can no longer match a delayed subscription. */
   long getPurgeWatermarkMillis();
 
+  CostlyWorkSchedule getCostlyWorkSchedule();
+
   boolean ownsSlot(int slot);
 
   /** Returns the partition to which commands for {@code slot} are sent now. It may be outdated. */

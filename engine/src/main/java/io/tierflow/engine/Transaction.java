@@ -74,6 +74,17 @@ public interface Transaction {
    */
   void deleteRange(ByteString start, ByteString end);
 
+  /**
+   * Announces reads of {@code byteCount} further bytes. Throws {@link StateMiss} while other steps
+   * hold too much memory for theirs.
+   */
+  default void reserveMemory(long byteCount) {}
+
+  WorkMeter getWorkMeter();
+
+  /** Reverts the writes, the generated keys and the actions, so that the step can start again. */
+  void discardChanges();
+
   /** Runs {@code action} right after the transaction has succeeded, before the next one starts. */
   void runAfterSuccess(Runnable action);
 }

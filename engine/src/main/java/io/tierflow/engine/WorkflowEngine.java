@@ -93,7 +93,10 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().recordContact(gateway);
     if (!request.hasPublishMessage()
         || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
-      new RequestExecutor(new Execution(services, transaction), gateway, request).executeRequest();
+      Execution.runTransaction(
+          services,
+          transaction,
+          execution -> new RequestExecutor(execution, gateway, request).executeRequest());
     }
   }
 

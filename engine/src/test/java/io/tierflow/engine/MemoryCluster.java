@@ -8,6 +8,7 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
@@ -59,6 +60,11 @@ final class MemoryCluster {
   long nowMillis = 1_800_000_000_000L;
   long nextCounter = Keys.FIRST_COUNTER;
   int workLimit = Integer.getInteger("engine.workLimit", WorkBudget.DEFAULT_LIMIT);
+  int maxTransactionBytes = Limits.MAX_TRANSACTION_BYTES;
+
+  /** Receives the key of each write, and may throw to imitate a defect. */
+  Consumer<ByteString> writeInterceptor = _ -> {};
+
   double missProbability = 0.2;
   double lossProbability;
   double duplicationProbability;
@@ -74,6 +80,7 @@ final class MemoryCluster {
           Comparator.comparingLong(Event::timeMillis).thenComparingLong(Event::number));
   private final List<Runnable> pausedTasks = new ArrayList<>();
   private boolean areTasksPaused;
+  private final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
   private long eventCount;
   private long termCount;
   private long watermarkMillis;
@@ -267,6 +274,11 @@ final class MemoryCluster {
     @Override
     public long getPurgeWatermarkMillis() {
       return watermarkMillis;
+    }
+
+    @Override
+    public CostlyWorkSchedule getCostlyWorkSchedule() {
+      return costlyWork;
     }
 
     @Override

@@ -24,6 +24,8 @@ final class MemoryTransaction implements Transaction {
   final List<Runnable> actions = new ArrayList<>();
   long nextCounter;
   boolean hasMissed;
+  private final WorkMeter workMeter = new WorkMeter();
+  private long writtenBytes;
 
   private final MemoryCluster cluster;
   private final int slot;
@@ -60,7 +62,7 @@ final class MemoryTransaction implements Transaction {
   @Override
   public ByteString get(ByteString key) {
     if (writes.containsKey(key)) {
-      return writes.get(key);
+      return countRead(writes.get(key));
     }
     if (StorageKeys.getSlotOrNamespace(key) != StorageKeys.DEFINITION_NAMESPACE) {
       checkSlot(key);
@@ -69,7 +71,22 @@ final class MemoryTransaction implements Transaction {
     if (!tryLoad(key)) {
       throw new StateMiss();
     }
-    return cluster.values.get(key);
+    return countRead(cluster.values.get(key));
+  }
+
+  @Override
+  public WorkMeter getWorkMeter() {
+    return workMeter;
+  }
+
+  @Override
+  public void discardChanges() {
+    writes.clear();
+    deletedRanges.clear();
+    actions.clear();
+    nextCounter = cluster.nextCounter;
+    writtenBytes = 0;
+    workMeter.resetReadBytes();
   }
 
   @Override
@@ -94,6 +111,12 @@ final class MemoryTransaction implements Transaction {
   @Override
   public void put(ByteString key, ByteString value) {
     checkSlot(key);
+    cluster.writeInterceptor.accept(key);
+    writtenBytes += key.size() + (value == null ? 0 : value.size());
+    if (writtenBytes > cluster.maxTransactionBytes) {
+      throw new IllegalStateException(
+          "The step writes more than " + cluster.maxTransactionBytes + " bytes");
+    }
     writes.put(key, value);
   }
 
@@ -112,6 +135,11 @@ final class MemoryTransaction implements Transaction {
   @Override
   public void runAfterSuccess(Runnable action) {
     actions.add(action);
+  }
+
+  private ByteString countRead(ByteString value) {
+    workMeter.addRead(value == null ? 0 : value.size());
+    return value;
   }
 
   private void checkSlot(ByteString key) {

@@ -20,6 +20,8 @@ final class Statistics {
   long slotCommandCount;
   long maxMutationCount;
   long scannedRangeCount;
+  long maxWork;
+  long maxReadBytes;
 
   private long elapsedNanos;
   private long allocatedBytes;
@@ -30,7 +32,7 @@ final class Statistics {
   void resetCounters() {
     transactionCount = readCount = putCount = deleteCount = 0;
     writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
-    scannedRangeCount = 0;
+    scannedRangeCount = maxWork = maxReadBytes = 0;
     countsByKind.clear();
   }
 
@@ -45,6 +47,8 @@ final class Statistics {
 
   void addTransaction(MemoryTransaction transaction) {
     transactionCount++;
+    maxWork = Math.max(maxWork, transaction.getWorkMeter().getWork());
+    maxReadBytes = Math.max(maxReadBytes, transaction.getWorkMeter().getReadBytes());
     readCount += transaction.readKeys.size();
     maxMutationCount = Math.max(maxMutationCount, transaction.writes.size());
     transaction.readKeys.forEach(key -> getCounts(key)[0]++);

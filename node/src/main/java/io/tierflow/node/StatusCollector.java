@@ -81,7 +81,9 @@ final class StatusCollector {
           .setPartitionId(engine.partitionId())
           .setTerm(engine.term())
           .setSlotCount(engine.slotCount())
-          .setTimeOffsetMillis(engine.timeOffsetMillis());
+          .setTimeOffsetMillis(engine.timeOffsetMillis())
+          .setPurgeBoundMillis(engine.purgeBoundMillis())
+          .setRecentFailure(engine.recentFailure());
     }
   }
 

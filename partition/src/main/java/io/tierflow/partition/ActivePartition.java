@@ -65,7 +65,9 @@ final class ActivePartition {
         state.directory.getServingSlotCount(),
         state.scheduler.getCommandCount(),
         engine.estimateJobBacklog(),
-        findLargestTimeOffsetMillis());
+        findLargestTimeOffsetMillis(),
+        engine.getPurgeBoundMillis(),
+        state.scheduler.getRecentFailure());
   }
 
   private long findLargestTimeOffsetMillis() {

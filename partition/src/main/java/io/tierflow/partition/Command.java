@@ -46,6 +46,11 @@ abstract class Command {
   /** The command has left the queue, for any reason. */
   void onDequeued() {}
 
+  /** Returns whether a client learns of a failure. Any other command is repeated after one. */
+  boolean hasCaller() {
+    return false;
+  }
+
   /** The command was not executed. */
   void onSlotNotOwned() {}
 }

@@ -1,16 +1,20 @@
 package io.tierflow.partition;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.WorkMeter;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.EventLoop;
-import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,9 +26,15 @@ final class CommandScheduler {
   /** After this long, heartbeats and other partitions can run on the event loop. */
   private static final long MAX_RUN_NANOS = 2_000_000;
 
-  private static final int COMMANDS_PER_CLOCK_READ = 8;
+  /** The same bound in counted work, which also holds in a simulation, where no time passes. */
+  private static final long MAX_RUN_WORK = 2 * MAX_RUN_NANOS / WorkMeter.NANOS_PER_UNIT;
+
+  /** Longer than the interval at which any failed task or slot command is repeated. */
+  private static final long FAILURE_REPORT_NANOS = SECONDS.toNanos(30);
 
   private final EventLoop loop;
+  private final LoadBudget loadBudget;
+  private final PartitionObserver observer;
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
   private final PartitionCounters counters;
@@ -38,21 +48,29 @@ final class CommandScheduler {
   private final ArrayDeque<Command> prefetchCommands = new ArrayDeque<>();
   private final Map<Object, KeyQueue> keyQueues = new HashMap<>();
 
+  /** The commands that hold or await a reservation of the load budget. */
+  private final Set<Command> reservingCommands = new LinkedHashSet<>();
+
+  private long runWork;
+  private String backgroundFailure = "";
+  private long backgroundFailureNanos;
   private int commandCount;
   private long commandBytes;
   private long runStartNanos;
   private boolean stopped;
 
   CommandScheduler(
-      LoopContext context,
+      PartitionEnvironment environment,
       StateOverlay overlay,
       PartitionCounters counters,
       PartitionClock clock,
       CommitPipeline pipeline,
       SlotDirectory directory) {
-    this.loop = context.loop();
+    this.loop = environment.context.loop();
+    this.loadBudget = environment.loadBudget;
+    this.observer = environment.observer;
     this.overlay = overlay;
-    this.decodedRecords = new DecodedRecordCache(context);
+    this.decodedRecords = new DecodedRecordCache(environment.context);
     this.counters = counters;
     this.clock = clock;
     this.pipeline = pipeline;
@@ -76,6 +94,16 @@ final class CommandScheduler {
 
   void stop() {
     stopped = true;
+    reservingCommands.forEach(loadBudget::release);
+  }
+
+  /**
+   * Describes the latest failure of work that no client is told about, or returns "" if it is old.
+   */
+  String getRecentFailure() {
+    return loop.getMonotonicNanos() - backgroundFailureNanos < FAILURE_REPORT_NANOS
+        ? backgroundFailure
+        : "";
   }
 
   /** Counts parked commands too. */
@@ -99,7 +127,8 @@ final class CommandScheduler {
     clock.advanceTime();
     runStartNanos = loop.getMonotonicNanos();
     long deadlineNanos = runStartNanos + MAX_RUN_NANOS;
-    for (int count = 1; pipeline.ensureCapacity(); count++) {
+    runWork = 0;
+    while (pipeline.ensureCapacity()) {
       if (!resumedCommands.isEmpty()) {
         continueCommand(resumedCommands.remove());
       } else if (!prefetchCommands.isEmpty()) {
@@ -107,13 +136,14 @@ final class CommandScheduler {
       } else if (!newCommands.isEmpty()) {
         startCommand(newCommands.remove());
       } else {
-        return;
+        break;
       }
-      if (count % COMMANDS_PER_CLOCK_READ == 0 && loop.getMonotonicNanos() > deadlineNanos) {
+      if (runWork >= MAX_RUN_WORK || loop.getMonotonicNanos() > deadlineNanos) {
         requestRun();
-        return;
+        break;
       }
     }
+    observer.onCommandsRun(runWork, loadBudget.getReservedBytes());
   }
 
   private void startCommand(Command command) {
@@ -148,6 +178,9 @@ final class CommandScheduler {
   private void finishCommand(Command command) {
     commandCount--;
     commandBytes -= command.sizeBytes;
+    if (!reservingCommands.isEmpty() && reservingCommands.remove(command)) {
+      loadBudget.release(command);
+    }
     command.onDequeued();
   }
 
@@ -162,16 +195,25 @@ final class CommandScheduler {
       command.onSlotNotOwned();
       return true;
     }
-    OverlayTransaction transaction = createTransaction(command, () -> resumeCommand(command));
+    OverlayTransaction transaction =
+        createTransaction(
+            command, () -> resumeCommand(command), byteCount -> reserveMemory(command, byteCount));
     RuntimeException failure = executeCatching(command, transaction);
     if (transaction.hasMissed()) {
-      pinCells(command, transaction);
+      if (!loadBudget.isWaiting(command)) {
+        pinCells(command, transaction);
+      }
       return false;
     }
     if (failure == null) {
       transaction.commitTo(pipeline.openEntry());
     } else {
       LOG.error("A command on slot {} failed and left no mutation", command.slot, failure);
+      observer.onCommandFailed();
+      if (!command.hasCaller()) {
+        backgroundFailure = "slot " + command.slot + ": " + failure;
+        backgroundFailureNanos = loop.getMonotonicNanos();
+      }
       command.onFailure(failure);
     }
     return true;
@@ -189,7 +231,7 @@ final class CommandScheduler {
       return;
     }
     OverlayTransaction transaction =
-        createTransaction(command, () -> command.isPrefetching = false);
+        createTransaction(command, () -> command.isPrefetching = false, _ -> false);
     executeCatching(command, transaction);
     command.isPrefetching = transaction.hasMissed();
     command.isPrefetched = !transaction.hasMissed();
@@ -202,8 +244,15 @@ final class CommandScheduler {
     return command.slot == StorageKeys.DEFINITION_NAMESPACE || directory.isServing(command.slot);
   }
 
-  private OverlayTransaction createTransaction(Command command, Runnable onMissResolved) {
-    return new OverlayTransaction(overlay, decodedRecords, counters, command.slot, onMissResolved);
+  private OverlayTransaction createTransaction(
+      Command command, Runnable onMissResolved, LongPredicate reservation) {
+    return new OverlayTransaction(
+        overlay, decodedRecords, counters, command.slot, onMissResolved, reservation);
+  }
+
+  private boolean reserveMemory(Command command, long byteCount) {
+    reservingCommands.add(command);
+    return loadBudget.tryReserve(command, byteCount, () -> resumeCommand(command));
   }
 
   private void resumeCommand(Command command) {
@@ -216,8 +265,7 @@ final class CommandScheduler {
     command.pinnedCells.forEach(StateOverlay.Cell::pinCell);
   }
 
-  private static @Nullable RuntimeException executeCatching(
-      Command command, Transaction transaction) {
+  private @Nullable RuntimeException executeCatching(Command command, Transaction transaction) {
     try {
       command.executeCommand(transaction);
       return null;
@@ -226,6 +274,8 @@ final class CommandScheduler {
     } catch (StackOverflowError overflow) {
       // The gateway would retry the command on each new leader, so it must not stop the node.
       return new IllegalStateException("The step nests too deeply", overflow);
+    } finally {
+      runWork += transaction.getWorkMeter().getWork();
     }
   }
 }

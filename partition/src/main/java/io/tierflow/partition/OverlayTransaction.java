@@ -3,6 +3,7 @@ package io.tierflow.partition;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.StateMiss;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.WorkMeter;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Mutations;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command. Nothing outside it changes before {@link #commitTo}. */
@@ -24,22 +26,30 @@ final class OverlayTransaction implements Transaction {
   private final PartitionCounters counters;
   private final int slot;
   private final Runnable onMissResolved;
+  private final LongPredicate reservation;
   private final List<StateOverlay.Cell> readCells = new ArrayList<>(4);
   private final List<Mutation> mutations = new ArrayList<>(4);
   private final Map<ByteString, Mutation> lastMutationByKey = new HashMap<>();
   private final List<ByteString> prefetchKeys = new ArrayList<>(0);
   private final List<Runnable> successActions = new ArrayList<>(4);
+  private final WorkMeter workMeter = new WorkMeter();
   private long nextKeyCounter;
   private long writtenBytes;
   private boolean missed;
 
-  /** Calls {@code onMissResolved} once, in a later task, if the transaction misses. */
+  /**
+   * @param onMissResolved called once, in a later task, if the transaction misses a record
+   * @param reservation tries to reserve memory for a total of bytes. If it fails, the transaction
+   *     misses, and the caller sees to its repetition
+   */
   OverlayTransaction(
       StateOverlay overlay,
       DecodedRecordCache decodedRecords,
       PartitionCounters counters,
       int slot,
-      Runnable onMissResolved) {
+      Runnable onMissResolved,
+      LongPredicate reservation) {
+    this.reservation = reservation;
     this.overlay = overlay;
     this.decodedRecords = decodedRecords;
     this.counters = counters;
@@ -72,7 +82,7 @@ final class OverlayTransaction implements Transaction {
   public @Nullable ByteString get(ByteString key) {
     Mutation written = lastMutationByKey.get(key);
     if (written != null) {
-      return written.hasValue() ? written.getValue() : null;
+      return countRead(written.hasValue() ? written.getValue() : null);
     }
     if (StorageKeys.getSlotOrNamespace(key) != StorageKeys.DEFINITION_NAMESPACE) {
       checkSlot(key);
@@ -82,7 +92,7 @@ final class OverlayTransaction implements Transaction {
       registerMiss(cell::awaitLoad);
       throw new StateMiss();
     }
-    return cell.getValue();
+    return countRead(cell.getValue());
   }
 
   @Override
@@ -136,6 +146,29 @@ final class OverlayTransaction implements Transaction {
     successActions.add(action);
   }
 
+  @Override
+  public void reserveMemory(long byteCount) {
+    if (missed || !reservation.test(workMeter.getReadBytes() + byteCount)) {
+      missed = true;
+      throw new StateMiss();
+    }
+  }
+
+  @Override
+  public WorkMeter getWorkMeter() {
+    return workMeter;
+  }
+
+  @Override
+  public void discardChanges() {
+    mutations.clear();
+    lastMutationByKey.clear();
+    successActions.clear();
+    nextKeyCounter = counters.nextKeyCounter;
+    writtenBytes = 0;
+    workMeter.resetReadBytes();
+  }
+
   /** True even if the command has caught the miss, whose result would rest on a missing record. */
   boolean hasMissed() {
     return missed;
@@ -151,6 +184,16 @@ final class OverlayTransaction implements Transaction {
     }
     counters.nextKeyCounter = nextKeyCounter;
     successActions.forEach(Runnable::run);
+  }
+
+  private @Nullable ByteString countRead(@Nullable ByteString value) {
+    workMeter.addRead(value == null ? 0 : value.size());
+    if (workMeter.getReadBytes() > Limits.MAX_TRANSACTION_READ_BYTES
+        && slot != StorageKeys.DEFINITION_NAMESPACE) {
+      throw new IllegalStateException(
+          "The step reads more than " + Limits.MAX_TRANSACTION_READ_BYTES + " bytes");
+    }
+    return value;
   }
 
   private StateOverlay.Cell readCell(ByteString key) {

@@ -3,6 +3,7 @@ package io.tierflow.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
@@ -63,6 +64,11 @@ final class PartitionEngineHost implements EngineHost {
     // A watermark in the future dates from a clock error, and the next one will be lower.
     long watermarkMillis = state.environment.metadata.getPurgeWatermarkMillis();
     return watermarkMillis > getTimeMillis() ? 0 : watermarkMillis;
+  }
+
+  @Override
+  public CostlyWorkSchedule getCostlyWorkSchedule() {
+    return state.environment.costlyWork;
   }
 
   @Override

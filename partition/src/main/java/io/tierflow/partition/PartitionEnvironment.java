@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.protocol.RoutingTable;
@@ -22,6 +23,8 @@ final class PartitionEnvironment {
   final RoutingTable routingTable = new RoutingTable();
   final RecordLoader recordLoader;
   final CongestionMonitor congestion = new CongestionMonitor();
+  final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
+  final LoadBudget loadBudget = new LoadBudget();
   final CopyThrottle copyThrottle = new CopyThrottle();
 
   /** A new leader scans every slot, which must not take all cores from the waiting requests. */

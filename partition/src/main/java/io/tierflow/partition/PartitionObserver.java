@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.engine.WorkMeter;
 import io.tierflow.protocol.schema.SlotRange;
 
 /**
@@ -12,6 +13,17 @@ public interface PartitionObserver {
 
   /** A batch's effects are about to be sent, {@code commitNanos} after its proposal. */
   default void onEffectsReleased(int partitionId, long term, long commitNanos) {}
+
+  /**
+   * An engine has yielded its event loop.
+   *
+   * @param work the counted work since it last did, in units of {@link WorkMeter}
+   * @param reservedBytes the memory that the loop's parked commands hold for large records
+   */
+  default void onCommandsRun(long work, long reservedBytes) {}
+
+  /** A command threw, and neither changed anything nor raised an incident. */
+  default void onCommandFailed() {}
 
   default void onSlotsAcquired(int partitionId, SlotRange slots, long epoch) {}
 

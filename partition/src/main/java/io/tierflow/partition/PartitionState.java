@@ -45,8 +45,7 @@ final class PartitionState {
     directory = new SlotDirectory(session.getGroupId(), slots);
     overlay = new StateOverlay(session.getStore(), environment.recordLoader);
     pipeline = new CommitPipeline(environment, session, counters, leader);
-    scheduler =
-        new CommandScheduler(environment.context, overlay, counters, clock, pipeline, directory);
+    scheduler = new CommandScheduler(environment, overlay, counters, clock, pipeline, directory);
   }
 
   int getPartitionId() {

@@ -179,6 +179,11 @@ final class RequestIntake {
     }
 
     @Override
+    boolean hasCaller() {
+      return true;
+    }
+
+    @Override
     void onFailure(RuntimeException failure) {
       sendResponse(
           createResponse(call.getRequest(), Response.Status.INTERNAL)

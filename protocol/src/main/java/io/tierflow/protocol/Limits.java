@@ -11,6 +11,14 @@ public final class Limits {
   /** The most that one transaction may write. A larger one fails and leaves no mutation. */
   public static final int MAX_TRANSACTION_BYTES = 24 << 20;
 
+  /** The most that one transaction on a slot may read. A backstop, like the limit on writes. */
+  public static final int MAX_TRANSACTION_READ_BYTES = 64 << 20;
+
+  /**
+   * Leaves space for the other fields of a job or result within a client's limit for one message.
+   */
+  public static final int MAX_RETURNED_BYTES = MAX_PAYLOAD_BYTES - 4_096;
+
   /** The largest message between nodes. Senders end a batch once it exceeds BATCH_BYTES. */
   public static final int MAX_ENVELOPE_BYTES = 32 << 20;
 

@@ -189,8 +189,10 @@ final class FeelJson {
         }
         generator.writeEndObject();
       }
-      case ValDateTime time ->
-          generator.writeString(time.value().format(DateTimeFormatter.ISO_ZONED_DATE_TIME));
+      case ValDateTime time -> {
+        meter.chargeCost(FunctionCosts.SLOW_CALL_COST);
+        generator.writeString(time.value().format(DateTimeFormatter.ISO_ZONED_DATE_TIME));
+      }
       case ValTime time -> generator.writeString(time.value().formatToIso());
       case ValDayTimeDuration duration -> generator.writeString(duration.value().toString());
       case ValYearMonthDuration duration -> generator.writeString(duration.value().toString());

@@ -57,7 +57,7 @@ final class FunctionCosts {
           "from json",
           "to json");
 
-  private static final int SLOW_CALL_COST = 120;
+  static final int SLOW_CALL_COST = 120;
 
   /** Substring search is quadratic only in the worst case, and vectorised. */
   private static final int COMPARISONS_PER_UNIT = 256;
@@ -126,7 +126,7 @@ final class FunctionCosts {
       CollectionConverters.asJava(list.itemsAsSeq()).forEach(item -> chargeEntries(meter, item));
     } else if (value instanceof ValContext context) {
       for (Val entry : FeelJson.getEntries(context).values()) {
-        meter.chargeCost(2 * CostMeter.ENTRY_COST);
+        meter.chargeCost(3 * CostMeter.ENTRY_COST);
         chargeEntries(meter, entry);
       }
     }

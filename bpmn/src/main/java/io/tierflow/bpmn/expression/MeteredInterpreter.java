@@ -139,7 +139,7 @@ final class MeteredInterpreter extends FeelInterpreter {
   private void chargePathStep(Object owner) {
     if (owner instanceof ValList list) {
       for (Val item : CollectionConverters.asJava(list.itemsAsSeq())) {
-        meter.chargeCost(2 * CostMeter.ITEM_COST);
+        meter.chargeCost(CostMeter.ENTRY_COST);
         chargePathStep(item);
       }
     } else if (owner instanceof ValContext scope

@@ -8,6 +8,7 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.VariableSelection;
 import java.util.List;
 
 /** A call activity. The called instance is its only child, in the same element tree. */
@@ -30,9 +31,10 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
       throw createFailure(processId, "to be called at a depth of at most " + MAX_CALL_DEPTH);
     }
     List<JsonVariable> variables =
-        activity.propagatesAllParentVariables()
-            ? element.getVariables().collectVisible(List.of())
-            : element.getVariables().collectLocal();
+        (activity.propagatesAllParentVariables()
+                ? element.getVariables().selectVisible(List.of())
+                : element.getVariables().selectLocal())
+            .loadAll(VariableSelection.MAX_PASSED_BYTES);
     Element process = element.addCalledProcess(called);
     process.getVariables().setLocal(variables);
     execution.getInterpreter().scheduleElement(process);
@@ -41,7 +43,11 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
   @Override
   public void onChildCompleted(Execution execution, Element element, Element child) {
     if (activity.propagatesAllChildVariables() || !activity.getOutputMappings().isEmpty()) {
-      execution.getInterpreter().applyResult(element, child.getVariables().collectLocal());
+      execution
+          .getInterpreter()
+          .applyResult(
+              element,
+              child.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.schema.AgendaPage;
 import io.tierflow.engine.schema.AgendaRecord;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -10,6 +11,7 @@ import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.WorkBudget;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -26,6 +28,11 @@ final class Agenda {
    * it runs once per tick, and no longer delays the instance's timers and messages.
    */
   private static final long ENDLESS_LOOP_WORK = 300_000;
+
+  /**
+   * Up to this work, about 30 ms, costly steps follow each other at once, as for a large request.
+   */
+  private static final long UNPAUSED_WORK = 20_000;
 
   private static final int MAX_PAGE_KEY_COUNT = 256;
 
@@ -110,14 +117,29 @@ final class Agenda {
       return;
     }
     AgendaRecord.Builder record = attributes.getAgendaBuilder();
+    long pauseMillis = reservePause(record.getSpentWork());
     List<Element> elements = List.copyOf(appended);
     for (int start = 0; start < elements.size(); start += MAX_PAGE_KEY_COUNT) {
       appendPage(elements.subList(start, Math.min(elements.size(), start + MAX_PAGE_KEY_COUNT)));
     }
     record
         .setSpentWork(record.getSpentWork() + execution.getState().getBudget().getSpentWork())
-        .setTaskDueMillis(execution.getTimeMillis());
-    dueTasks.scheduleAgendaTask(instance, !isEndless(record.build()));
+        .setTaskDueMillis(execution.getTimeMillis() + pauseMillis);
+    dueTasks.scheduleAgendaTask(
+        instance, record.getTaskDueMillis(), pauseMillis == 0 && !isEndless(record.build()));
+  }
+
+  /** Returns how long the instance waits for its next transaction. */
+  private long reservePause(long earlierWork) {
+    long work = execution.getState().getBudget().getSpentWork();
+    if (work < 2L * WorkBudget.DEFAULT_LIMIT || earlierWork + work < UNPAUSED_WORK) {
+      return 0;
+    }
+    CostlyWorkSchedule schedule = execution.getServices().host().getCostlyWorkSchedule();
+    long nowMillis = execution.getServices().host().getMonotonicMillis();
+    long pauseMillis = schedule.getDelayMillis(nowMillis, work * WorkBudget.UNITS_PER_STEP);
+    execution.getTransaction().runAfterSuccess(() -> schedule.addDelay(nowMillis, pauseMillis));
+    return pauseMillis;
   }
 
   private static boolean isEndless(AgendaRecord record) {

@@ -108,9 +108,9 @@ public final class DueTasks {
     execution.getTransaction().delete(key);
   }
 
-  /** Continues the agenda of {@code instance} at the next tick, or at once if {@code isUrgent}. */
-  void scheduleAgendaTask(Instance instance, boolean isUrgent) {
-    ByteString key = createKey(execution.getTimeMillis(), instance.getKey(), AGENDA);
+  /** Continues the agenda of {@code instance} once it is due, or at once if {@code isUrgent}. */
+  void scheduleAgendaTask(Instance instance, long dueMillis, boolean isUrgent) {
+    ByteString key = createKey(dueMillis, instance.getKey(), AGENDA);
     putTask(key, DueTask.newBuilder().setAgenda(instance.getRef()));
     if (isUrgent) {
       runSoon(key);

@@ -1,6 +1,7 @@
 package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.StateMiss;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.schema.SlotCommand;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 public final class Execution {
   private final EngineServices services;
   private final WorkflowState state;
+  private final StepGuard stepGuard;
   private final Interpreter interpreter = new Interpreter(this);
   private final Events events = new Events(this);
   private final Subscriptions subscriptions = new Subscriptions(this);
@@ -23,9 +25,36 @@ public final class Execution {
   private final Settlement settlement = new Settlement(this);
   private final PendingStarts pendingStarts = new PendingStarts(this);
 
-  public Execution(EngineServices services, Transaction transaction) {
+  private Execution(EngineServices services, Transaction transaction, StepGuard stepGuard) {
+    this.stepGuard = stepGuard;
     this.services = services;
     this.state = new WorkflowState(transaction, services.definitions());
+  }
+
+  /**
+   * Runs {@code body}, which ends with {@link #finishExecution}. A step that throws raises an
+   * incident; see {@link StepGuard}. Any other failure reaches the host.
+   */
+  public static void runTransaction(
+      EngineServices services, Transaction transaction, Consumer<Execution> body) {
+    StepGuard guard = new StepGuard();
+    while (true) {
+      try {
+        body.accept(new Execution(services, transaction, guard));
+        return;
+      } catch (RuntimeException | StackOverflowError failure) {
+        StepGuard next = failure instanceof StateMiss ? null : guard.planNextRun(failure);
+        if (next == null) {
+          throw failure;
+        }
+        transaction.discardChanges();
+        guard = next;
+      }
+    }
+  }
+
+  StepGuard getStepGuard() {
+    return stepGuard;
   }
 
   public EngineServices getServices() {
@@ -120,9 +149,13 @@ public final class Execution {
   /** Runs {@code action} and all that it causes in {@code transaction}. */
   public static void executeAction(
       EngineServices services, Transaction transaction, Consumer<Execution> action) {
-    Execution execution = new Execution(services, transaction);
-    action.accept(execution);
-    execution.finishExecution();
+    runTransaction(
+        services,
+        transaction,
+        execution -> {
+          action.accept(execution);
+          execution.finishExecution();
+        });
   }
 
   /** Runs the queued steps without correlating messages. */

@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.expression.VariableMappings;
 import io.tierflow.bpmn.json.JsonVariable;
@@ -9,6 +11,7 @@ import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.ElementState;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Records;
 import io.tierflow.engine.state.VariableScope;
 import io.tierflow.engine.state.WorkBudget;
 import java.util.ArrayList;
@@ -72,8 +75,21 @@ public final class Interpreter {
     completeElement(element);
   }
 
-  /** Keeps a result local if output mappings will select from it, and otherwise merges it. */
+  /**
+   * Keeps a result local if output mappings will select from it, and otherwise merges it. A result
+   * for which a scope has no room stays with the element, whose completion raises an incident.
+   */
   public void applyResult(Element element, List<JsonVariable> variables) {
+    try {
+      setResultVariables(element, variables);
+    } catch (LimitExceededException e) {
+      ByteString result = Records.joinVariables(variables);
+      execution.getState().getBudget().chargeBytes(result.size());
+      element.editDetails().setUnappliedResult(result);
+    }
+  }
+
+  private static void setResultVariables(Element element, List<JsonVariable> variables) {
     if (element.getNode().getOutputMappings().isEmpty()) {
       element.getVariables().mergeVariables(variables);
     } else {
@@ -169,6 +185,7 @@ public final class Interpreter {
     }
     Behavior behavior = getBehavior(element);
     try {
+      execution.getStepGuard().beginStep(execution, element);
       switch (element.getState()) {
         case ACTIVATING -> runActivation(element, behavior);
         case COMPLETING, LEAVING -> runCompletion(element, behavior);
@@ -177,6 +194,7 @@ public final class Interpreter {
     } catch (StepFailure failure) {
       execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
     }
+    execution.getStepGuard().endStep();
   }
 
   private void runActivation(Element element, Behavior behavior) throws StepFailure {
@@ -212,6 +230,11 @@ public final class Interpreter {
   }
 
   private void runCompletion(Element element, Behavior behavior) throws StepFailure {
+    if (!element.getDetails().getUnappliedResult().isEmpty()) {
+      setResultVariables(
+          element, Records.splitVariables(element.getDetails().getUnappliedResult()));
+      element.editDetails().clearUnappliedResult();
+    }
     if (element.getState() == ElementState.COMPLETING) {
       VariableMappings mappings = element.getNode().getOutputMappings();
       if (!mappings.isEmpty()) {

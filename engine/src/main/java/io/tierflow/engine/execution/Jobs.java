@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.JobDefinition;
@@ -39,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  * which is a lease if a gateway has credit.
  */
 public final class Jobs {
-  /** Leaves space for the other fields of a job within a client's limit for one gRPC message. */
-  private static final int MAX_JOB_BYTES = Limits.MAX_PAYLOAD_BYTES - 4_096;
-
   private static final int MAX_DIRECT_LEASE_COUNT = 64;
 
   private final Execution execution;
@@ -168,7 +166,10 @@ public final class Jobs {
       JobRecord.Builder job = element.editDetails().getJobBuilder();
       List<JobConsumer> reserved =
           reservedByType.computeIfAbsent(job.getType(), _ -> new ArrayList<>());
-      boolean mayLease = leaseCount < MAX_DIRECT_LEASE_COUNT && pushedBytes < Limits.BATCH_BYTES;
+      boolean mayLease =
+          execution.getStepGuard().allowsStep()
+              && leaseCount < MAX_DIRECT_LEASE_COUNT
+              && pushedBytes < Limits.BATCH_BYTES;
       JobConsumer consumer =
           mayLease && element.isLive() && execution.getSettlement().isSettled(element.getInstance())
               ? dispatcher.selectConsumer(job.getType(), reserved)
@@ -206,30 +207,48 @@ public final class Jobs {
   }
 
   private void leaseJob(Element element, JobConsumer consumer) {
+    try {
+      execution.getStepGuard().beginStep(execution, element);
+      pushLeasedJob(element, consumer);
+    } catch (StepFailure failure) {
+      failJob(element, failure.getType(), String.valueOf(failure.getMessage()));
+    }
+    execution.getStepGuard().endStep();
+  }
+
+  private static List<JsonVariable> loadVariables(Element element, List<String> names, int maxBytes)
+      throws StepFailure {
+    try {
+      return element.getVariables().selectVisible(names).loadAll(maxBytes);
+    } catch (LimitExceededException e) {
+      throw new StepFailure(
+          ErrorType.MESSAGE_SIZE_EXCEEDED,
+          "The job with key '%d' cannot be activated: %s. Remove or shrink variables, or make the worker fetch fewer."
+              .formatted(element.getKey(), e.getMessage()));
+    }
+  }
+
+  private void pushLeasedJob(Element element, JobConsumer consumer) throws StepFailure {
     JobSubscription subscription = consumer.getSubscription();
+    ByteString headers = ByteString.copyFromUtf8(getHeadersJson(element));
     List<JsonVariable> variables =
-        element.getVariables().collectVisible(subscription.getFetchVariablesList());
+        loadVariables(
+            element,
+            subscription.getFetchVariablesList(),
+            Limits.MAX_RETURNED_BYTES - headers.size());
     LeasedJob.Builder job =
         LeasedJob.newBuilder()
             .setInstanceKey(element.getProcess().getKey())
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
             .setElementInstanceKey(element.getKey())
-            .setCustomHeaders(ByteString.copyFromUtf8(getHeadersJson(element)))
+            .setCustomHeaders(headers)
             .setRetries(element.getDetails().getJob().getRetries())
             .setVariables(Records.joinVariables(variables))
             .addAllTags(element.getInstance().getAttributes().getTagsList());
     int byteCount = job.getVariables().size() + job.getCustomHeaders().size();
     pushedBytes += byteCount;
-    if (byteCount > MAX_JOB_BYTES) {
-      failJob(
-          element,
-          ErrorType.MESSAGE_SIZE_EXCEEDED,
-          ("The job with key '%d' cannot be activated: its variables and headers have %d bytes, and"
-                  + " the limit is %d. Remove or shrink variables, or make the worker fetch fewer.")
-              .formatted(element.getKey(), byteCount, MAX_JOB_BYTES));
-      return;
-    }
+    execution.getState().getBudget().chargeBytes(byteCount);
     LeaseRecord.Builder lease =
         LeaseRecord.newBuilder()
             .setLeaseId(execution.getTransaction().generateKey())

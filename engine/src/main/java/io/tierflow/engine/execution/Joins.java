@@ -8,11 +8,14 @@ import io.tierflow.bpmn.model.SequenceFlow;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.WorkBudget;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens that wait at a scope's parallel and inclusive gateways. */
 public final class Joins {
+  private static final int COMPARISONS_PER_UNIT = 32;
+
   private Joins() {}
 
   /** Returns whether the flow's target is to be activated now; otherwise the token waits. */
@@ -22,6 +25,7 @@ public final class Joins {
     if (!isJoin || target.getIncoming().size() == 1) {
       return true;
     }
+    chargeTokenSearch(scope, target);
     addTokens(scope, flow, 1);
     if (!target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {
       return false;
@@ -60,9 +64,19 @@ public final class Joins {
 
   /** A token is awaited if it can reach an incoming flow without a token, and none with one. */
   private static boolean isAwaited(Element scope, InclusiveGateway gateway, BpmnElement position) {
+    chargeTokenSearch(scope, gateway);
     List<SequenceFlow> reachable =
         gateway.getIncoming().stream().filter(flow -> gateway.canReach(position, flow)).toList();
     return !reachable.isEmpty() && reachable.stream().noneMatch(flow -> hasToken(scope, flow));
+  }
+
+  /** Charges for one pass over the gateway's incoming flows, each of which searches the tokens. */
+  private static void chargeTokenSearch(Element scope, FlowNode gateway) {
+    long comparisonCount =
+        (long) gateway.getIncoming().size() * scope.getDetails().getJoinTokensCount();
+    scope
+        .getVariables()
+        .chargeCost(WorkBudget.UNITS_PER_STEP + comparisonCount / COMPARISONS_PER_UNIT);
   }
 
   private static void consumeTokens(Element scope, FlowNode gateway) {

@@ -1,6 +1,7 @@
 package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -88,19 +89,15 @@ public final class Lifecycle {
 
   private static Response createResult(Element root) {
     List<String> names = root.getInstance().getAttributes().getResultVariablesList();
-    ByteString variables = Records.joinVariables(root.getVariables().collectVisible(names));
-    if (variables.size() > Limits.MAX_PAYLOAD_BYTES) {
-      return Response.newBuilder()
-          .setStatus(Response.Status.FAILED_PRECONDITION)
-          .setErrorMessage(
-              "Process instance %d completed, but its variables have %d bytes and the limit is %d"
-                  .formatted(root.getKey(), variables.size(), Limits.MAX_PAYLOAD_BYTES))
-          .build();
+    InstanceView.Builder view = describeProcess(root).setCompleted(true);
+    try {
+      view.setVariables(
+          Records.joinVariables(
+              root.getVariables().selectVisible(names).loadAll(Limits.MAX_RETURNED_BYTES)));
+    } catch (LimitExceededException e) {
+      view.setResultOmissionCause(String.valueOf(e.getMessage()));
     }
-    return Response.newBuilder()
-        .setKey(root.getKey())
-        .setInstance(describeProcess(root).setCompleted(true).setVariables(variables))
-        .build();
+    return Response.newBuilder().setKey(root.getKey()).setInstance(view).build();
   }
 
   private static Response createCancellation(long instanceKey) {

@@ -27,6 +27,8 @@ public final class RequestRecords {
   /** Lets enough records expire in a busy slot to be worth one range deletion. */
   private static final long DELETION_DELAY_MILLIS = 600_000;
 
+  private static final int MAX_STORED_RESULT_BYTES = 4_096;
+
   private final DueIndex index;
 
   public RequestRecords(EngineHost host) {
@@ -58,7 +60,7 @@ public final class RequestRecords {
     if (request.getRequestId().getClientSupplied()) {
       execution.getDueTasks().putExpiring(key, response, Limits.IDEMPOTENCY_RETENTION_MILLIS);
     } else {
-      index.putEntry(execution.getTransaction(), key, response);
+      index.putEntry(execution.getTransaction(), key, omitLargeResult(response));
     }
   }
 
@@ -67,6 +69,18 @@ public final class RequestRecords {
     KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());
     key.addBytes(completion.getRequestId().toByteArray());
     index.putEntry(transaction, key.build(), Response.getDefaultInstance());
+  }
+
+  /**
+   * Scans of the index load its values, so they must be small. A retry that gets this response
+   * waits for the result, and finds it in the instance's result record.
+   */
+  private static Response omitLargeResult(Response response) {
+    return response.getInstance().getVariables().size() <= MAX_STORED_RESULT_BYTES
+        ? response
+        : response.toBuilder()
+            .setInstance(response.getInstance().toBuilder().clearCompleted().clearVariables())
+            .build();
   }
 
   private ByteString createKey(Transaction transaction, Request request) {

@@ -3,6 +3,7 @@ package io.tierflow.engine.request;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.background.ResultWaiters;
@@ -120,10 +121,14 @@ final class InstanceCommands {
           "update the variables of", "element instance", command.getElementInstanceKey());
     }
     List<JsonVariable> variables = Records.splitVariables(command.getVariables());
-    if (command.getLocal()) {
-      element.getVariables().setLocal(variables);
-    } else {
-      element.getVariables().mergeVariables(variables);
+    try {
+      if (command.getLocal()) {
+        element.getVariables().setLocal(variables);
+      } else {
+        element.getVariables().mergeVariables(variables);
+      }
+    } catch (LimitExceededException e) {
+      throw new Rejection(Response.Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
     return Response.newBuilder().setKey(execution.getTransaction().generateKey()).build();
   }

@@ -3,7 +3,6 @@ package io.tierflow.engine.request;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.state.Element;
@@ -14,8 +13,6 @@ import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Describes a running instance with its variables, and a bounded number of its elements. */
 final class InstanceQuery {
@@ -35,6 +32,7 @@ final class InstanceQuery {
     }
     InstanceView.Builder view =
         Lifecycle.describeProcess(process).setVariables(joinLocalVariables(process));
+    addIncident(view, process);
     addChildren(view, process);
     return Response.newBuilder().setKey(process.getKey()).setInstance(view).build();
   }
@@ -53,28 +51,31 @@ final class InstanceQuery {
           .setElementType(child.getNode().getTypeName())
           .setLocalVariables(child.isProcess() ? ByteString.EMPTY : joinLocalVariables(child))
           .setJobKey(child.getDetails().hasJob() ? child.getKey() : 0);
-      long incidentKey = child.getDetails().getIncidentKey();
-      if (incidentKey != 0) {
-        view.addIncidents(
-            requireNonNull(execution.getIncidents().findIncident(incidentKey)).getView());
-      }
+      addIncident(view, child);
       if (!child.isProcess()) {
         addChildren(view, child);
       }
     }
   }
 
+  private void addIncident(InstanceView.Builder view, Element element) {
+    long incidentKey = element.getDetails().getIncidentKey();
+    if (incidentKey != 0) {
+      view.addIncidents(
+          requireNonNull(execution.getIncidents().findIncident(incidentKey)).getView());
+    }
+  }
+
   /** Omits the variables that would make the response exceed the payload limit. */
   private ByteString joinLocalVariables(Element element) {
-    List<JsonVariable> included = new ArrayList<>();
-    for (JsonVariable variable : element.getVariables().collectLocal()) {
-      int byteCount = variable.name().length() + variable.value().length;
-      if (variableBytes + byteCount <= Limits.MAX_PAYLOAD_BYTES) {
-        variableBytes += byteCount;
-        included.add(variable);
-      }
-    }
-    return Records.joinVariables(included);
+    ByteString variables =
+        Records.joinVariables(
+            element
+                .getVariables()
+                .selectLocal()
+                .loadFitting(Limits.MAX_PAYLOAD_BYTES - variableBytes));
+    variableBytes += variables.size();
+    return variables;
   }
 
   Response confirmHit(ConfirmHit hit) throws Rejection {

@@ -41,10 +41,14 @@ public final class RequestExecutor {
     return new EngineHost.Task() {
       @Override
       public void executeTransaction(Transaction transaction) {
-        RequestExecutor executor =
-            new RequestExecutor(new Execution(services, transaction), gateway, request);
-        executor.hasPassedBarrier = hasPassedBarrier;
-        executor.executeRequest();
+        Execution.runTransaction(
+            services,
+            transaction,
+            repeated -> {
+              RequestExecutor executor = new RequestExecutor(repeated, gateway, request);
+              executor.hasPassedBarrier = hasPassedBarrier;
+              executor.executeRequest();
+            });
       }
 
       @Override

@@ -16,12 +16,14 @@ public final class LoopCollection {
   private final RecordKind kind;
   private final long bodyKey;
   private final int itemCount;
+  private final long outputBytes;
 
   public LoopCollection(Element body, RecordKind kind) {
     this.state = body.getInstance().getState();
     this.kind = kind;
     this.bodyKey = body.getKey();
     this.itemCount = body.getDetails().getLoop().getItemCount();
+    this.outputBytes = body.getDetails().getLoop().getOutputBytes();
   }
 
   public void writeAll(List<byte[]> items) {
@@ -41,7 +43,9 @@ public final class LoopCollection {
 
   /** Returns all items as a JSON array. */
   public byte[] readJson() {
+    state.getTransaction().reserveMemory(outputBytes);
     forEachChunkKey(state.getTransaction()::prefetchKey);
+    state.getBudget().chargeWork(itemCount);
     List<byte[]> items = new ArrayList<>(itemCount);
     while (items.size() < itemCount) {
       LoopChunk chunk = readChunk(items.size());
@@ -67,6 +71,7 @@ public final class LoopCollection {
 
   private void forEachChunkKey(Consumer<ByteString> action) {
     for (int start = 0; start < itemCount; start += CHUNK_ITEM_COUNT) {
+      state.getBudget().chargeWork(CHUNK_ITEM_COUNT / 4);
       action.accept(createChunkKey(start));
     }
   }
@@ -83,7 +88,7 @@ public final class LoopCollection {
     if (bytes == null) {
       return LoopChunk.getDefaultInstance();
     }
-    state.getBudget().chargeBytes(bytes.size());
+    state.getBudget().chargeWork(CHUNK_ITEM_COUNT);
     return Records.parseRecord(LoopChunk.parser(), bytes);
   }
 

@@ -354,7 +354,6 @@ public final class MessageLog {
     if (stored == null) {
       return List.of();
     }
-    state.getBudget().chargeBytes(stored.size());
     List<BufferedMessage> messages =
         BufferedMessage.decodeList(new RecordReader(RecordSection.copyFrom(stored)));
     restarts.applyRestarts(messages);

@@ -3,17 +3,16 @@ package io.tierflow.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.LoopRecord;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,8 @@ public final class VariableScope implements VariableLookup {
   private static final int MAX_INLINE_VALUE_BYTES = 1_024;
   private static final int MAX_BUFFERED_COLD_BYTES = 320;
 
-  /** The value of a large variable that is stored and unchanged. */
-  private static final byte[] STORED_SEPARATELY = new byte[0];
+  /** The work of decoding, setting or copying one variable, beyond that of its bytes. */
+  static final int VARIABLE_COST = 8;
 
   private final Element element;
   private final StoredElement stored;
@@ -43,24 +42,35 @@ public final class VariableScope implements VariableLookup {
   private final List<String> replacedLargeNames = new ArrayList<>();
 
   private @Nullable Map<String, byte[]> coldValues;
+  private @Nullable LargeVariables largeVariables;
   private boolean isChanged;
 
   VariableScope(Element element, StoredElement stored) {
     this.stored = stored;
     this.element = element;
     this.state = element.getInstance().getState();
-    this.values = PackedVariables.unpackVariables(stored.variables, element);
+    this.values = unpackVariables(stored.variables);
   }
 
   @Override
   public byte @Nullable [] getVariable(String name) {
-    for (VariableScope scope = this; scope != null; scope = scope.findOuterScope()) {
-      byte[] value = scope.findLocal(name);
-      if (value != null) {
-        return value;
-      }
+    VariableScope scope = findDefiningScope(name);
+    if (scope == null) {
+      return null;
     }
-    return null;
+    int size = scope.peekSize(name);
+    if (size == LargeVariables.UNKNOWN_SIZE) {
+      size = scope.loadLocal(name).length;
+    }
+    if (size > MAX_INLINE_VALUE_BYTES) {
+      state.getBudget().chargeStepVariable(scope.element.getKey(), name, size);
+    }
+    return scope.loadLocal(name);
+  }
+
+  @Override
+  public void chargeCost(long cost) {
+    state.getBudget().chargeStepCost(cost);
   }
 
   /** Derives the bits from a new key and the time, so that a simulation is repeatable. */
@@ -79,26 +89,25 @@ public final class VariableScope implements VariableLookup {
     if (value == null) {
       return mayBeCold(name) ? getColdValues().get(name) : null;
     }
-    if (value.length == 0) {
-      value = requireNonNull(state.getTransaction().get(createLargeKey(name))).toByteArray();
-      state.getBudget().chargeBytes(value.length);
-    }
-    return value;
+    return LargeVariables.isReference(value) ? getLargeVariables().loadValue(name, value) : value;
   }
 
   public void setLocal(String name, byte[] value) {
     if (name.equals(findOutputCollectionName())) {
       return;
     }
-    state.getBudget().chargeBytes(value.length);
+    state.getBudget().chargeWork(VARIABLE_COST);
+    state.getBudget().chargeBytes(name.length() + value.length);
     byte[] previous = values.put(name, value);
-    if (previous != null && previous.length == 0) {
+    if (previous != null && LargeVariables.isReference(previous)) {
       replacedLargeNames.add(name);
     }
     isChanged = true;
   }
 
+  /** Throws LimitExceededException, and sets nothing, if the scope would become too large. */
   public void setLocal(Collection<JsonVariable> variables) {
+    checkRoomFor(variables);
     variables.forEach(variable -> setLocal(variable.name(), variable.value()));
   }
 
@@ -107,32 +116,81 @@ public final class VariableScope implements VariableLookup {
     values.remove(name);
   }
 
-  /** Sets each variable in the nearest scope that defines it, or else in the process. */
+  /**
+   * Sets each variable in the nearest scope that defines it, or else in the process. Throws
+   * LimitExceededException, and sets nothing, if a scope would become too large.
+   */
   public void mergeVariables(Collection<JsonVariable> variables) {
+    for (VariableScope scope = this;
+        scope != null && !variables.isEmpty();
+        scope = scope.findOuterScope()) {
+      if (scope.mayReachLimit(variables.size())) {
+        VariableScope target = scope;
+        scope.checkRoomFor(
+            variables.stream()
+                .filter(variable -> target.equals(findMergeTarget(variable.name())))
+                .toList());
+      }
+    }
     for (JsonVariable variable : variables) {
-      VariableScope scope = this;
-      while (!scope.element.isProcess() && !scope.definesVariable(variable.name())) {
-        scope = scope.element.getParent().getVariables();
-      }
-      scope.setLocal(variable.name(), variable.value());
+      findMergeTarget(variable.name()).setLocal(variable.name(), variable.value());
     }
   }
 
-  public List<JsonVariable> collectLocal() {
-    Set<String> names = new LinkedHashSet<>();
-    addLocalNames(names);
-    return collectVariables(names);
+  public VariableSelection selectLocal() {
+    VariableSelection selection = new VariableSelection(state.getTransaction());
+    addLocalVariables(selection);
+    return selection;
   }
 
-  /** Returns the visible variables among {@code selectedNames}, or all if that is empty. */
-  public List<JsonVariable> collectVisible(List<String> selectedNames) {
-    Set<String> names = new LinkedHashSet<>(selectedNames);
-    if (names.isEmpty()) {
-      for (VariableScope scope = this; scope != null; scope = scope.findOuterScope()) {
-        scope.addLocalNames(names);
+  /** Selects the visible variables among {@code names}, or all if that is empty. */
+  public VariableSelection selectVisible(List<String> names) {
+    VariableSelection selection = new VariableSelection(state.getTransaction());
+    for (VariableScope scope = this;
+        scope != null && names.isEmpty();
+        scope = scope.findOuterScope()) {
+      scope.addLocalVariables(selection);
+    }
+    for (String name : names) {
+      VariableScope scope = findDefiningScope(name);
+      if (scope != null) {
+        selection.addVariable(name, scope);
       }
     }
-    return collectVariables(names);
+    return selection;
+  }
+
+  /**
+   * Returns the size of a variable of this scope without loading a large value, if that is
+   * possible.
+   */
+  int peekSize(String name) {
+    if (name.equals(findOutputCollectionName())) {
+      LoopRecord loop = element.getDetails().getLoop();
+      return (int) loop.getOutputBytes()
+          + "null,".length() * (loop.getItemCount() - loop.getCompletedCount());
+    }
+    byte[] value = values.get(name);
+    return LargeVariables.getSize(
+        value == null ? requireNonNull(getColdValues().get(name)) : value);
+  }
+
+  /** Returns the known size of the variable's own record, or 0. */
+  int getSeparateBytes(String name) {
+    byte[] value = values.get(name);
+    return value != null && LargeVariables.isReference(value)
+        ? Math.max(0, LargeVariables.getSize(value))
+        : 0;
+  }
+
+  void prefetchLocal(String name) {
+    if (getSeparateBytes(name) > 0) {
+      getLargeVariables().prefetchValue(name);
+    }
+  }
+
+  byte[] loadLocal(String name) {
+    return requireNonNull(findLocal(name));
   }
 
   void saveVariables() {
@@ -141,7 +199,7 @@ public final class VariableScope implements VariableLookup {
     }
     for (String name : replacedLargeNames) {
       if (isSmall(values.get(name))) {
-        state.getTransaction().delete(createLargeKey(name));
+        getLargeVariables().deleteValue(name);
       }
     }
     int bufferedBytes = 0;
@@ -149,8 +207,7 @@ public final class VariableScope implements VariableLookup {
       String name = entry.getKey();
       byte[] value = entry.getValue();
       if (value.length > MAX_INLINE_VALUE_BYTES) {
-        state.getTransaction().put(createLargeKey(name), UnsafeByteOperations.unsafeWrap(value));
-        entry.setValue(STORED_SEPARATELY);
+        entry.setValue(getLargeVariables().storeValue(name, value));
       } else if (isBuffered(name, value)) {
         bufferedBytes += name.length() + value.length;
       }
@@ -162,10 +219,10 @@ public final class VariableScope implements VariableLookup {
   }
 
   void deleteRecords() {
-    replacedLargeNames.forEach(name -> state.getTransaction().delete(createLargeKey(name)));
+    replacedLargeNames.forEach(name -> getLargeVariables().deleteValue(name));
     values.forEach((name, value) -> {
-      if (value.length == 0) {
-        state.getTransaction().delete(createLargeKey(name));
+      if (LargeVariables.isReference(value)) {
+        getLargeVariables().deleteValue(name);
       }
     });
     if (stored.hasColdVariables) {
@@ -185,30 +242,57 @@ public final class VariableScope implements VariableLookup {
         .getTransaction()
         .put(key, PackedVariables.packVariables(cold, element).copyToByteString());
     stored.hasColdVariables = true;
+    if (cold.size() > ScopeSize.SAFE_COUNT) {
+      element.editDetails().setHasManyColdVariables(true);
+    }
   }
 
-  private void addLocalNames(Set<String> names) {
-    values.forEach((name, value) -> {
-      if (names.add(name) && value.length == 0) {
-        state.getTransaction().prefetchKey(createLargeKey(name));
-      }
-    });
-    names.addAll(getColdValues().keySet());
+  private void addLocalVariables(VariableSelection selection) {
+    values.keySet().forEach(name -> selection.addVariable(name, this));
+    getColdValues().keySet().forEach(name -> selection.addVariable(name, this));
     String outputCollectionName = findOutputCollectionName();
     if (outputCollectionName != null) {
-      names.add(outputCollectionName);
+      selection.addVariable(outputCollectionName, this);
     }
   }
 
-  private List<JsonVariable> collectVariables(Set<String> names) {
-    List<JsonVariable> variables = new ArrayList<>(names.size());
-    for (String name : names) {
-      byte[] value = getVariable(name);
-      if (value != null) {
-        variables.add(new JsonVariable(name, value));
-      }
+  /** Decides without a cold read, which the usual message must not need. */
+  private boolean mayReachLimit(int addedCount) {
+    return values.size() + addedCount > ScopeSize.SAFE_COUNT
+        || (stored.hasColdVariables && element.getDetails().getHasManyColdVariables());
+  }
+
+  private void checkRoomFor(Collection<JsonVariable> variables) {
+    if (!variables.isEmpty() && mayReachLimit(variables.size())) {
+      Map<String, byte[]> all = new HashMap<>(getColdValues());
+      all.putAll(values);
+      ScopeSize before = ScopeSize.measureVariables(all);
+      variables.forEach(variable -> all.put(variable.name(), variable.value()));
+      state.getBudget().chargeWork((long) VARIABLE_COST * all.size());
+      ScopeSize.measureVariables(all).checkGrowthFrom(before, element);
     }
-    return variables;
+  }
+
+  private @Nullable VariableScope findDefiningScope(String name) {
+    VariableScope scope = this;
+    while (scope != null && !scope.definesVariable(name)) {
+      scope = scope.findOuterScope();
+    }
+    return scope;
+  }
+
+  private VariableScope findMergeTarget(String name) {
+    VariableScope scope = this;
+    while (!scope.element.isProcess() && !scope.definesVariable(name)) {
+      scope = scope.element.getParent().getVariables();
+    }
+    return scope;
+  }
+
+  private Map<String, byte[]> unpackVariables(RecordSection packed) {
+    Map<String, byte[]> unpacked = PackedVariables.unpackVariables(packed, element);
+    state.getBudget().chargeWork((long) VARIABLE_COST * unpacked.size());
+    return unpacked;
   }
 
   private Map<String, byte[]> getColdValues() {
@@ -218,7 +302,7 @@ public final class VariableScope implements VariableLookup {
         ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
         packed = RecordSection.copyFrom(requireNonNull(state.getTransaction().get(key)));
       }
-      coldValues = PackedVariables.unpackVariables(packed, element);
+      coldValues = unpackVariables(packed);
     }
     return coldValues;
   }
@@ -252,15 +336,16 @@ public final class VariableScope implements VariableLookup {
     return isSmall(value) && !isReferenced(name);
   }
 
-  private static boolean isSmall(byte @Nullable [] value) {
-    return value != null && value.length > 0 && value.length <= MAX_INLINE_VALUE_BYTES;
+  static boolean isSmall(byte @Nullable [] value) {
+    return value != null
+        && !LargeVariables.isReference(value)
+        && value.length <= MAX_INLINE_VALUE_BYTES;
   }
 
-  private ByteString createLargeKey(String name) {
-    return state
-        .startKey(RecordKind.LARGE_VARIABLE)
-        .addLong(element.getKey())
-        .addString(name)
-        .build();
+  private LargeVariables getLargeVariables() {
+    if (largeVariables == null) {
+      largeVariables = new LargeVariables(state, element.getKey());
+    }
+    return largeVariables;
   }
 }

@@ -1,50 +1,128 @@
 package io.tierflow.engine.state;
 
+import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.LimitExceededException;
+import io.tierflow.engine.WorkMeter;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Bounds the work of one transaction. The unit is one BPMN step. Work that does not fit continues
- * in a task of the due-time index.
+ * Bounds the work of one transaction. Work that does not fit continues in a task of the due-time
+ * index. A step cannot be interrupted, so each has limits of its own, and fails beyond them. Those
+ * do not depend on what the transaction did before.
  */
 public final class WorkBudget {
-  /** The limit of a transaction on a node. */
+  /** The limit of a transaction on a node, in steps. It takes about 2.5 ms. */
   public static final int DEFAULT_LIMIT = 1_500;
 
+  /** The work of a step without expressions or large variables, in units of {@link WorkMeter}. */
+  public static final int UNITS_PER_STEP = 64;
+
+  /** The total size of the distinct large variables that the expressions of one step read. */
+  private static final int MAX_STEP_VARIABLE_BYTES = 16 << 20;
+
   /** A read may miss the cache, and each miss repeats the transaction's earlier work. */
-  private static final int READ_COST = 16;
+  private static final int READ_COST = 16 * UNITS_PER_STEP;
 
-  private static final int BYTES_PER_STEP = 4_096;
+  /** A written byte is copied, sent to each follower and stored twice. */
+  private static final int WRITTEN_BYTES_PER_UNIT = 16;
 
+  private record VariableId(long scopeKey, String name) {}
+
+  private final WorkMeter meter;
+  private final long startWork;
   private final int limit;
-  private long spent;
   private boolean hasStepped;
+  private boolean isClosed;
+
+  /** The work of reads and writes, without the size of what was read. */
+  private long chargedWork;
+
+  private long stepCost;
+  private long stepVariableBytes;
+  private @Nullable Set<VariableId> stepVariables;
 
   /** However low {@code limit} is, a transaction can take one step, so that all work advances. */
-  public WorkBudget(int limit) {
+  public WorkBudget(WorkMeter meter, int limit) {
+    this.meter = meter;
+    this.startWork = meter.getWork();
     this.limit = limit;
   }
 
+  /** Returns the work so far, in steps. */
   public long getSpentWork() {
-    return spent;
+    return (meter.getWork() - startWork) / UNITS_PER_STEP;
+  }
+
+  /** Resets the limits of a step. */
+  public void beginStep() {
+    stepCost = 0;
+    stepVariableBytes = 0;
+    stepVariables = null;
+  }
+
+  /** Allows no further step or delivery. */
+  public void close() {
+    isClosed = true;
   }
 
   public void chargeStep() {
-    spent++;
+    meter.addWork(UNITS_PER_STEP);
     hasStepped = true;
   }
 
   public void chargeRead() {
-    spent += READ_COST;
+    meter.addWork(READ_COST);
+    chargedWork += READ_COST;
   }
 
+  /** Charges for bytes that the transaction will write or send. */
   public void chargeBytes(int byteCount) {
-    spent += byteCount / BYTES_PER_STEP;
+    meter.addWork(byteCount / WRITTEN_BYTES_PER_UNIT);
+    chargedWork += byteCount / WRITTEN_BYTES_PER_UNIT;
+  }
+
+  /** Charges for work that another limit bounds, in units of {@link WorkMeter}. */
+  public void chargeWork(long units) {
+    meter.addWork(units);
+  }
+
+  /** Charges for work that only the step's limit bounds. Throws LimitExceededException. */
+  public void chargeStepCost(long units) {
+    stepCost += units;
+    if (stepCost > Expression.MAX_COST) {
+      throw new LimitExceededException(
+          "the cost of the step exceeds the limit of " + Expression.MAX_COST + " units");
+    }
+    meter.addWork(units);
+  }
+
+  /** Counts a large variable that an expression is about to load. Throws LimitExceededException. */
+  void chargeStepVariable(long scopeKey, String name, int byteCount) {
+    if (stepVariables == null) {
+      stepVariables = new HashSet<>();
+    }
+    stepVariableBytes += stepVariables.add(new VariableId(scopeKey, name)) ? byteCount : 0;
+    if (stepVariableBytes > MAX_STEP_VARIABLE_BYTES) {
+      throw new LimitExceededException(
+          "the variables that the step reads exceed the limit of "
+              + MAX_STEP_VARIABLE_BYTES
+              + " bytes");
+    }
   }
 
   /** No delivery starts in the second half, so that an ordinary one finishes without yielding. */
   public boolean allowsDelivery() {
-    return spent < (hasStepped ? limit : Math.max(limit, DEFAULT_LIMIT)) / 2;
+    // Reading one large record can spend the whole budget, so only further reads stop the first
+    // one.
+    return !isClosed
+        && (hasStepped
+            ? getSpentWork() < limit / 2
+            : chargedWork / UNITS_PER_STEP < Math.max(limit, DEFAULT_LIMIT) / 2);
   }
 
   public boolean allowsStep() {
-    return spent < limit || !hasStepped;
+    return !isClosed && (getSpentWork() < limit || !hasStepped);
   }
 }

@@ -28,7 +28,10 @@ public final class WorkflowState {
 
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
-    this.budget = new WorkBudget(transaction.getWorkLimit().orElse(WorkBudget.DEFAULT_LIMIT));
+    this.budget =
+        new WorkBudget(
+            transaction.getWorkMeter(),
+            transaction.getWorkLimit().orElse(WorkBudget.DEFAULT_LIMIT));
     this.definitions = new Definitions(transaction, cache);
   }
 

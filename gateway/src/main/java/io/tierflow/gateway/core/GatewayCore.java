@@ -10,6 +10,7 @@ import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.JobSettings;
 import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.AwaitResult;
+import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.ListRecords;
@@ -118,7 +119,7 @@ public final class GatewayCore {
           if (result.isOk() && !result.response().getInstance().getCompleted()) {
             awaitResult(result.response().getInstance().getInstanceKey(), deadlineMillis, callback);
           } else {
-            callback.accept(result);
+            callback.accept(checkResultIsComplete(result));
           }
         });
   }
@@ -134,11 +135,22 @@ public final class GatewayCore {
         result -> callback.accept(translateAwaitFailure(instanceKey, result)));
   }
 
+  private static CallResult checkResultIsComplete(CallResult result) {
+    InstanceView instance = result.response().getInstance();
+    return instance.getResultOmissionCause().isEmpty()
+        ? result
+        : CallResult.createFailure(
+            Outcome.RESULT_TOO_LARGE,
+            "Process instance %d completed, but %s. Select fewer with fetchVariables"
+                .formatted(instance.getInstanceKey(), instance.getResultOmissionCause()));
+  }
+
   /** The instance was created, so the call must not look unapplied or safe to retry. */
   private static CallResult translateAwaitFailure(long instanceKey, CallResult result) {
     String cause =
         switch (result.outcome()) {
           case UNAVAILABLE, OVERLOADED -> "has not ended in time";
+          case INTERNAL -> "reading its result failed";
           // Only the stored outcome of a cancelled instance has a key.
           case NOT_FOUND ->
               result.response().getKey() == 0
@@ -147,7 +159,7 @@ public final class GatewayCore {
           default -> null;
         };
     return cause == null
-        ? result
+        ? checkResultIsComplete(result)
         : CallResult.createFailure(
             Outcome.RESULT_TIMEOUT,
             "Process instance " + instanceKey + " was created, but " + cause);

@@ -16,5 +16,7 @@ public enum Outcome {
   /** An attempt went unanswered, so the command may have been applied, or may still be. */
   UNKNOWN,
   /** The instance was created, but had not ended when the timeout expired. */
-  RESULT_TIMEOUT
+  RESULT_TIMEOUT,
+  /** The instance completed, with more variables than a response can hold. */
+  RESULT_TOO_LARGE
 }

@@ -283,7 +283,12 @@ final class RequestRouter {
               && !call.isSearch()
               && channel.adaptiveLimit.recordAnswer(
                   nowNanos - call.submittedNanos, context.submittedCallCount, nowNanos);
-      finishCall(call, new CallResult(outcome, response));
+      // A failure is not recorded, so it says nothing about an attempt that went unanswered.
+      finishCall(
+          call,
+          outcome == Outcome.INTERNAL && call.mayBeApplied()
+              ? UNKNOWN
+              : new CallResult(outcome, response));
       if (hasOverloadBegun) {
         refuseBacklog(channel);
       }

@@ -121,6 +121,7 @@ final class GrpcCalls {
       case OVERLOADED -> Status.Code.RESOURCE_EXHAUSTED;
       case UNAVAILABLE -> Status.Code.UNAVAILABLE;
       case RESULT_TIMEOUT -> Status.Code.DEADLINE_EXCEEDED;
+      case RESULT_TOO_LARGE -> Status.Code.OUT_OF_RANGE;
       // No stock client retries INTERNAL by itself, and some retry DEADLINE_EXCEEDED.
       case INTERNAL, UNKNOWN -> Status.Code.INTERNAL;
     };

@@ -69,7 +69,8 @@ final class RestCalls {
       case OVERLOADED -> call.respondWithProblem(503, "RESOURCE_EXHAUSTED", detail);
       case UNAVAILABLE -> call.respondWithProblem(503, "UNAVAILABLE", detail);
       case UNKNOWN, RESULT_TIMEOUT -> call.respondWithProblem(504, "DEADLINE_EXCEEDED", detail);
-      default -> call.respondWithProblem(500, "INTERNAL", detail);
+      case RESULT_TOO_LARGE -> call.respondWithProblem(507, "RESULT_TOO_LARGE", detail);
+      case INTERNAL, OK -> call.respondWithProblem(500, "INTERNAL", detail);
     }
   }
 }

@@ -77,6 +77,7 @@ public final class StatusDocument {
           .put("phase", move.getPhase().name());
     }
     ClockProblems.findProblems(view.getNodesList()).forEach(problems::add);
+    StuckWorkProblems.findProblems(view).forEach(problems::add);
     root.set("operations", renderOperations());
     root.set("problems", problems);
     return root;

@@ -3,6 +3,7 @@ package io.tierflow.node.monitoring;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -56,6 +57,8 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   private final Map<Integer, Long> engineStartNanosByPartition = new ConcurrentHashMap<>();
   private final Timer commitTimer = createTimer("tierflow.commit");
   private final Timer fsyncTimer = createTimer("tierflow.fsync");
+  private final DistributionSummary runWork = registry.summary("tierflow.engine.run.work");
+  private final Counter commandFailures = registry.counter("tierflow.engine.failures");
   private final Counter engineStarts = registry.counter("tierflow.engine.starts");
 
   @Override
@@ -83,6 +86,16 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   @Override
   public void onEffectsReleased(int partitionId, long term, long commitNanos) {
     commitTimer.record(commitNanos, NANOSECONDS);
+  }
+
+  @Override
+  public void onCommandsRun(long work, long reservedBytes) {
+    runWork.record((double) work);
+  }
+
+  @Override
+  public void onCommandFailed() {
+    commandFailures.increment();
   }
 
   /** Thread-safe. */

@@ -21,6 +21,13 @@ final class MetricDescriptions implements MeterFilter {
           entry("commit", "Time from the proposal of a batch to its commit, on the leader"),
           entry("fsync", "Time of one write and fsync of the log"),
           entry("elections", "Elections that the replicas on this node started"),
+          entry(
+              "engine.run.work",
+              "Counted work of an engine between two yields, in units of about 25 ns"),
+          entry("engine.failures", "Commands and tasks that failed without raising an incident"),
+          entry(
+              "purge.watermark.timestamp.seconds",
+              "Unix time before which expired messages can be deleted"),
           entry("engine.starts", "Engines started on this node"),
           entry("engine.term", "Raft term of the engine; present only on the leader"),
           entry("engine.slots", "Slots that the engine serves; present only on the leader"),

@@ -33,6 +33,9 @@ final class SampledMetrics {
     addGatewayCounter("resends", GatewayStats::resentCallCount);
     addGatewayCounter("jobs.delivered", GatewayStats::deliveredJobCount);
     addGauge("pending.requests", node -> node.gateway().pendingCallCount());
+    addGauge(
+        "purge.watermark.timestamp.seconds",
+        node -> node.metadata().getPurgeWatermarkMillis() / 1e3);
     addGauge("workers", node -> node.gateway().workerCount());
     addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
     addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());

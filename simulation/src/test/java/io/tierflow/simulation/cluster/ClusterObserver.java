@@ -12,6 +12,11 @@ public interface ClusterObserver {
 
   default void onEffectsReleased(RunningNode node, int partitionId, long term, long commitNanos) {}
 
+  /** See {@code PartitionObserver}. */
+  default void onCommandsRun(long work, long reservedBytes) {}
+
+  default void onCommandFailed() {}
+
   default void onMessageSent(int fromNodeId, int toNodeId, Envelope envelope) {}
 
   /** {@code store} has applied the group's committed entries up to {@code appliedIndex}. */

@@ -190,6 +190,16 @@ public final class Machine {
 
   private final class EngineEvents implements PartitionObserver {
     @Override
+    public void onCommandsRun(long work, long reservedBytes) {
+      cluster.notifyObservers(observer -> observer.onCommandsRun(work, reservedBytes));
+    }
+
+    @Override
+    public void onCommandFailed() {
+      cluster.notifyObservers(ClusterObserver::onCommandFailed);
+    }
+
+    @Override
     public void onEngineStarted(int partitionId, long term) {
       cluster.notifyObservers(observer -> observer.onEngineStarted(getNode(), partitionId, term));
     }
