@@ -117,7 +117,7 @@ final class JobSink implements Worker.Listener {
                 reportViolation("the completion of job " + index + " returned " + answer);
               }
               openCount.decrementAndGet();
-              worker.releaseJob();
+              worker.releaseJob(job);
             });
   }
 

@@ -38,11 +38,13 @@ public record ChaosReport(
     STALL("stallMs", "stall", FaultReport::stallMs),
     REJOIN_STALL("rejoinStallMs", "rejoin", FaultReport::rejoinStallMs),
     FAILOVER_WAIT("failoverWaitMs", "failover", FaultReport::failoverWaitMs),
+    JOB_WAIT("jobWaitMs", "job wait", FaultReport::jobWaitMs),
     RECOVERY("recoveryMs", "p99 ok", FaultReport::recoveryMs),
     LEADERS_MATCHED("leadersMatchedMs", "matched", FaultReport::leadersMatchedMs),
     WORKERS_SERVED("workersServedMs", "workers", FaultReport::workersServedMs),
     HEALTHY("healthyMs", "healthy", FaultReport::healthyMs),
     TIMED_OUT_JOBS("timedOutJobs", "timeouts", fault -> (double) fault.timedOutJobs()),
+    REPEATED_JOBS("repeatedJobs", "ran twice", fault -> (double) fault.repeatedJobs()),
     ELECTIONS("elections", "elections", fault -> (double) fault.elections());
 
     final String fieldName;

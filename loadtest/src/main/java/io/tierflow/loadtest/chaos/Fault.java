@@ -161,11 +161,13 @@ final class Fault {
         timeline.sumInterval(fromNanos, splitNanos).getMaxWaitMs(),
         rejoinNanos == null ? null : timeline.sumInterval(splitNanos, toNanos).getMaxWaitMs(),
         whole.getMaxFailoverWaitMs(),
+        whole.getMaxJobWaitMs(),
         recoveryNanos.isPresent() ? Counters.convertToMs(recoveryNanos.getAsLong()) : null,
         leadersMatchedMs,
         workersServedMs != null && workersServedMs.isDone() ? workersServedMs.join() : null,
         healthyMs,
         whole.getTimedOutJobCount(),
+        whole.getRepeatedJobCount(),
         whole.getRefusalCount(),
         whole.getErrorCount(),
         electionCount);

@@ -7,13 +7,10 @@ import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -30,7 +27,6 @@ public final class GatewayDirectory implements AutoCloseable {
   private final Consumer<String> progress;
   private final AtomicIntegerArray upFlags;
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
-  private final Queue<IntConsumer> returnListeners = new ConcurrentLinkedQueue<>();
   private volatile boolean isClosed;
   private volatile Status lastProbeStatus = Status.DEADLINE_EXCEEDED;
 
@@ -79,11 +75,6 @@ public final class GatewayDirectory implements AutoCloseable {
     return link;
   }
 
-  /** The listener receives each gateway that comes back, on the probe thread. */
-  void addReturnListener(IntConsumer listener) {
-    returnListeners.add(listener);
-  }
-
   /** A link that this client closed itself says nothing about its gateway. */
   void reportDisconnect(Link link) {
     if (!link.isClosed()) {
@@ -120,7 +111,6 @@ public final class GatewayDirectory implements AutoCloseable {
     if (status.isOk()) {
       if (upFlags.getAndSet(gateway, 1) == 0) {
         links.removeIf(Link::isTerminated);
-        returnListeners.forEach(listener -> listener.accept(gateway));
       }
     } else if (outcome == Link.Outcome.DISCONNECTED) {
       reportDisconnect(link);

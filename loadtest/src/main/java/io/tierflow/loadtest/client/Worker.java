@@ -4,34 +4,37 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
-import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches jobs of one type on its own connection, with the defaults of the Zeebe Java client. A
- * streaming worker also polls, rarely, for the backlog. All state but {@code activeJobCount}
- * belongs to the connection's event loop.
+ * Fetches jobs of one type on its own connection, as the Zeebe Java client does with its defaults.
+ * A streaming worker also polls, and backs off after each empty poll. All state belongs to the
+ * connection's event loop.
  */
 public final class Worker {
   private static final int MAX_ACTIVE_JOBS = 32;
   private static final int POLL_THRESHOLD = 10;
   private static final long LONG_POLL_MS = 10_000;
   private static final long RETURN_AT_ONCE = -1;
-  private static final long MIN_BACKLOG_POLL_INTERVAL_MS = 5_000;
-  private static final long MAX_BACKLOG_POLL_INTERVAL_MS = 60_000;
+  private static final double POLL_INTERVAL_MS = 100;
+  private static final double MAX_POLL_INTERVAL_MS = 60_000;
+  private static final double BACKOFF_FACTOR = 1.6;
 
   /** What a worker asks for. */
   public record Settings(String name, String jobType, long jobTimeoutMs, boolean isStreaming) {}
 
   /** Receives a worker's results on its event loop. */
   public interface Listener {
-    /** The listener must call {@link Worker#releaseJob()} when it has finished the job. */
+    /** The listener must call {@link Worker#releaseJob} when it has finished the job. */
     void onJob(Worker worker, ActivatedJob job);
 
     void onUnexpectedStatus(Status status);
@@ -41,20 +44,17 @@ public final class Worker {
   private final GatewayConnection connection;
   private final EventLoop loop;
   private final Listener listener;
-  private final AtomicInteger activeJobCount = new AtomicInteger();
-  private @Nullable ClientCall<?, ?> stream;
-  private int streamGateway;
+  private final Set<ActivatedJob> polledJobs = Collections.newSetFromMap(new IdentityHashMap<>());
   private int streamRetryCount;
   private long streamOpenedNanos;
   private boolean isPolling;
-  private boolean isWaitingForCapacity;
-  private boolean pollHadJobs;
+  private boolean isPollScheduled;
   private int pollRetryCount;
 
   /** Only the latest scheduled poll runs. */
   private long pollScheduleId;
 
-  private long backlogPollIntervalMs = MIN_BACKLOG_POLL_INTERVAL_MS;
+  private double pollIntervalMs = POLL_INTERVAL_MS;
 
   /** Completed by the first successful activation after a start or a reconnect. */
   private CompletableFuture<Boolean> served = new CompletableFuture<>();
@@ -74,7 +74,6 @@ public final class Worker {
   public CompletableFuture<Boolean> startFetching() {
     CompletableFuture<Boolean> result = served;
     if (settings.isStreaming()) {
-      connection.directory.addReturnListener(gateway -> Loops.runOn(loop, () -> moveHome(gateway)));
       Loops.runOn(loop, this::openStream);
     } else {
       Loops.runOn(loop, this::pollJobs);
@@ -90,26 +89,20 @@ public final class Worker {
         () -> {
           served = result;
           connection.dropLink();
+          schedulePoll(0);
         });
     return result;
   }
 
-  /** Frees the capacity of one job. Thread-safe. */
-  public void releaseJob() {
-    if (activeJobCount.decrementAndGet() == POLL_THRESHOLD) {
-      Loops.runOn(
-          loop,
-          () -> {
-            if (isWaitingForCapacity) {
-              pollJobs();
-            }
-          });
-    }
-  }
-
-  private void acceptJob(ActivatedJob job) {
-    activeJobCount.incrementAndGet();
-    listener.onJob(this, job);
+  /** Frees the capacity of a job. Only polled jobs delay the next poll. Thread-safe. */
+  public void releaseJob(ActivatedJob job) {
+    Loops.runOn(
+        loop,
+        () -> {
+          if (polledJobs.remove(job) && !isPollScheduled) {
+            pollJobs();
+          }
+        });
   }
 
   private void openStream() {
@@ -118,27 +111,24 @@ public final class Worker {
       reopenStream();
       return;
     }
-    streamGateway = link.gateway;
     streamOpenedNanos = System.nanoTime();
-    stream =
-        link.startCall(
-            GatewayGrpc.getStreamActivatedJobsMethod(),
-            StreamActivatedJobsRequest.newBuilder()
-                .setType(settings.jobType())
-                .setWorker(settings.name())
-                .setTimeout(settings.jobTimeoutMs())
-                .build(),
-            new Metadata(),
-            0,
-            this::acceptJob,
-            (status, outcome) ->
-                Loops.runLater(loop, 0, () -> handleStreamEnd(link, status, outcome)));
-    backlogPollIntervalMs = MIN_BACKLOG_POLL_INTERVAL_MS;
-    pollJobs();
+    link.startCall(
+        GatewayGrpc.getStreamActivatedJobsMethod(),
+        StreamActivatedJobsRequest.newBuilder()
+            .setType(settings.jobType())
+            .setWorker(settings.name())
+            .setTimeout(settings.jobTimeoutMs())
+            .build(),
+        new Metadata(),
+        0,
+        job -> listener.onJob(this, job),
+        (status, outcome) -> Loops.runLater(loop, 0, () -> handleStreamEnd(link, status, outcome)));
+    if (!served.isDone()) {
+      pollJobs();
+    }
   }
 
   private void handleStreamEnd(Link link, Status status, Link.Outcome outcome) {
-    stream = null;
     if (System.nanoTime() - streamOpenedNanos > 1_000_000_000L) {
       streamRetryCount = 0;
     }
@@ -159,18 +149,8 @@ public final class Worker {
     }
   }
 
-  private void moveHome(int returnedGateway) {
-    if (stream != null
-        && returnedGateway == connection.homeGateway
-        && streamGateway != returnedGateway) {
-      stream.cancel("the home gateway has returned", null);
-    }
-  }
-
   private void pollJobs() {
-    int jobCount = activeJobCount.get();
-    isWaitingForCapacity = jobCount > POLL_THRESHOLD;
-    if (isPolling || isWaitingForCapacity || connection.directory.isClosed()) {
+    if (isPolling || polledJobs.size() > POLL_THRESHOLD || connection.directory.isClosed()) {
       return;
     }
     Link link = connection.getLink();
@@ -179,30 +159,32 @@ public final class Worker {
       return;
     }
     isPolling = true;
-    pollHadJobs = false;
+    List<ActivatedJob> jobs = new ArrayList<>();
     CompletableFuture<Boolean> servedByThisPoll = served;
-    boolean isLongPoll = !settings.isStreaming() && served.isDone();
+    // Unlike the stock client's, the first poll returns at once, which shows that it is served.
+    boolean isLongPoll = served.isDone();
     link.startCall(
         GatewayGrpc.getActivateJobsMethod(),
         ActivateJobsRequest.newBuilder()
             .setType(settings.jobType())
             .setWorker(settings.name())
             .setTimeout(settings.jobTimeoutMs())
-            .setMaxJobsToActivate(MAX_ACTIVE_JOBS - jobCount)
+            .setMaxJobsToActivate(MAX_ACTIVE_JOBS - polledJobs.size())
             .setRequestTimeout(isLongPoll ? LONG_POLL_MS : RETURN_AT_ONCE)
             .build(),
         new Metadata(),
         2 * LONG_POLL_MS,
-        response -> {
-          pollHadJobs |= response.getJobsCount() > 0;
-          response.getJobsList().forEach(this::acceptJob);
-        },
+        response -> jobs.addAll(response.getJobsList()),
         (status, outcome) ->
-            Loops.runOn(loop, () -> handlePollEnd(link, status, outcome, servedByThisPoll)));
+            Loops.runOn(loop, () -> handlePollEnd(link, status, outcome, jobs, servedByThisPoll)));
   }
 
   private void handlePollEnd(
-      Link link, Status status, Link.Outcome outcome, CompletableFuture<Boolean> servedByThisPoll) {
+      Link link,
+      Status status,
+      Link.Outcome outcome,
+      List<ActivatedJob> jobs,
+      CompletableFuture<Boolean> servedByThisPoll) {
     isPolling = false;
     if (!status.isOk()) {
       if (outcome == Link.Outcome.DISCONNECTED) {
@@ -213,23 +195,31 @@ public final class Worker {
       schedulePoll(Loops.drawBackoffMs(pollRetryCount++));
       return;
     }
-    servedByThisPoll.complete(true);
+    boolean isLongPoll = !servedByThisPoll.complete(true);
     pollRetryCount = 0;
-    if (settings.isStreaming() && !pollHadJobs && served.isDone()) {
-      schedulePoll(backlogPollIntervalMs * ThreadLocalRandom.current().nextDouble(0.5, 1));
-      backlogPollIntervalMs = Math.min(2 * backlogPollIntervalMs, MAX_BACKLOG_POLL_INTERVAL_MS);
-    } else {
+    if (!jobs.isEmpty()) {
+      pollIntervalMs = POLL_INTERVAL_MS;
+      polledJobs.addAll(jobs);
+      jobs.forEach(job -> listener.onJob(this, job));
+    } else if (!isLongPoll || !served.isDone()) {
       schedulePoll(0);
+    } else if (settings.isStreaming()) {
+      pollIntervalMs = Math.min(BACKOFF_FACTOR * pollIntervalMs, MAX_POLL_INTERVAL_MS);
+      schedulePoll(pollIntervalMs * ThreadLocalRandom.current().nextDouble(0.9, 1.1));
+    } else {
+      schedulePoll(POLL_INTERVAL_MS);
     }
   }
 
   private void schedulePoll(double delayMs) {
     long scheduleId = ++pollScheduleId;
+    isPollScheduled = true;
     Loops.runLater(
         loop,
         delayMs,
         () -> {
           if (scheduleId == pollScheduleId) {
+            isPollScheduled = false;
             pollJobs();
           }
         });

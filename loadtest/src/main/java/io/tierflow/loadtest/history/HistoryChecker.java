@@ -44,13 +44,15 @@ public final class HistoryChecker {
    * Creates a checker.
    *
    * @param timeoutListener receives, for each job that waited for its timeout, when the wait began
+   * @param repetitionListener receives, for each job that ran twice, when its earlier run began
    */
   public HistoryChecker(
       MessagePlan plan,
       long jobTimeoutMs,
       InstanceTable instances,
       IntFunction<String> instanceNames,
-      LongConsumer timeoutListener) {
+      LongConsumer timeoutListener,
+      LongConsumer repetitionListener) {
     this.plan = plan;
     this.instanceNames = instanceNames;
     this.instances = instances;
@@ -68,6 +70,12 @@ public final class HistoryChecker {
               @Override
               public void onOpenCountChange(int instance, int delta) {
                 instances.addPendingCount(instance, delta);
+              }
+
+              @Override
+              public void onRepetition(long sinceMs) {
+                verdict.repeatedJobs++;
+                repetitionListener.accept(sinceMs);
               }
 
               @Override

@@ -28,6 +28,11 @@ final class JobChecker {
     /** The job has been available since {@code sinceMs}, and arrived a whole timeout later. */
     void onTimeout(JobId job, long sinceMs);
 
+    /**
+     * The job was delivered again, although no worker had failed its delivery at {@code sinceMs}.
+     */
+    void onRepetition(long sinceMs);
+
     void onOpenCountChange(int instance, int delta);
   }
 
@@ -112,6 +117,9 @@ final class JobChecker {
     }
     if (!job.isCompleted && event.timeMs() - job.lastEventMs >= timeoutMs * 0.95) {
       listener.onTimeout(job.id, job.lastEventMs);
+    }
+    if (job.deadlinesMs.size() > job.failureCount) {
+      listener.onRepetition(job.lastEventMs);
     }
     job.lastEventMs = event.timeMs();
     job.deadlinesMs.add(event.deadlineMs());

@@ -17,6 +17,7 @@ public final class Verdict {
   long rejectedDuplicates;
   long completedJobs;
   long timedOutJobs;
+  long repeatedJobs;
   private final Map<Violation, Long> violations = new EnumMap<>(Violation.class);
   private final List<String> examples = new ArrayList<>();
 
@@ -36,6 +37,7 @@ public final class Verdict {
     rejectedDuplicates += other.rejectedDuplicates;
     completedJobs += other.completedJobs;
     timedOutJobs += other.timedOutJobs;
+    repeatedJobs += other.repeatedJobs;
     other.violations.forEach((violation, count) -> violations.merge(violation, count, Long::sum));
     examples.addAll(other.examples);
   }
@@ -86,5 +88,10 @@ public final class Verdict {
   /** Returns the number of jobs that reached a worker only after a lease had expired. */
   public long getTimedOutJobs() {
     return timedOutJobs;
+  }
+
+  /** Returns the number of deliveries of jobs that a worker had got before and not failed. */
+  public long getRepeatedJobs() {
+    return repeatedJobs;
   }
 }

@@ -96,6 +96,7 @@ final class JobHandler {
     String idempotencyKey = "fail-" + job.getKey() + "-" + job.getDeadline();
     answerJob(
         worker,
+        job,
         new Command<>(GatewayGrpc.getFailJobMethod(), request, idempotencyKey, false),
         reply -> lane.checker().checkEvent(new FailureAnswered(id, reply.answer())));
   }
@@ -108,6 +109,7 @@ final class JobHandler {
     lane.checker().checkEvent(new CompletionSent(id, System.currentTimeMillis()));
     answerJob(
         worker,
+        job,
         Command.createRetried(
             GatewayGrpc.getCompleteJobMethod(),
             RequestFactory.createCompletion(job.getKey(), id, variables.name())),
@@ -140,17 +142,19 @@ final class JobHandler {
     CompleteJobRequest request =
         RequestFactory.createCompletion(job.getKey(), variables.job(), variables.name());
     activeJobCount++;
-    answerJob(worker, Command.createRetried(GatewayGrpc.getCompleteJobMethod(), request), _ -> {});
+    answerJob(
+        worker, job, Command.createRetried(GatewayGrpc.getCompleteJobMethod(), request), _ -> {});
   }
 
-  private <Q, R> void answerJob(Worker worker, Command<Q, R> command, Consumer<Reply<R>> callback) {
+  private <Q, R> void answerJob(
+      Worker worker, ActivatedJob job, Command<Q, R> command, Consumer<Reply<R>> callback) {
     RetryingCall.sendCommand(
         command,
         worker::getConnection,
         lane.loop(),
         reply -> {
           activeJobCount--;
-          worker.releaseJob();
+          worker.releaseJob(job);
           callback.accept(reply);
         });
   }

@@ -70,7 +70,8 @@ final class Lane {
                 state == null ? null : state.getTableFile(index),
                 population + population / 20 + depotCount),
             requests::getInstanceName,
-            recorder::recordJobTimeout);
+            recorder::recordJobTimeout,
+            recorder::recordJobRepetition);
     context = new LaneContext(loop, settings.workload(), plan, requests, checker, recorder, random);
     publisher = new Publisher(context, directory, index, settings.options());
     int sampleSize =

@@ -89,7 +89,7 @@ final class WorkerFleet {
       JobVariables variables = JobVariables.parseJson(type, job.getVariables());
       if (variables == null) {
         // Another application uses this job type. Its job is not ours to complete.
-        worker.releaseJob();
+        worker.releaseJob(job);
       } else if (namePrefixes.contains(variables.name().runId())) {
         Lane owner = lanes.get(variables.name().lane());
         Loops.runOn(owner.context.loop(), () -> owner.jobHandler.handleJob(worker, job, variables));

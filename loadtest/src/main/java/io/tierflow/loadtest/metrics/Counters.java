@@ -16,6 +16,8 @@ public final class Counters {
   long errorCount;
   long skippedCount;
   long timedOutJobCount;
+  long repeatedJobCount;
+  long maxJobWaitNanos;
   long maxWaitNanos;
   long maxFailoverWaitNanos;
 
@@ -51,6 +53,8 @@ public final class Counters {
     errorCount += other.errorCount;
     skippedCount += other.skippedCount;
     timedOutJobCount += other.timedOutJobCount;
+    repeatedJobCount += other.repeatedJobCount;
+    maxJobWaitNanos = Math.max(maxJobWaitNanos, other.maxJobWaitNanos);
     maxWaitNanos = Math.max(maxWaitNanos, other.maxWaitNanos);
     maxFailoverWaitNanos = Math.max(maxFailoverWaitNanos, other.maxFailoverWaitNanos);
     requestCount += other.requestCount;
@@ -86,6 +90,15 @@ public final class Counters {
 
   public long getTimedOutJobCount() {
     return timedOutJobCount;
+  }
+
+  public long getRepeatedJobCount() {
+    return repeatedJobCount;
+  }
+
+  /** Returns the longest time from a message to the arrival of its job at a worker. */
+  public double getMaxJobWaitMs() {
+    return convertToMs(maxJobWaitNanos);
   }
 
   /** Returns the stall: the longest wait of a request whose gateway did not fail. */

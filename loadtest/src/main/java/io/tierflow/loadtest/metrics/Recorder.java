@@ -26,7 +26,16 @@ public final class Recorder {
 
   /** Counts a job that has waited for its timeout since {@code sinceEpochMs}. */
   public void recordJobTimeout(long sinceEpochMs) {
-    long ageNanos = (System.currentTimeMillis() - sinceEpochMs) * 1_000_000;
-    timeline.getBucket(System.nanoTime() - ageNanos).timedOutJobCount++;
+    findBucket(sinceEpochMs).timedOutJobCount++;
+  }
+
+  /** Counts a job that runs again, after a run that began at {@code sinceEpochMs}. */
+  public void recordJobRepetition(long sinceEpochMs) {
+    findBucket(sinceEpochMs).repeatedJobCount++;
+  }
+
+  private Counters findBucket(long epochMs) {
+    long ageNanos = (System.currentTimeMillis() - epochMs) * 1_000_000;
+    return timeline.getBucket(System.nanoTime() - ageNanos);
   }
 }

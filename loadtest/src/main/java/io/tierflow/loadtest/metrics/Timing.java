@@ -38,7 +38,9 @@ public record Timing(long scheduledNanos, WindowStats window, Counters bucket) {
   /** Records that the job which this message triggered has reached a worker. */
   public void recordJobArrival() {
     bucket.jobCount++;
-    bucket.slowJobCount += recordLatency(Measure.MESSAGE_TO_JOB) > LATENCY_LIMIT_NANOS ? 1 : 0;
+    long waitNanos = recordLatency(Measure.MESSAGE_TO_JOB);
+    bucket.slowJobCount += waitNanos > LATENCY_LIMIT_NANOS ? 1 : 0;
+    bucket.maxJobWaitNanos = Math.max(bucket.maxJobWaitNanos, waitNanos);
   }
 
   public void recordIfRefused(Reply<?> reply) {

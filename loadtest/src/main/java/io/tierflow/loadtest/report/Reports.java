@@ -29,10 +29,11 @@ public final class Reports {
                 verdict.getVerifiedMessages(),
                 verdict.getAcknowledgedMessages()));
     text.append(
-        "  %,d jobs completed, %,d waited for their timeout; %,d duplicate messages rejected%n"
+        "  %,d jobs completed, %,d waited for their timeout, %,d ran twice; %,d duplicate messages rejected%n"
             .formatted(
                 verdict.getCompletedJobs(),
                 verdict.getTimedOutJobs(),
+                verdict.getRepeatedJobs(),
                 verdict.getRejectedDuplicates()));
     verdict.getExamples().stream()
         .limit(MAX_EXAMPLES)

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stallMs the longest wait of a request whose gateway did not fail
  * @param failoverWaitMs the longest wait of a request that had to change its gateway
+ * @param jobWaitMs the longest time from a message to the arrival of its job at a worker
+ * @param repeatedJobs the jobs that ran again without having failed
  * @param partitionShares the percentage of the shipmentId messages by partition id, according to
  *     the slot map at the end of the window
  */
@@ -32,6 +34,7 @@ public record StepReport(
     List<String> problemExamples,
     long skipped,
     long timedOutJobs,
+    long repeatedJobs,
     LatencySummary publish,
     LatencySummary messageToJob,
     LatencySummary creation,
@@ -40,6 +43,7 @@ public record StepReport(
     LatencySummary schedulingLag,
     double stallMs,
     double failoverWaitMs,
+    double jobWaitMs,
     @Nullable Double serverCpuMicrosPerMessage,
     @Nullable Double generatorCpuMicrosPerMessage,
     Map<Integer, Double> partitionShares,
@@ -63,7 +67,9 @@ public record StepReport(
       double maxWaitMs,
       double maxFailoverWaitMs,
       boolean withinLatencyLimit,
-      long timedOutJobs) {}
+      double maxJobWaitMs,
+      long timedOutJobs,
+      long repeatedJobs) {}
 
   /**
    * The raw results of a window.
@@ -124,7 +130,9 @@ public record StepReport(
                 sum.getMaxWaitMs(),
                 sum.getMaxFailoverWaitMs(),
                 sum.isWithinLatencyLimit(),
-                sum.getTimedOutJobCount());
+                sum.getMaxJobWaitMs(),
+                sum.getTimedOutJobCount(),
+                sum.getRepeatedJobCount());
           })
           .toList();
     }
@@ -132,6 +140,7 @@ public record StepReport(
     /** {@code isCorrect} is whether the whole run was free of violations. */
     public StepReport createReport(Timeline timeline, List<Second> seconds, boolean isCorrect) {
       Counters counters = stats.getCounters();
+      Counters interval = timeline.sumInterval(startNanos, endNanos);
       return new StepReport(
           scale,
           Math.round((endNanos - startNanos) / 1e8) / 10.0,
@@ -143,7 +152,8 @@ public record StepReport(
           counters.getErrorCount(),
           counters.getProblemExamples(),
           counters.getSkippedCount(),
-          timeline.sumInterval(startNanos, endNanos).getTimedOutJobCount(),
+          interval.getTimedOutJobCount(),
+          interval.getRepeatedJobCount(),
           summarizeMeasure(Measure.PUBLISH),
           summarizeMeasure(Measure.MESSAGE_TO_JOB),
           summarizeMeasure(Measure.CREATION),
@@ -152,6 +162,7 @@ public record StepReport(
           summarizeMeasure(Measure.SCHEDULING_LAG),
           counters.getMaxWaitMs(),
           counters.getMaxFailoverWaitMs(),
+          summarizeMeasure(Measure.MESSAGE_TO_JOB).maxMs(),
           computeMicrosPerMessage(serverCpuTime),
           computeMicrosPerMessage(generatorCpuTime),
           partitionShares,
@@ -179,8 +190,11 @@ public record StepReport(
     text.append(refusal.formatRow("refusal"));
     text.append(schedulingLag.formatRow("generator lag"));
     text.append(
-        "  stall %.1f ms, wait after a gateway failure %.1f ms, %,d jobs waited for their timeout%n"
-            .formatted(stallMs, failoverWaitMs, timedOutJobs));
+        "  stall %.1f ms, wait after a gateway failure %.1f ms, longest wait for a job %.1f ms%n"
+            .formatted(stallMs, failoverWaitMs, jobWaitMs));
+    text.append(
+        "  %,d jobs waited for their timeout, %,d ran twice%n"
+            .formatted(timedOutJobs, repeatedJobs));
     text.append(
         "  CPU per message in us: servers %s, generator %s%n"
             .formatted(

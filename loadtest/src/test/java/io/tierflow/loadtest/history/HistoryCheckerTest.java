@@ -49,7 +49,8 @@ class HistoryCheckerTest {
           .orElseThrow();
 
   private final HistoryChecker checker =
-      new HistoryChecker(plan, TIMEOUT_MS, new InstanceTable(null, 1), String::valueOf, _ -> {});
+      new HistoryChecker(
+          plan, TIMEOUT_MS, new InstanceTable(null, 1), String::valueOf, _ -> {}, _ -> {});
   private long nowMs = 1_000_000;
 
   private void createShipment(Answer answer) {
@@ -190,6 +191,7 @@ class HistoryCheckerTest {
     checker.checkEvent(new FailureSent(LABEL, nowMs));
     receiveJob(LABEL, Totals.ZERO);
     assertViolations();
+    assertThat(checker.getVerdict().getRepeatedJobs()).isZero();
     receiveJob(LABEL, Totals.ZERO);
     assertViolations(Violation.EARLY_LEASE);
   }
@@ -203,6 +205,7 @@ class HistoryCheckerTest {
     completeJob(LABEL, NOT_FOUND);
     assertViolations();
     assertThat(checker.getVerdict().getTimedOutJobs()).isOne();
+    assertThat(checker.getVerdict().getRepeatedJobs()).isOne();
   }
 
   @Test

@@ -23,7 +23,8 @@ class RestoreTest {
   private final MessagePlan plan = new MessagePlan(Workload.SHIPMENT, 1, 0);
 
   private HistoryChecker openChecker(Path file) {
-    return new HistoryChecker(plan, 30_000, new InstanceTable(file, 1), String::valueOf, _ -> {});
+    return new HistoryChecker(
+        plan, 30_000, new InstanceTable(file, 1), String::valueOf, _ -> {}, _ -> {});
   }
 
   @Test
