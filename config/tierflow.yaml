@@ -65,6 +65,9 @@
 # The limit of the synthetic load that precedes a restarted node's readiness. (TIME)
 #warm-up: 40s
 
+# How long a stopping node waits for the jobs that it has delivered to end. (TIME)
+#shutdown-grace: 20s
+
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m
 

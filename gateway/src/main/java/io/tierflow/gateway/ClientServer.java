@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -71,6 +72,9 @@ public final class ClientServer {
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long SHUTDOWN_POLL_MILLIS = 5;
   private static final long LAST_ANSWERS_MILLIS = 200;
+
+  /** Without any leader for this long, the whole cluster is stopping and no job can end. */
+  private static final long MAX_DRAIN_OUTAGE_NANOS = SECONDS.toNanos(3);
 
   /**
    * These write a stack trace on the I/O thread for each answer to a client that has gone, and for
@@ -212,10 +216,18 @@ public final class ClientServer {
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
     bridge.runOnCore(GatewayCore::stopJobDelivery);
     AtomicInteger jobCount = new AtomicInteger(-1);
+    AtomicLong servedNanos = new AtomicLong(System.nanoTime());
     do {
-      bridge.runOnCore(core -> jobCount.set(core.getUnfinishedJobCount()));
+      bridge.runOnCore(core -> {
+        jobCount.set(core.getUnfinishedJobCount());
+        if (core.hasServingPartition()) {
+          servedNanos.set(System.nanoTime());
+        }
+      });
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
-    } while (jobCount.get() != 0 && System.nanoTime() - deadlineNanos < 0);
+    } while (jobCount.get() != 0
+        && System.nanoTime() - servedNanos.get() < MAX_DRAIN_OUTAGE_NANOS
+        && System.nanoTime() - deadlineNanos < 0);
     return Math.max(0, jobCount.get());
   }
 

@@ -179,6 +179,7 @@ public final class NodeCore implements Network.Listener {
           replicaLoops.collectStatus(
               local -> answerStatusQuery(fromNodeId, envelope.getStatusQuery(), local));
       case NODE_STATUS -> onNodeStatus(envelope.getNodeStatus());
+      case RELOCATE_WORKERS -> gateway.relocateWorkers(envelope.getRelocateWorkers());
       case BODY_NOT_SET -> {}
     }
   }
@@ -242,6 +243,9 @@ public final class NodeCore implements Network.Listener {
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
             .setDiskId(diskId)
             .setTraffic(trafficSource.get());
+    if (!warmingUp && !gateway.isJobDeliveryStopped()) {
+      status.setWorkers(gateway.getWorkerCounts());
+    }
     StatusCollector.addStatuses(status, local.replicas(), local.engines());
     context.network().send(fromNodeId, Envelope.newBuilder().setNodeStatus(status).build());
   }

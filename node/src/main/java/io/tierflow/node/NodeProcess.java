@@ -13,12 +13,14 @@ import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
+import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
 import io.tierflow.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -39,12 +41,14 @@ public final class NodeProcess {
   private final Monitoring monitoring;
   private final WarmUp warmUp;
   private final ClientServer clientServer;
+  private final Duration shutdownGrace;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
   private NodeProcess(NodeSettings settings, NodeThreads threads, DataDirectory directory)
       throws IOException {
     this.threads = threads;
     this.directory = directory;
+    shutdownGrace = settings.shutdownGrace();
     NodeSecurity security = settings.security();
     network =
         new NettyNetwork(
@@ -89,12 +93,18 @@ public final class NodeProcess {
     monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);
     monitoring.addGauge(
         "client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
+    WorkerBalancer balancer =
+        new WorkerBalancer(
+            context,
+            monitoring::isReady,
+            callback -> core.collectClusterView(ClusterViewRequest.getDefaultInstance(), callback));
     threads.loop.execute(() -> {
       network.start(core);
       core.start();
       warmUp.start();
       diskMonitor.measureUsage();
       monitoring.sampleNode();
+      balancer.checkReadiness();
     });
   }
 
@@ -136,11 +146,17 @@ public final class NodeProcess {
     }
   }
 
-  /** Hands over all leaderships, finishes the clients' calls, and closes the files. */
+  /** Waits for delivered jobs, hands over all leaderships, finishes calls and closes the files. */
   public void stop() {
-    LOG.info("Stopping: handing over leaderships");
+    LOG.info("Stopping: waiting for delivered jobs");
     monitoring.reportStopping();
     warmUp.cancel();
+    // Before the handover: if all nodes are stopping, none would take the leaderships.
+    int jobCount = clientServer.drainJobs(shutdownGrace.toMillis());
+    if (jobCount > 0) {
+      LOG.warn("{} delivered jobs have not ended. Their workers must use another node", jobCount);
+    }
+    LOG.info("Stopping: handing over leaderships");
     CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
     threads.loop.execute(
         () -> core.getReplicaLoops().handOverLeadership(() -> handedOver.complete(true)));

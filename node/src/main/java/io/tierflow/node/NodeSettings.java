@@ -29,6 +29,7 @@ record NodeSettings(
     int clusterPort,
     long minFreeDiskBytes,
     Duration warmUpDuration,
+    Duration shutdownGrace,
     int partitionLoopCount,
     CoreSettings core,
     StorageSettings storage,
@@ -47,6 +48,7 @@ record NodeSettings(
         config.getPort(Setting.CLUSTER_PORT),
         config.getBytes(Setting.MIN_FREE_DISK, 0),
         config.getDuration(Setting.WARM_UP, 0),
+        config.getDuration(Setting.SHUTDOWN_GRACE, 0),
         getPartitionLoopCount(config),
         new CoreSettings(
             createRaftSettings(config),

@@ -13,7 +13,7 @@ import java.util.List;
  * Submits background tasks a few at a time. The host runs tasks and requests in arrival order, so a
  * burst of due timers would otherwise delay every request of the partition.
  */
-final class TaskQueue {
+public final class TaskQueue {
   private static final int MAX_SUBMITTED_COUNT = 16;
 
   private final EngineHost host;
@@ -47,22 +47,22 @@ final class TaskQueue {
     }
   }
 
-  TaskQueue(EngineHost host) {
+  public TaskQueue(EngineHost host) {
     this.host = host;
   }
 
   /** The caller bounds the size of the queue. */
-  void addTask(int slot, EngineHost.Task task) {
+  public void addTask(int slot, EngineHost.Task task) {
     waitingTasks.add(new QueuedTask(slot, task));
     submitTasks();
   }
 
-  int getSize() {
+  public int getSize() {
     return waitingTasks.size() + submittedTasks.size();
   }
 
   /** Forgets the tasks of these slots, which the host drops without a call. */
-  void releaseSlots(SlotRange slots) {
+  public void releaseSlots(SlotRange slots) {
     waitingTasks.removeIf(queued -> Slots.containsSlot(slots, queued.slot));
     submittedTasks.removeIf(queued -> Slots.containsSlot(slots, queued.slot));
     submitTasks();

@@ -67,6 +67,11 @@ final class GatewayRegistration {
     contactMillis = host.getMonotonicMillis();
   }
 
+  /** Excludes the extra time that an idle gateway takes between its refreshes. */
+  long getSilenceMillis(long nowMillis) {
+    return nowMillis - contactMillis - extraTimeoutMillis;
+  }
+
   boolean hasByteCredit() {
     return sentBytes - receivedBytes < Limits.BATCH_BYTES;
   }

@@ -35,6 +35,8 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     void leaseJob(Transaction transaction, KeyValue entry, JobConsumer consumer);
   }
 
+  final Map<GatewayId, GatewayRegistration> registrations = new LinkedHashMap<>();
+
   private final EngineHost host;
   private final BacklogHandler handler;
   private final LeaseOffers leaseOffers;
@@ -42,7 +44,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final BacklogDirectory directory;
   private final JobQueues queues = new JobQueues(this::createQueue);
   private final PushedJobs pushedJobs = new PushedJobs();
-  private final Map<GatewayId, GatewayRegistration> registrations = new LinkedHashMap<>();
 
   /** The queues that the next tick dispatches, in case a ping has timed out. */
   private final Set<JobQueue> pingingQueues = new LinkedHashSet<>();

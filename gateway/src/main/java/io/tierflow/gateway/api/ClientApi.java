@@ -37,7 +37,7 @@ public final class ClientApi {
   private static final CallResult NOT_SERVING =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
-          "The node has not joined its cluster yet, is warming up, or reaches no partition with a running engine");
+          "The node has not joined its cluster yet, is warming up or stopping, or reaches no partition with a running engine");
 
   private static final long DEFAULT_POLL_MILLIS = 10_000;
   private static final long DEFAULT_RESULT_MILLIS = 15_000;

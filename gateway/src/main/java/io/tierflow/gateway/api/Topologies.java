@@ -26,13 +26,14 @@ final class Topologies {
   private Topologies() {}
 
   /**
-   * Call on the core's loop. Returns null before the first slot map, during the warm-up and in a
-   * total outage. The health checks of clients treat any list of brokers as healthy.
+   * Call on the core's loop. Returns null before the first slot map, during the warm-up or a stop,
+   * and in a total outage. The health checks of clients treat any list of brokers as healthy.
    */
   static @Nullable TopologyResponse describeCluster(GatewayCore core) {
     Metadata metadata = core.getMetadata();
     ClusterHealth health = core.getClusterHealth();
     if (core.isWarmingUp()
+        || core.isJobDeliveryStopped()
         || metadata.getSlotMapList().stream()
             .noneMatch(owner -> health.hasEngine(owner.getPartitionId()))) {
       return null;

@@ -19,6 +19,7 @@ import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;
 import java.util.function.Consumer;
@@ -238,14 +239,23 @@ public final class GatewayCore {
     jobs.shutDown();
   }
 
-  public int getStreamCount() {
-    return jobs.getStreamCount();
+  public WorkerCounts getWorkerCounts() {
+    int streamCount = jobs.getStreamCount();
+    return WorkerCounts.newBuilder()
+        .setStreamCount(streamCount)
+        .setPollCount(jobs.getWorkerCount() - streamCount)
+        .build();
   }
 
   /** Makes streams and polls reconnect, so that a load balancer can send them to other nodes. */
-  public void relocateWorkers(int streamCount, int pollCount) {
-    jobs.relocateWorkers(true, streamCount);
-    jobs.relocateWorkers(false, pollCount);
+  public void relocateWorkers(WorkerCounts counts) {
+    jobs.relocateWorkers(true, counts.getStreamCount());
+    jobs.relocateWorkers(false, counts.getPollCount());
+  }
+
+  /** Returns whether a worker's result could reach any partition. */
+  public boolean hasServingPartition() {
+    return jobs.hasServingSession();
   }
 
   public boolean isJobDeliveryStopped() {

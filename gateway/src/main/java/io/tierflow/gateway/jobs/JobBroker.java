@@ -102,6 +102,10 @@ public final class JobBroker {
     workerCount += difference;
   }
 
+  public boolean hasServingSession() {
+    return sessions.values().stream().anyMatch(JobSession::isServing);
+  }
+
   public boolean hasUnsettledSession() {
     return sessions.values().stream()
         .anyMatch(session -> session.isServing() && session.isUnsettled());

@@ -40,6 +40,8 @@ public enum Setting {
       "The event loops for partitions. With 0, the main loop runs them. Default: about one per 4 cores, at most 8."),
   WARM_UP(
       "TIME", "40s", "The limit of the synthetic load that precedes a restarted node's readiness."),
+  SHUTDOWN_GRACE(
+      "TIME", "20s", "How long a stopping node waits for the jobs that it has delivered to end."),
   REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
   MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
   SNAPSHOT_RATE("SIZE", "64MiB", "Bytes per second of all snapshots that this node sends."),

@@ -58,7 +58,7 @@ public final class Monitoring {
     this.loop = loop;
     this.core = core;
     this.events = events;
-    addGauge("ready", () -> health.findReadinessFailure() == null ? 1 : 0);
+    addGauge("ready", () -> isReady() ? 1 : 0);
   }
 
   /** {@code value} must be thread-safe. */
@@ -83,6 +83,10 @@ public final class Monitoring {
           health.onSample(sample);
           loop.schedule(SAMPLE_INTERVAL_NANOS, this::sampleNode);
         });
+  }
+
+  public boolean isReady() {
+    return health.findReadinessFailure() == null;
   }
 
   public void reportStopping() {
