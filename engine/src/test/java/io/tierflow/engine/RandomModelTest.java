@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import io.tierflow.bpmn.model.ExecutableProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.type.TypeReference;
@@ -121,7 +122,11 @@ class RandomModelTest {
         return;
       }
 
-      engines.forEach(engine -> engine.startInstance(xml, process.getId(), startVariables));
+      List<ExecutableProcess> compiled = TestClient.compileResource(xml);
+      for (ObservedEngine engine : engines) {
+        engine.client.installResource(xml, compiled);
+        engine.instanceKey = engine.client.createInstance(process.getId(), ModelWriter.CORRELATION_KEY, formatJson(startVariables));
+      }
       boolean hasCommand = true;
       while (hasCommand) {
         Observation observed = engines.getFirst().observeInstance();
@@ -198,12 +203,6 @@ class RandomModelTest {
       client = new TestClient(new MemoryCluster(seed));
       client.cluster.workLimit = workLimit;
       client.cluster.missProbability = 0.02;
-    }
-
-    void startInstance(String xml, String processId, Map<String, Object> variables) {
-      client.deployResource(xml);
-      instanceKey =
-          client.createInstance(processId, ModelWriter.CORRELATION_KEY, formatJson(variables));
     }
 
     /** Lets the last command finish and all leases expire, and then leases every job again. */

@@ -74,13 +74,19 @@ final class TestClient {
     return variables;
   }
 
-  List<ExecutableProcess> deployResource(String xml) {
-    List<ExecutableProcess> processes;
+  static List<ExecutableProcess> compileResource(String xml) {
     try {
-      processes = BpmnCompiler.compileResource("test.bpmn", xml.getBytes(UTF_8));
+      return BpmnCompiler.compileResource("test.bpmn", xml.getBytes(UTF_8));
     } catch (InvalidModelException e) {
       throw new IllegalArgumentException(e);
     }
+  }
+
+  List<ExecutableProcess> deployResource(String xml) {
+    return installResource(xml, compileResource(xml));
+  }
+
+  List<ExecutableProcess> installResource(String xml, List<ExecutableProcess> processes) {
     Resource.Builder resource =
         Resource.newBuilder()
             .setName("test.bpmn")

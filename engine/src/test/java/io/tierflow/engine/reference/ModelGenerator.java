@@ -23,12 +23,17 @@ public final class ModelGenerator {
   private static final int MAX_DEPTH = 3;
 
   private final Random random;
+  
+  /** Scripts complete without a command, so their steps race with those of other tokens. */
+  private final int scriptPercent;
+
   private int nodeCount;
   private int remainingBlockCount;
 
   private ModelGenerator(Random random) {
     this.random = random;
-    this.remainingBlockCount = 5 + random.nextInt(10);
+    this.remainingBlockCount = 8 + random.nextInt(12);
+ this.scriptPercent = selectItem(List.of(10, 30, 70));
   }
 
   public static Node generateProcess(Random random) {
@@ -53,7 +58,7 @@ public final class ModelGenerator {
   /** Appends a sequence of blocks to {@code previous}, and returns the last node. */
   private Node appendBlocks(Node container, Node previous, int depth) {
     Node last = previous;
-    for (int count = 1 + random.nextInt(depth == 0 ? 4 : 2); count > 0; count--) {
+    for (int count = (depth == 0 ? 3 : 1) + random.nextInt(2); count > 0; count--) {
       boolean mayNest = remainingBlockCount-- > 0 && depth < MAX_DEPTH;
       last =
           switch (random.nextInt(mayNest ? 12 : 9)) {
@@ -63,7 +68,7 @@ public final class ModelGenerator {
             case 9, 10, 11 -> appendSplit(container, last, depth + 1);
             default -> appendActivity(container, last, mayNest ? depth + 1 : MAX_DEPTH + 1);
           };
-      if (remainingBlockCount <= 0) {
+      if (remainingBlockCount <= 0 && depth > 0) {
         break;
       }
     }
@@ -116,28 +121,26 @@ public final class ModelGenerator {
   private Node createActivity(int depth) {
     Node activity =
         switch (random.nextInt(depth > MAX_DEPTH ? 4 : 8)) {
-          case 0 -> createScript();
+          
           case 4, 5, 6 -> createContainer(Kind.SUB_PROCESS, depth);
           case 7 -> createCall(depth);
-          default -> createNode(Kind.JOB);
+          default -> random.nextInt(100) < scriptPercent ? createScript() : createNode(Kind.JOB);
         };
     addMappings(activity);
-    if (random.nextInt(5) != 0) {
-      return activity;
+    if (random.nextInt(4) != 0) { return activity;
     }
     Node loop = new Node(activity.id, Kind.LOOP);
     loop.inner = activity;
     loop.itemCount = random.nextInt(activity.children.isEmpty() && activity.inner == null ? 5 : 3);
-    loop.isSequential = random.nextBoolean();
-    loop.completion =
-        random.nextBoolean() ? Completion.NEVER : selectItem(List.of(Completion.values()));
+    loop.isSequential = random.nextInt(3) == 0;
+ loop.completion = selectItem(List.of(Completion.values()));
     return loop;
   }
 
   private Node createScript() {
     Node task = createNode(Kind.SCRIPT);
-    task.script = new Mapping(createSum(), selectItem(NUMBERS));
-    return task;
+    task.script = new Mapping(createSum(), random.nextBoolean() ? "result" : selectItem(NUMBERS));
+ return task;
   }
 
   private Node createCall(int depth) {
