@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ThrowError;
@@ -17,6 +18,11 @@ abstract class EngineFixture {
   long deployAndStart(String variables, String... parts) {
     client.deployResource(Models.createProcess(PROCESS, parts));
     return client.createInstance(PROCESS, "k", variables);
+  }
+
+  /** For a test of what one transaction does, which {@link TinyBudgetTest} must not split. */
+  void requireDefaultBudget() {
+    cluster.workLimit = WorkBudget.DEFAULT_LIMIT;
   }
 
   Response throwError(LeasedJob job, String code, String variables) {

@@ -51,6 +51,7 @@ class EventTest extends EngineFixture {
 
   @Test
   void timersOfOneSlotFireOnTimeInWhateverOrderTheyAreCreated() {
+    requireDefaultBudget();
     client.deployResource(
         createProcess(
             PROCESS,

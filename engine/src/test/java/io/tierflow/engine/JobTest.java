@@ -43,6 +43,7 @@ class JobTest extends EngineFixture {
 
   @Test
   void jobIsLeasedInItsCreatingTransactionWhenThereIsCredit() {
+    requireDefaultBudget();
     client.sendDemand(GATEWAY, 1, TestClient.createSubscription("work", 1).addFetchVariables("a"));
     cluster.statistics.resetCounters();
     client.createInstance(PROCESS, "k", "{'a':1,'b':2}");

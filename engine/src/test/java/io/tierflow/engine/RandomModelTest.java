@@ -1,11 +1,11 @@
 package io.tierflow.engine;
 
-import io.tierflow.bpmn.model.ExecutableProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.reference.ModelGenerator;
 import io.tierflow.engine.reference.ModelWriter;
 import io.tierflow.engine.reference.Node;
@@ -125,7 +125,9 @@ class RandomModelTest {
       List<ExecutableProcess> compiled = TestClient.compileResource(xml);
       for (ObservedEngine engine : engines) {
         engine.client.installResource(xml, compiled);
-        engine.instanceKey = engine.client.createInstance(process.getId(), ModelWriter.CORRELATION_KEY, formatJson(startVariables));
+        engine.instanceKey =
+            engine.client.createInstance(
+                process.getId(), ModelWriter.CORRELATION_KEY, formatJson(startVariables));
       }
       boolean hasCommand = true;
       while (hasCommand) {

@@ -46,6 +46,7 @@ class RequestTest extends EngineFixture {
 
   @Test
   void clientSuppliedIdHoldsForItsRetentionWhateverTheIssueTime() {
+    requireDefaultBudget();
     client.deployResource(createProcess(PROCESS, connectItems(START, END)));
     Request.Builder request = client.createInstanceRequest(PROCESS, "k", "{'a':1}");
     request.getRequestIdBuilder().setClientSupplied(true);

@@ -23,7 +23,7 @@ public final class ModelGenerator {
   private static final int MAX_DEPTH = 3;
 
   private final Random random;
-  
+
   /** Scripts complete without a command, so their steps race with those of other tokens. */
   private final int scriptPercent;
 
@@ -33,7 +33,7 @@ public final class ModelGenerator {
   private ModelGenerator(Random random) {
     this.random = random;
     this.remainingBlockCount = 8 + random.nextInt(12);
- this.scriptPercent = selectItem(List.of(10, 30, 70));
+    this.scriptPercent = selectItem(List.of(10, 30, 70));
   }
 
   public static Node generateProcess(Random random) {
@@ -121,26 +121,26 @@ public final class ModelGenerator {
   private Node createActivity(int depth) {
     Node activity =
         switch (random.nextInt(depth > MAX_DEPTH ? 4 : 8)) {
-          
           case 4, 5, 6 -> createContainer(Kind.SUB_PROCESS, depth);
           case 7 -> createCall(depth);
           default -> random.nextInt(100) < scriptPercent ? createScript() : createNode(Kind.JOB);
         };
     addMappings(activity);
-    if (random.nextInt(4) != 0) { return activity;
+    if (random.nextInt(4) != 0) {
+      return activity;
     }
     Node loop = new Node(activity.id, Kind.LOOP);
     loop.inner = activity;
     loop.itemCount = random.nextInt(activity.children.isEmpty() && activity.inner == null ? 5 : 3);
     loop.isSequential = random.nextInt(3) == 0;
- loop.completion = selectItem(List.of(Completion.values()));
+    loop.completion = selectItem(List.of(Completion.values()));
     return loop;
   }
 
   private Node createScript() {
     Node task = createNode(Kind.SCRIPT);
     task.script = new Mapping(createSum(), random.nextBoolean() ? "result" : selectItem(NUMBERS));
- return task;
+    return task;
   }
 
   private Node createCall(int depth) {

@@ -1,0 +1,27 @@
+package io.tierflow.engine;
+
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Repeats the engine's tests with one step per transaction, which must change no result. */
+class TinyBudgetTest {
+  @RegisterExtension
+  static final BeforeEachCallback BUDGET_SETTER =
+      context -> ((EngineFixture) context.getRequiredTestInstance()).cluster.workLimit = 1;
+
+  @Nested
+  class ControlFlow extends ControlFlowTest {}
+
+  @Nested
+  class Event extends EventTest {}
+
+  @Nested
+  class Job extends JobTest {}
+
+  @Nested
+  class Request extends RequestTest {}
+
+  @Nested
+  class Scope extends ScopeTest {}
+}
