@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.TimeOffset;
 import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,15 @@ public interface Transaction {
    * hold too much memory for theirs.
    */
   default void reserveMemory(long byteCount) {}
+
+  /**
+   * Returns the result of {@code computation} on a random seed. The host may throw {@link
+   * StateMiss}, compute on another thread, and return that result when the step's next run asks for
+   * an equal {@code key} at the same position.
+   */
+  default <T> T computeInBackground(Object key, Class<T> type, LongFunction<T> computation) {
+    return computation.apply(generateKey() ^ Long.reverse(getTimeMillis()));
+  }
 
   WorkMeter getWorkMeter();
 

@@ -12,10 +12,21 @@ public final class WorkMeter {
   private static final int COPIED_BYTES_PER_UNIT = 64;
 
   private long work;
+  private long backgroundWork;
   private long readBytes;
 
   public long getWork() {
     return work;
+  }
+
+  /** Returns the part of the work that occupied the event loop. */
+  public long getLoopWork() {
+    return work - backgroundWork;
+  }
+
+  /** Marks {@code units} that were already added as done by another thread. */
+  public void moveToBackground(long units) {
+    backgroundWork += units;
   }
 
   public long getReadBytes() {

@@ -10,11 +10,10 @@ import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,8 +32,7 @@ final class CommandScheduler {
   private static final long FAILURE_REPORT_NANOS = SECONDS.toNanos(30);
 
   private final EventLoop loop;
-  private final LoadBudget loadBudget;
-  private final PartitionObserver observer;
+  private final PartitionEnvironment environment;
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
   private final PartitionCounters counters;
@@ -48,8 +46,7 @@ final class CommandScheduler {
   private final ArrayDeque<Command> prefetchCommands = new ArrayDeque<>();
   private final Map<Object, KeyQueue> keyQueues = new HashMap<>();
 
-  /** The commands that hold or await a reservation of the load budget. */
-  private final Set<Command> reservingCommands = new LinkedHashSet<>();
+  private final Map<Command, CommandResources> resourcesByCommand = new LinkedHashMap<>();
 
   private long runWork;
   private String backgroundFailure = "";
@@ -67,8 +64,7 @@ final class CommandScheduler {
       CommitPipeline pipeline,
       SlotDirectory directory) {
     this.loop = environment.context.loop();
-    this.loadBudget = environment.loadBudget;
-    this.observer = environment.observer;
+    this.environment = environment;
     this.overlay = overlay;
     this.decodedRecords = new DecodedRecordCache(environment.context);
     this.counters = counters;
@@ -94,7 +90,7 @@ final class CommandScheduler {
 
   void stop() {
     stopped = true;
-    reservingCommands.forEach(loadBudget::release);
+    resourcesByCommand.values().forEach(CommandResources::release);
   }
 
   /**
@@ -143,7 +139,7 @@ final class CommandScheduler {
         break;
       }
     }
-    observer.onCommandsRun(runWork, loadBudget.getReservedBytes());
+    environment.observer.onCommandsRun(runWork, environment.loadBudget.getReservedBytes());
   }
 
   private void startCommand(Command command) {
@@ -178,8 +174,10 @@ final class CommandScheduler {
   private void finishCommand(Command command) {
     commandCount--;
     commandBytes -= command.sizeBytes;
-    if (!reservingCommands.isEmpty() && reservingCommands.remove(command)) {
-      loadBudget.release(command);
+    CommandResources resources =
+        resourcesByCommand.isEmpty() ? null : resourcesByCommand.remove(command);
+    if (resources != null) {
+      resources.release();
     }
     command.onDequeued();
   }
@@ -196,11 +194,12 @@ final class CommandScheduler {
       return true;
     }
     OverlayTransaction transaction =
-        createTransaction(
-            command, () -> resumeCommand(command), byteCount -> reserveMemory(command, byteCount));
+        createTransaction(command, () -> resumeCommand(command), () -> getResources(command));
     RuntimeException failure = executeCatching(command, transaction);
     if (transaction.hasMissed()) {
-      if (!loadBudget.isWaiting(command)) {
+      CommandResources resources =
+          resourcesByCommand.isEmpty() ? null : resourcesByCommand.get(command);
+      if (resources == null || !resources.isWaitingForMemory()) {
         pinCells(command, transaction);
       }
       return false;
@@ -209,7 +208,7 @@ final class CommandScheduler {
       transaction.commitTo(pipeline.openEntry());
     } else {
       LOG.error("A command on slot {} failed and left no mutation", command.slot, failure);
-      observer.onCommandFailed();
+      environment.observer.onCommandFailed();
       if (!command.hasCaller()) {
         backgroundFailure = "slot " + command.slot + ": " + failure;
         backgroundFailureNanos = loop.getMonotonicNanos();
@@ -231,7 +230,7 @@ final class CommandScheduler {
       return;
     }
     OverlayTransaction transaction =
-        createTransaction(command, () -> command.isPrefetching = false, _ -> false);
+        createTransaction(command, () -> command.isPrefetching = false, null);
     executeCatching(command, transaction);
     command.isPrefetching = transaction.hasMissed();
     command.isPrefetched = !transaction.hasMissed();
@@ -245,14 +244,14 @@ final class CommandScheduler {
   }
 
   private OverlayTransaction createTransaction(
-      Command command, Runnable onMissResolved, LongPredicate reservation) {
+      Command command, Runnable onMissResolved, @Nullable Supplier<CommandResources> resources) {
     return new OverlayTransaction(
-        overlay, decodedRecords, counters, command.slot, onMissResolved, reservation);
+        overlay, decodedRecords, counters, command.slot, onMissResolved, resources);
   }
 
-  private boolean reserveMemory(Command command, long byteCount) {
-    reservingCommands.add(command);
-    return loadBudget.tryReserve(command, byteCount, () -> resumeCommand(command));
+  private CommandResources getResources(Command command) {
+    return resourcesByCommand.computeIfAbsent(
+        command, _ -> new CommandResources(environment, () -> resumeCommand(command)));
   }
 
   private void resumeCommand(Command command) {
@@ -275,7 +274,7 @@ final class CommandScheduler {
       // The gateway would retry the command on each new leader, so it must not stop the node.
       return new IllegalStateException("The step nests too deeply", overflow);
     } finally {
-      runWork += transaction.getWorkMeter().getWork();
+      runWork += transaction.getWorkMeter().getLoopWork();
     }
   }
 }

@@ -15,15 +15,15 @@ final class LoadBudget {
 
   private record Waiter(long byteCount, Runnable onGranted) {}
 
-  private final Map<Command, Long> reservedBytesByCommand = new HashMap<>();
-  private final SequencedMap<Command, Waiter> waiters = new LinkedHashMap<>();
+  private final Map<CommandResources, Long> reservedBytesByCommand = new HashMap<>();
+  private final SequencedMap<CommandResources, Waiter> waiters = new LinkedHashMap<>();
   private long reservedBytes;
 
   /**
    * Raises the command's reservation to {@code byteCount}. Otherwise returns false, and runs {@code
    * onGranted} when the command has that reservation, which may be before this method returns.
    */
-  boolean tryReserve(Command command, long byteCount, Runnable onGranted) {
+  boolean tryReserve(CommandResources command, long byteCount, Runnable onGranted) {
     long heldBytes = reservedBytesByCommand.getOrDefault(command, 0L);
     if (byteCount <= heldBytes) {
       return true;
@@ -40,12 +40,12 @@ final class LoadBudget {
     return false;
   }
 
-  boolean isWaiting(Command command) {
+  boolean isWaiting(CommandResources command) {
     return waiters.containsKey(command);
   }
 
   /** Ends the reservation or the wait of a command that will not run again. */
-  void release(Command command) {
+  void release(CommandResources command) {
     waiters.remove(command);
     Long heldBytes = reservedBytesByCommand.remove(command);
     reservedBytes -= heldBytes == null ? 0 : heldBytes;
@@ -58,7 +58,7 @@ final class LoadBudget {
 
   private void grantWaiters() {
     while (!waiters.isEmpty() && hasRoom(waiters.firstEntry().getValue().byteCount(), 0)) {
-      Map.Entry<Command, Waiter> first = waiters.pollFirstEntry();
+      Map.Entry<CommandResources, Waiter> first = waiters.pollFirstEntry();
       setReservation(first.getKey(), first.getValue().byteCount());
       first.getValue().onGranted().run();
     }
@@ -68,7 +68,7 @@ final class LoadBudget {
     return reservedBytes == heldBytes || reservedBytes - heldBytes + byteCount <= MAX_BYTES;
   }
 
-  private void setReservation(Command command, long byteCount) {
+  private void setReservation(CommandResources command, long byteCount) {
     Long previousBytes = reservedBytesByCommand.put(command, byteCount);
     reservedBytes += byteCount - (previousBytes == null ? 0 : previousBytes);
   }

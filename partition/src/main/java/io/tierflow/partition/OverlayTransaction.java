@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command. Nothing outside it changes before {@link #commitTo}. */
@@ -26,7 +27,7 @@ final class OverlayTransaction implements Transaction {
   private final PartitionCounters counters;
   private final int slot;
   private final Runnable onMissResolved;
-  private final LongPredicate reservation;
+  private final @Nullable Supplier<CommandResources> resources;
   private final List<StateOverlay.Cell> readCells = new ArrayList<>(4);
   private final List<Mutation> mutations = new ArrayList<>(4);
   private final Map<ByteString, Mutation> lastMutationByKey = new HashMap<>();
@@ -35,12 +36,12 @@ final class OverlayTransaction implements Transaction {
   private final WorkMeter workMeter = new WorkMeter();
   private long nextKeyCounter;
   private long writtenBytes;
+  private int computationCount;
   private boolean missed;
 
   /**
    * @param onMissResolved called once, in a later task, if the transaction misses a record
-   * @param reservation tries to reserve memory for a total of bytes. If it fails, the transaction
-   *     misses, and the caller sees to its repetition
+   * @param resources null for an attempt that only prefetches, and stops where it would need them
    */
   OverlayTransaction(
       StateOverlay overlay,
@@ -48,8 +49,8 @@ final class OverlayTransaction implements Transaction {
       PartitionCounters counters,
       int slot,
       Runnable onMissResolved,
-      LongPredicate reservation) {
-    this.reservation = reservation;
+      @Nullable Supplier<CommandResources> resources) {
+    this.resources = resources;
     this.overlay = overlay;
     this.decodedRecords = decodedRecords;
     this.counters = counters;
@@ -148,10 +149,25 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public void reserveMemory(long byteCount) {
-    if (missed || !reservation.test(workMeter.getReadBytes() + byteCount)) {
+    if (missed
+        || resources == null
+        || !resources.get().tryReserveMemory(workMeter.getReadBytes() + byteCount)) {
       missed = true;
       throw new StateMiss();
     }
+  }
+
+  @Override
+  public <T> T computeInBackground(Object key, Class<T> type, LongFunction<T> computation) {
+    Object result =
+        missed || resources == null
+            ? null
+            : resources.get().findOrCompute(computationCount++, key, computation);
+    if (result == null) {
+      missed = true;
+      throw new StateMiss();
+    }
+    return type.cast(result);
   }
 
   @Override
@@ -166,6 +182,7 @@ final class OverlayTransaction implements Transaction {
     successActions.clear();
     nextKeyCounter = counters.nextKeyCounter;
     writtenBytes = 0;
+    computationCount = 0;
     workMeter.resetReadBytes();
   }
 

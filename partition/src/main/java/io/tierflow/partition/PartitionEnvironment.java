@@ -22,6 +22,7 @@ final class PartitionEnvironment {
   final Function<EngineHost, Engine> engineFactory;
   final RoutingTable routingTable = new RoutingTable();
   final RecordLoader recordLoader;
+  final ComputationQueue computations;
   final CongestionMonitor congestion = new CongestionMonitor();
   final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
   final LoadBudget loadBudget = new LoadBudget();
@@ -52,6 +53,7 @@ final class PartitionEnvironment {
     this.reportSink = reportSink;
     this.observer = observer;
     this.engineFactory = engineFactory;
+    this.computations = new ComputationQueue(context);
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger =
         new BatchTrigger(context.loop(), settings.batchIntervalNanos(), proposeBatches);

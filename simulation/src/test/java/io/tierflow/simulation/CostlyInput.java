@@ -97,6 +97,13 @@ record CostlyInput(
     };
   }
 
+  /** Each instance sets {@code result} to a UUID, after half of the work that a step may do. */
+  static CostlyInput createCostlyUuid() {
+    String script =
+        createScript("if sum(for i in 1..30000 return i) > 0 then uuid() else null", "");
+    return new CostlyInput("uuid", createModel("uuid", script, "done"), 8, List.of(), null);
+  }
+
   private static Computation generateComputation(RandomGenerator random, long size) {
     long itemCount = Math.min(size, 100_000);
     return switch (random.nextInt(5)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.Expression;
+import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
@@ -23,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -93,7 +95,30 @@ class CostlyInputTest {
     assertThat(maxima.engineStartCount).as("leader changes").isZero();
   }
 
-  private static void runInput(Scenario scenario, CostlyInput input) {
+  @Test
+  void evaluatesACostlyExpressionOffTheLoopWithItsOwnRandomBits() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    Maxima maxima = new Maxima();
+    scenario.cluster.addObserver(maxima);
+
+    List<InstanceView> instances = runInput(scenario, CostlyInput.createCostlyUuid());
+
+    assertThat(instances)
+        .extracting(CostlyInputTest::getResult)
+        .doesNotHaveDuplicates()
+        .allMatch(uuid -> uuid.length() == 38);
+    assertThat(maxima.work).isLessThan(250_000);
+  }
+
+  private static String getResult(InstanceView instance) {
+    return new String(
+        VariableLookup.of(JsonDocuments.splitValidObject(instance.getVariables().toByteArray()))
+            .getVariable("result"),
+        UTF_8);
+  }
+
+  /** Returns the instances as they were before their cancellation. */
+  private static List<InstanceView> runInput(Scenario scenario, CostlyInput input) {
     ControlRequest.Builder deployment = ControlRequest.newBuilder();
     deployment
         .getDeployBuilder()
@@ -117,11 +142,13 @@ class CostlyInputTest {
             .toList());
     scenario.runForMillis(1_500);
 
-    for (CallResult query :
-        callAtOnce(scenario, keys.stream().map(Commands::getInstance).toList())) {
-      checkInstance(input, query.response().getInstance());
-    }
+    List<InstanceView> instances =
+        callAtOnce(scenario, keys.stream().map(Commands::getInstance).toList()).stream()
+            .map(query -> query.response().getInstance())
+            .toList();
+    instances.forEach(instance -> checkInstance(input, instance));
     callAtOnce(scenario, keys.stream().map(Commands::cancelInstance).toList());
+    return instances;
   }
 
   private static long prepareInstance(Scenario scenario, CostlyInput input, String id) {
@@ -153,11 +180,7 @@ class CostlyInputTest {
         .as(input.processId())
         .allSatisfy(incident -> assertThat(incident.getErrorMessage()).contains("limit"));
     if (input.expectedResult() != null && instance.getIncidentsCount() == 0) {
-      assertThat(JsonDocuments.splitValidObject(instance.getVariables().toByteArray()))
-          .as(input.processId())
-          .filteredOn(variable -> variable.name().equals("result"))
-          .extracting(variable -> new String(variable.value(), UTF_8))
-          .containsExactly(input.expectedResult());
+      assertThat(getResult(instance)).as(input.processId()).isEqualTo(input.expectedResult());
     }
   }
 

@@ -40,6 +40,8 @@ final class CostMeter implements VariableLookup {
   /** Leaves one level for the document that holds the value. */
   private static final int MAX_VALUE_DEPTH = JsonDocuments.MAX_NESTING_DEPTH - 1;
 
+  private static final String COST_PROBLEM = "its cost exceeds the limit of " + BUDGET + " units";
+
   private record Extent(long size, int depth) {}
 
   /** Containers share items, so an unmemoised traversal could take exponential time. */
@@ -47,11 +49,28 @@ final class CostMeter implements VariableLookup {
 
   private final VariableLookup lookup;
 
-  private long remaining = BUDGET;
+  private long spent;
+  private long trialLimit = Long.MAX_VALUE;
+  private boolean hasFailedTrial;
   private @Nullable LimitExceededException failure;
 
   CostMeter(VariableLookup lookup) {
     this.lookup = lookup;
+  }
+
+  long getSpentCost() {
+    return spent;
+  }
+
+  /** Makes the evaluation abort beyond {@code maxCost}, until {@link #endTrial}. */
+  void beginTrial(long maxCost) {
+    trialLimit = maxCost;
+  }
+
+  /** Returns whether the trial's limit sufficed. Lazy parts of its result may cost more later. */
+  boolean endTrial() {
+    trialLimit = Long.MAX_VALUE;
+    return !hasFailedTrial;
   }
 
   /** Returns the cost of one pass over raw JSON. */
@@ -75,8 +94,10 @@ final class CostMeter implements VariableLookup {
 
   @Override
   public void chargeCost(long cost) {
-    remaining -= Math.min(cost, BUDGET + 1);
-    requireCondition(remaining >= 0, "its cost exceeds the limit of " + BUDGET + " units");
+    long total = spent + Math.min(cost, BUDGET + 1);
+    hasFailedTrial |= failure == null && total > trialLimit && total <= BUDGET;
+    requireCondition(total <= Math.min(BUDGET, trialLimit), COST_PROBLEM);
+    spent = total;
     try {
       lookup.chargeCost(cost);
     } catch (LimitExceededException e) {

@@ -20,6 +20,9 @@ public final class Expression {
   /** The most that one evaluation may cost, in the units of {@link VariableLookup#chargeCost}. */
   public static final int MAX_COST = 2_000_000;
 
+  /** About 1 ms, and the cost of moving the largest variable. */
+  public static final int MAX_TRIAL_COST = 40_000;
+
   /** No message can be published with a longer key. */
   private static final int MAX_CORRELATION_KEY_BYTES = 1024;
 
@@ -86,25 +89,13 @@ public final class Expression {
   /** {@code typed} is null unless it may affect this expression. */
   Result evaluateResult(VariableLookup lookup, @Nullable TypedAssignments typed, long nowMillis)
       throws EvaluationException {
-    CostMeter meter = new CostMeter(lookup);
-    try {
-      meter.chargeCost(syntax.nodeCount());
-      byte[] json = directNode == null || typed != null ? null : directNode.evaluateJson(meter);
-      Val value = null;
-      if (json == null) {
-        FeelEvaluation.Outcome outcome =
-            FeelEvaluation.evaluateExpression(syntax, meter, typed, nowMillis);
-        json = outcome.json();
-        value = outcome.value();
-        if (json == null) {
-          throw createFailure("failed: " + outcome.problem());
-        }
-      }
-      meter.chargeCost(CostMeter.getCopyCost(json.length));
-      return new Result(json, value);
-    } catch (LimitExceededException e) {
-      throw createFailure("failed: " + e.getMessage());
+    FeelEvaluation.Outcome outcome =
+        evaluateOutcome(lookup, typed, typed == null ? directNode : null, nowMillis);
+    byte[] json = outcome.json();
+    if (json == null) {
+      throw createFailure("failed: " + outcome.problem());
     }
+    return new Result(json, outcome.value());
   }
 
   /** Returns the result, which must be a boolean. */
@@ -172,6 +163,51 @@ public final class Expression {
         : text.substring(0, text.offsetByCodePoints(maxLength - 1, 1)) + "...";
   }
 
+  /**
+   * Starts on the caller's thread, and starts again detached if that proves costly. Typed
+   * assignments hold values that charge the caller's lookup, so they cannot be detached.
+   */
+  private FeelEvaluation.Outcome evaluateOutcome(
+      VariableLookup lookup,
+      @Nullable TypedAssignments typed,
+      @Nullable DirectNode direct,
+      long nowMillis) {
+    CostMeter meter = new CostMeter(lookup);
+    meter.beginTrial(typed == null ? MAX_TRIAL_COST : Long.MAX_VALUE);
+    FeelEvaluation.Outcome outcome = computeOutcome(meter, typed, direct, nowMillis);
+    if (meter.endTrial()) {
+      return outcome;
+    }
+    try {
+      return lookup.runDetached(
+              new DetachedEvaluation(
+                  syntax,
+                  FeelEvaluation.fetchVariables(syntax, lookup),
+                  detachedMeter -> computeOutcome(detachedMeter, null, direct, nowMillis)))
+          .outcome;
+    } catch (LimitExceededException e) {
+      return FeelEvaluation.Outcome.createFailure(e.getMessage());
+    }
+  }
+
+  private FeelEvaluation.Outcome computeOutcome(
+      CostMeter meter,
+      @Nullable TypedAssignments typed,
+      @Nullable DirectNode direct,
+      long nowMillis) {
+    try {
+      meter.chargeCost(syntax.nodeCount());
+      byte[] json = direct == null ? null : direct.evaluateJson(meter);
+      if (json == null) {
+        return FeelEvaluation.evaluateExpression(syntax, meter, typed, nowMillis);
+      }
+      meter.chargeCost(CostMeter.getCopyCost(json.length));
+      return new FeelEvaluation.Outcome(json, null, null);
+    } catch (LimitExceededException e) {
+      return FeelEvaluation.Outcome.createFailure(e.getMessage());
+    }
+  }
+
   private String evaluateScalarText(String expected, VariableLookup lookup, long nowMillis)
       throws EvaluationException {
     byte[] result = evaluateJson(lookup, nowMillis);
@@ -205,14 +241,7 @@ public final class Expression {
   /** Evaluates again with feel-engine, which reports the cause of a null result. */
   private EvaluationException createTypeFailure(
       String expected, byte[] result, VariableLookup lookup, long nowMillis) {
-    String cause;
-    try {
-      cause =
-          FeelEvaluation.evaluateExpression(syntax, new CostMeter(lookup), null, nowMillis)
-              .problem();
-    } catch (LimitExceededException e) {
-      cause = null;
-    }
+    String cause = evaluateOutcome(lookup, null, null, nowMillis).problem();
     return createFailure(
         "must be "
             + expected

@@ -43,13 +43,7 @@ final class FeelEvaluation extends EvaluationFailureCollector {
   static Outcome evaluateExpression(
       FeelSyntax syntax, CostMeter meter, @Nullable TypedAssignments typed, long nowMillis) {
     // All lookups come first: an exception from the lookup must not pass through feel-engine.
-    List<JsonVariable> variables = new ArrayList<>();
-    for (String name : syntax.variableNames()) {
-      byte[] value = meter.getVariable(name);
-      if (value != null) {
-        variables.add(new JsonVariable(name, value));
-      }
-    }
+    List<JsonVariable> variables = fetchVariables(syntax, meter);
     try {
       return new FeelEvaluation(meter).interpretExpression(syntax, variables, typed, nowMillis);
     } catch (LimitExceededException e) {
@@ -58,6 +52,17 @@ final class FeelEvaluation extends EvaluationFailureCollector {
       // Built-in functions throw on some arguments, and java.util.regex recurses per repetition.
       return Outcome.createFailure("an operation failed with " + e.getClass().getSimpleName());
     }
+  }
+
+  static List<JsonVariable> fetchVariables(FeelSyntax syntax, VariableLookup lookup) {
+    List<JsonVariable> variables = new ArrayList<>();
+    for (String name : syntax.variableNames()) {
+      byte[] value = lookup.getVariable(name);
+      if (value != null) {
+        variables.add(new JsonVariable(name, value));
+      }
+    }
+    return variables;
   }
 
   private Outcome interpretExpression(

@@ -31,6 +31,16 @@ public interface VariableLookup {
    */
   default void chargeCost(long cost) {}
 
+  /**
+   * Runs an evaluation that has proved costly, and charges for it. An event loop overrides this to
+   * use another thread.
+   */
+  default DetachedEvaluation.Result runDetached(DetachedEvaluation evaluation) {
+    DetachedEvaluation.Result result = evaluation.run(nextRandomLong());
+    chargeCost(result.getCost());
+    return result;
+  }
+
   /** Returns a lookup over the given variables. */
   static VariableLookup of(List<JsonVariable> variables) {
     return EMPTY.withOverlay(variables);
@@ -58,6 +68,11 @@ public interface VariableLookup {
       @Override
       public void chargeCost(long cost) {
         base.chargeCost(cost);
+      }
+
+      @Override
+      public DetachedEvaluation.Result runDetached(DetachedEvaluation evaluation) {
+        return base.runDetached(evaluation);
       }
     };
   }

@@ -119,7 +119,7 @@ class ExpressionLimitsTest {
     CountingLookup lookup = new CountingLookup(createItems(90_000));
 
     assertThatThrownBy(() -> expression.evaluateJson(lookup, 0)).hasMessageContaining("cost");
-    assertThat(lookup.cost).isLessThanOrEqualTo(Expression.MAX_COST);
+    assertThat(lookup.cost).isLessThanOrEqualTo(Expression.MAX_COST + Expression.MAX_TRIAL_COST);
   }
 
   private static byte[] createItems(int count) {

@@ -3,6 +3,7 @@ package io.tierflow.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.DetachedEvaluation;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.MultiInstanceBody;
@@ -71,6 +72,16 @@ public final class VariableScope implements VariableLookup {
   @Override
   public void chargeCost(long cost) {
     state.getBudget().chargeStepCost(cost);
+  }
+
+  @Override
+  public DetachedEvaluation.Result runDetached(DetachedEvaluation evaluation) {
+    DetachedEvaluation.Result result =
+        state
+            .getTransaction()
+            .computeInBackground(evaluation, DetachedEvaluation.Result.class, evaluation::run);
+    state.getBudget().chargeBackgroundCost(result.getCost());
+    return result;
   }
 
   /** Derives the bits from a new key and the time, so that a simulation is repeatable. */

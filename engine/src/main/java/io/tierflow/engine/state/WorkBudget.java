@@ -90,12 +90,23 @@ public final class WorkBudget {
 
   /** Charges for work that only the step's limit bounds. Throws LimitExceededException. */
   public void chargeStepCost(long units) {
+    addStepCost(units);
+    meter.addWork(units);
+  }
+
+  private void addStepCost(long units) {
     stepCost += units;
     if (stepCost > Expression.MAX_COST) {
       throw new LimitExceededException(
           "the cost of the step exceeds the limit of " + Expression.MAX_COST + " units");
     }
+  }
+
+  /** Like {@link #chargeStepCost}, for work that another thread has already done. */
+  void chargeBackgroundCost(long units) {
     meter.addWork(units);
+    meter.moveToBackground(units);
+    addStepCost(units);
   }
 
   /** Counts a large variable that an expression is about to load. Throws LimitExceededException. */
