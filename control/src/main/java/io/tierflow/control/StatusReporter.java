@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ResizeState;
 import io.tierflow.protocol.schema.SlotMove;
+import java.util.List;
 import java.util.Locale;
 
 /** Describes the operations in progress. */
@@ -82,13 +83,15 @@ final class StatusReporter {
         measured
             ? remainingSlotCount * observedMillis / Math.max(1, observedSlotCount)
             : resizes.estimateRemainingMillis();
+    List<Integer> fullNodeIds =
+        resize.getPhase() == ResizeState.Phase.RUNNING ? resizes.findFullNodeIds() : List.of();
     operation
         .setKind(ControlOperation.Kind.RESIZE)
         .setResize(resize)
         .setRemainingBytes(remainingSlotCount * statistics.getBytesPerSlot(state))
         .setRemainingMillis(remainingMillis)
         .setDescription(
-            "resize from %d to %d partitions, %s: %d of %d slots and %d MB moved, about %d s left"
+            "resize from %d to %d partitions, %s: %d of %d slots and %d MB moved, %s"
                 .formatted(
                     resize.getPartitionCountBefore(),
                     resize.getPartitionCountAfter(),
@@ -96,7 +99,9 @@ final class StatusReporter {
                     resize.getMovedSlotCount(),
                     resize.getTotalSlotCount(),
                     resize.getMovedBytes() / 1_000_000,
-                    Math.ceilDiv(remainingMillis, 1000)));
+                    fullNodeIds.isEmpty()
+                        ? "about %d s left".formatted(Math.ceilDiv(remainingMillis, 1000))
+                        : "waiting for disk space on nodes " + fullNodeIds));
   }
 
   private void describeMember(Member member, ControlStatus.Builder status) {

@@ -196,6 +196,57 @@ class ResizeTest {
     assertThat(cluster.ledger.ownerBySlot[5]).isNotEqualTo(cluster.ledger.ownerBySlot[6]);
   }
 
+  @Test
+  void movesShrinkAndWaitWithTheSpaceOfTheirTargets() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    cluster.ledger.bytesPerSlot = 1 << 20;
+    setUsableBytes(cluster, (4L << 30) + (47 << 20));
+    cluster.expectRefusal(TestCluster.createResize(2), "it needs 50331648 bytes, and 49283072");
+    setUsableBytes(cluster, 5L << 30);
+    cluster.expectOk(TestCluster.createResize(2));
+
+    setUsableBytes(cluster, 2 << 20);
+    long lastEpoch = cluster.getMetadata().getLastMoveEpoch();
+    cluster.runSeconds(5);
+    assertThat(cluster.getMetadata().getLastMoveEpoch()).isEqualTo(lastEpoch);
+    assertThat(cluster.getOperations().getFirst().getDescription())
+        .endsWith("waiting for disk space on nodes [2]");
+
+    int movedCount = cluster.ledger.getMovedSlotCount();
+    setUsableBytes(cluster, 12 << 20);
+    cluster.runSeconds(10);
+    long moveCount = cluster.getMetadata().getLastMoveEpoch() - lastEpoch;
+    assertThat(cluster.ledger.getMovedSlotCount() - movedCount)
+        .isPositive()
+        .isLessThanOrEqualTo((int) (4 * moveCount));
+  }
+
+  @Test
+  void nearlyFullTargetCancelsItsMoveButNotTheResize() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    cluster.ledger.bytesPerSlot = 1 << 20;
+    cluster.nodes.get(2).control.setDiskNearlyFull(true);
+    cluster.runSeconds(3);
+    cluster.expectRefusal(TestCluster.createResize(2), "fill the disk of node 2");
+    cluster.nodes.get(2).control.setDiskNearlyFull(false);
+    cluster.runSeconds(3);
+    cluster.expectOk(TestCluster.createResize(2));
+    cluster.runSeconds(3);
+    assertThat(cluster.getMetadata().getMovesList()).isNotEmpty();
+
+    cluster.nodes.get(2).control.setDiskNearlyFull(true);
+    cluster.runSeconds(5);
+    assertThat(cluster.getMetadata().getMovesList()).isEmpty();
+    assertThat(cluster.getMetadata().hasResize()).isTrue();
+    cluster.expectOk(createAction(ControlRequest.ResizeAction.CANCEL));
+    cluster.waitUntilSettled();
+  }
+
+  private static void setUsableBytes(TestCluster cluster, long usableBytes) {
+    cluster.nodes.get(2).control.setDiskUsage(usableBytes, 1L << 40);
+    cluster.runSeconds(3);
+  }
+
   private static TestCluster startLoadedCluster() {
     TestCluster cluster =
         new TestCluster(6, 1, settings -> settings.withHotPartitionDelayMillis(20_000))

@@ -14,6 +14,7 @@ import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
@@ -68,11 +69,11 @@ public final class NodeProcess {
     core.getGateway().setCallObserver(events);
     core.getGateway().setClusterHealth(core.getClusterHealth());
     core.setTrafficSource(() -> events.summarizeTraffic(core.getGateway().getStats()));
-    DiskMonitor diskMonitor =
-        new DiskMonitor(context, disk.metadataFiles(), settings.minFreeDiskBytes(), core);
+    DiskSpace diskSpace = disk.state().getDiskSpace();
+    DiskMonitor diskMonitor = new DiskMonitor(context, diskSpace, directory::getTotalBytes, core);
     monitoring = new Monitoring(context.loop(), core, events);
-    monitoring.addGauge("disk.free.bytes", diskMonitor::getUsableBytes);
-    monitoring.addGauge("disk.reserved.bytes", disk.state().getDiskSpace()::getReservedBytes);
+    monitoring.addGauge("disk.free.bytes", diskSpace::getUsableBytes);
+    monitoring.addGauge("disk.reserved.bytes", diskSpace::getReservedBytes);
     monitoring.addGauge("disk.damages", () -> directory.listDamages().size());
     monitoring.addCounter("disk.damages.found", directory::getDamageCount);
     monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
@@ -88,6 +89,7 @@ public final class NodeProcess {
             core,
             processes,
             settings.dataDirectory().resolve("warm-up"),
+            diskSpace,
             settings.warmUpDuration());
     clientServer = startClientServer(settings, context, core, processes, monitoring);
     monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);

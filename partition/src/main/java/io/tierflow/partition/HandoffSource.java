@@ -82,11 +82,23 @@ final class HandoffSource {
       state.pipeline.openEntry().addMutation(SlotDirectory.createDeletion(move.getSlots()));
       recordOwner(move, move.getTargetPartitionId(), false);
     } else if (step == MoveReport.Step.RELEASED
-        || (step == MoveReport.Step.COPYING && state.directory.ownsAll(move.getSlots()))) {
+        || (step == MoveReport.Step.COPYING
+            && state.directory.ownsAll(move.getSlots())
+            && !fillsLocalDisk(move))) {
       advanceHandoff(move);
     } else {
       closeHandoff(move.getEpoch());
     }
+  }
+
+  /** The control leader cancels such a move too, but may learn of the disk too late. */
+  private boolean fillsLocalDisk(SlotMove move) {
+    PartitionEnvironment environment = state.environment;
+    return environment.diskNearlyFull
+        && environment.metadata.getGroupsList().stream()
+            .filter(group -> group.getGroupId() == move.getTargetPartitionId())
+            .flatMap(group -> group.getTarget().getReplicasList().stream())
+            .anyMatch(replica -> replica.getNodeId() == environment.context.nodeId());
   }
 
   private void advanceHandoff(SlotMove move) {

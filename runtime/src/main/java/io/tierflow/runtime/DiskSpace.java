@@ -1,5 +1,7 @@
 package io.tierflow.runtime;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,8 @@ public final class DiskSpace {
   public enum Purpose {
     /** Leaves all of it, so that a resize never causes the refusal of client requests. */
     SLOT_MOVE(4),
+    /** Leaves all of it too. */
+    WARM_UP(4),
     /** Leaves half, since a replica that cannot catch up costs fault tolerance. */
     SNAPSHOT(2),
     /** Leaves a quarter, or half of the free space if that is less: nothing else frees space. */
@@ -27,7 +31,7 @@ public final class DiskSpace {
 
   private final LongSupplier usableBytes;
   private final long minFreeBytes;
-  private long reservedBytes;
+  private final Map<Purpose, Long> reservedBytesByPurpose = new EnumMap<>(Purpose.class);
 
   /**
    * @param usableBytes returns the current free space of the file system
@@ -45,12 +49,24 @@ public final class DiskSpace {
     if (purpose == Purpose.COMPACTION) {
       unusedBytes = Math.min(unusedBytes, freeBytes / 2);
     }
-    return Math.max(0, freeBytes - reservedBytes - unusedBytes);
+    return Math.max(0, freeBytes - getReservedBytes() - unusedBytes);
   }
 
   /** Returns the bytes that are reserved and not yet written. */
   public synchronized long getReservedBytes() {
-    return reservedBytes;
+    return reservedBytesByPurpose.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public synchronized long getReservedBytes(Purpose purpose) {
+    return reservedBytesByPurpose.getOrDefault(purpose, 0L);
+  }
+
+  public long getUsableBytes() {
+    return usableBytes.getAsLong();
+  }
+
+  public long getMinFreeBytes() {
+    return minFreeBytes;
   }
 
   /** Returns null if {@code sizeBytes} exceeds {@link #getAvailableBytes}. */
@@ -58,15 +74,17 @@ public final class DiskSpace {
     if (sizeBytes > getAvailableBytes(purpose)) {
       return null;
     }
-    reservedBytes += sizeBytes;
-    return new Reservation(sizeBytes);
+    reservedBytesByPurpose.merge(purpose, sizeBytes, Long::sum);
+    return new Reservation(purpose, sizeBytes);
   }
 
   /** Space that no other reservation can take until it is written or released. */
   public final class Reservation implements AutoCloseable {
+    private final Purpose purpose;
     private long remainingBytes;
 
-    private Reservation(long sizeBytes) {
+    private Reservation(Purpose purpose, long sizeBytes) {
+      this.purpose = purpose;
       remainingBytes = sizeBytes;
     }
 
@@ -78,7 +96,7 @@ public final class DiskSpace {
       synchronized (DiskSpace.this) {
         long releasedBytes = Math.min(writtenBytes, remainingBytes);
         remainingBytes -= releasedBytes;
-        reservedBytes -= releasedBytes;
+        reservedBytesByPurpose.merge(purpose, -releasedBytes, Long::sum);
         return releasedBytes == writtenBytes;
       }
     }

@@ -101,7 +101,10 @@ public final class HotPartitionBalancer {
     long load = getLoad(source);
     long gap = load - getLoad(target);
     BitSet slots = state.getSlots(source.getGroupId());
-    int maxSlotCount = Math.min(mover.getMaxSlotsPerMove(), slots.cardinality() - 1);
+    long maxSlotCount =
+        Math.min(
+            mover.space.countAffordableSlots(target.getGroupId()),
+            Math.min(mover.getMaxSlotsPerMove(), slots.cardinality() - 1));
     if (maxSlotCount <= 0) {
       return null;
     }

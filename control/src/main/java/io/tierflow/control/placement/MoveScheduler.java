@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One round of pairing a resize's sources with targets, and of setting the rates of its moves. */
 final class MoveScheduler {
@@ -73,20 +74,31 @@ final class MoveScheduler {
       if (slots.isEmpty()) {
         continue;
       }
-      Integer targetId =
-          targetIds.stream()
-              .min(
-                  Comparator.comparing(this::hasCongestedFollower)
-                      .thenComparingLong(this::getMaxNodeRate))
-              .orElseThrow();
-      targetIds.remove(/* element */ targetId);
+      Integer targetId = takeTarget(targetIds);
+      if (targetId == null) {
+        return;
+      }
       int slotCount =
           Math.min(
-              maxSlotCount, Math.min(balance.getExcess(sourceId), -balance.getExcess(targetId)));
+              (int) Math.min(maxSlotCount, mover.space.countAffordableSlots(targetId)),
+              Math.min(balance.getExcess(sourceId), -balance.getExcess(targetId)));
       mover.startMove(
           SlotMover.selectRange(slots, slotCount), sourceId, targetId, getBytesPerSecond(targetId));
       reserveTarget(targetId);
     }
+  }
+
+  /** Removes and returns the least loaded target with space for a slot, and drops those without. */
+  private @Nullable Integer takeTarget(List<Integer> targetIds) {
+    targetIds.sort(
+        Comparator.comparing(this::hasCongestedFollower).thenComparingLong(this::getMaxNodeRate));
+    while (!targetIds.isEmpty()) {
+      Integer targetId = targetIds.removeFirst();
+      if (mover.space.countAffordableSlots(targetId) > 0) {
+        return targetId;
+      }
+    }
+    return null;
   }
 
   private boolean isReadyAsSource(int sourceId) {

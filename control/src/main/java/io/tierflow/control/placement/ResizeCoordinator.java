@@ -4,6 +4,7 @@ import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ResizePlan;
 import io.tierflow.protocol.schema.ResizeState;
 import io.tierflow.protocol.schema.SlotMove;
@@ -69,12 +70,13 @@ public final class ResizeCoordinator {
     }
     state.editHeader().setResize(resize.toBuilder().setPhase(phase));
     if (phase == ResizeState.Phase.CANCELLING) {
-      state.getActiveMoves().forEach(this::cancelMove);
+      state.getActiveMoves().forEach(mover::cancelMove);
     }
   }
 
   /** Call at a fixed interval, which paces the creation of partitions and the changes of rates. */
   public void advanceResize() {
+    mover.checkDiskSpace();
     if (!state.getHeader().hasResize()) {
       return;
     }
@@ -126,6 +128,15 @@ public final class ResizeCoordinator {
             / mover.getMoveBytesPerSecond(pairCount);
     return (copyMillis + Math.ceilDiv(slotCount, mover.getMaxSlotsPerMove()) * MOVE_OVERHEAD_MILLIS)
         / parallelCount;
+  }
+
+  /** Returns the nodes whose disks keep a partition from taking the slots that it still lacks. */
+  public List<Integer> findFullNodeIds() {
+    return computeBalance().getTargetIds().stream()
+        .flatMap(partitionId -> mover.space.findFullNodeIds(partitionId).stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private SlotBalance computeBalance() {
@@ -205,22 +216,38 @@ public final class ResizeCoordinator {
     }
   }
 
+  /**
+   * Each node that takes slots needs space for its growth and for one move. Slots that leave a node
+   * count against its growth: the less space it has, the sooner it compacts them away, and its
+   * incoming moves wait for that.
+   */
   private void checkDiskSpace(ResizePlan plan) throws RefusalException {
-    long bytesPerSlot = statistics.getBytesPerSlot(state);
-    Map<Integer, Long> growthByNode = new TreeMap<>();
+    Map<Integer, Integer> growthByNode = new TreeMap<>();
+    Map<Integer, Integer> incomingByNode = new TreeMap<>();
     for (ResizePlan.Partition partition : plan.getPartitionsList()) {
-      long growthBytes =
-          (partition.getSlotCountAfter() - partition.getSlotCountBefore()) * bytesPerSlot;
-      partition
-          .getReplicaNodeIdsList()
-          .forEach(nodeId -> growthByNode.merge(nodeId, growthBytes, Long::sum));
+      int slotCount = partition.getSlotCountAfter() - partition.getSlotCountBefore();
+      for (int nodeId : partition.getReplicaNodeIdsList()) {
+        growthByNode.merge(nodeId, slotCount, Integer::sum);
+        if (slotCount > 0) {
+          incomingByNode.merge(nodeId, slotCount, Integer::sum);
+        }
+      }
     }
-    for (Map.Entry<Integer, Long> growth : growthByNode.entrySet()) {
-      long spareBytes = statistics.getSpareBytes(growth.getKey());
-      if (growth.getValue() > spareBytes) {
+    for (Member member : state.getMembers()) {
+      int nodeId = member.getNodeId();
+      if (!incomingByNode.containsKey(nodeId) || member.getState() == Member.State.DOWN) {
+        continue;
+      }
+      long slotCount =
+          Math.max(0, growthByNode.getOrDefault(nodeId, 0))
+              + (long) MoveSpace.COPY_COUNT
+                  * Math.min(incomingByNode.get(nodeId), mover.getMaxSlotsPerMove());
+      long requiredBytes = slotCount * statistics.getBytesPerSlot(state);
+      long spareBytes = member.getDiskNearlyFull() ? 0 : statistics.getSpareBytes(nodeId);
+      if (member.getDiskNearlyFull() || requiredBytes > spareBytes) {
         throw new RefusalException(
-            "the resize would fill the disk of node %d: it adds %d bytes, and %d are to spare"
-                .formatted(growth.getKey(), growth.getValue(), spareBytes));
+            "the resize would fill the disk of node %d: it needs %d bytes, and %d are to spare"
+                .formatted(nodeId, requiredBytes, spareBytes));
       }
     }
   }
@@ -279,7 +306,7 @@ public final class ResizeCoordinator {
       }
       state.getActiveMoves().stream()
           .filter(move -> move.getTargetPartitionId() == partitionId)
-          .forEach(this::cancelMove);
+          .forEach(mover::cancelMove);
       if (retireEmptyPartitions(List.of(partitionId))) {
         int newId = createLayoutForEmptyPartitions().createGroup(replicationFactor, List.of());
         LOG.info(
@@ -291,10 +318,6 @@ public final class ResizeCoordinator {
   /** An empty partition needs no disk space; checkDiskSpace covers the slots that it will take. */
   private ReplicaLayout createLayoutForEmptyPartitions() {
     return new ReplicaLayout(state, new ClusterStatistics());
-  }
-
-  private void cancelMove(SlotMove move) {
-    state.putMove(move.toBuilder().setPhase(SlotMove.Phase.CANCELLING).build());
   }
 
   /**

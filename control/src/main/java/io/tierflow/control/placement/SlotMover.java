@@ -31,11 +31,13 @@ public final class SlotMover {
   final ClusterState state;
   final ClusterStatistics statistics;
   final long nodeBytesPerSecond;
+  final MoveSpace space;
 
   public SlotMover(ClusterState state, ClusterStatistics statistics, long nodeBytesPerSecond) {
     this.state = state;
     this.statistics = statistics;
     this.nodeBytesPerSecond = nodeBytesPerSecond;
+    space = new MoveSpace(state, statistics);
   }
 
   /** Repeated and late reports have no effect, because a phase never returns. */
@@ -52,6 +54,24 @@ public final class SlotMover {
         recordOutcome(move.toBuilder().setPhase(phase).build());
       }
     }
+  }
+
+  /**
+   * Call at a fixed interval. Cancels the moves that write to a nearly full disk, which their
+   * estimates or other writes can cause. Waiting instead would keep their snapshots open, and with
+   * them the deleted records whose space is needed.
+   */
+  void checkDiskSpace() {
+    space.advanceStep();
+    state.getActiveMoves().stream()
+        .filter(move -> move.getPhase() == SlotMove.Phase.MOVING)
+        .filter(move -> space.hasNearlyFullReplica(move.getTargetPartitionId()))
+        .forEach(this::cancelMove);
+  }
+
+  /** Has no effect once the source has released the slots. */
+  void cancelMove(SlotMove move) {
+    state.putMove(move.toBuilder().setPhase(SlotMove.Phase.CANCELLING).build());
   }
 
   int getMaxSlotsPerMove() {
@@ -113,6 +133,7 @@ public final class SlotMover {
   private void recordOutcome(SlotMove move) {
     boolean completed = move.getPhase() == SlotMove.Phase.COMPLETED;
     state.putMove(move);
+    space.recordEndedMove(move);
     state.assignSlots(
         SlotAssignment.newBuilder()
             .setSlots(move.getSlots())

@@ -54,6 +54,14 @@ public final class ClusterStatistics {
     return diskByNode.getOrDefault(nodeId, ControlStatus.Disk.getDefaultInstance());
   }
 
+  /**
+   * Returns what the node can store before it refuses work. A disk of unknown size has no limit.
+   */
+  public long getUsableBytes(int nodeId) {
+    ControlStatus.Disk disk = getDisk(nodeId);
+    return disk.getTotalBytes() == 0 ? Long.MAX_VALUE : disk.getUsableBytes();
+  }
+
   /** Returns what new data may occupy on the node. A disk of unknown size has no limit. */
   public long getSpareBytes(int nodeId) {
     ControlStatus.Disk disk = getDisk(nodeId);

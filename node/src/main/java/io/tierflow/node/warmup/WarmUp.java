@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.raft.api.NodeLoadState;
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -42,6 +43,7 @@ public final class WarmUp {
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final double BUSY_UTILIZATION = 0.5;
   private static final int MAX_PRECOMPILED_RESOURCES = 64;
+  private static final long SCRATCH_BYTES = 256 << 20;
   private static final long HANDOVER_CALL_COUNT = 12_000;
 
   /** Several times the 5,000 invocations at which the JVM selects a method for C2. */
@@ -51,6 +53,7 @@ public final class WarmUp {
   private final NodeCore core;
   private final ProcessCache processes;
   private final Path directory;
+  private final DiskSpace diskSpace;
   private final Duration duration;
   private final CountDownLatch cancelled = new CountDownLatch(1);
   private volatile boolean isFinished;
@@ -58,11 +61,17 @@ public final class WarmUp {
 
   /** The warm-up writes only below {@code directory}, and deletes it. */
   public WarmUp(
-      EventLoop loop, NodeCore core, ProcessCache processes, Path directory, Duration duration) {
+      EventLoop loop,
+      NodeCore core,
+      ProcessCache processes,
+      Path directory,
+      DiskSpace diskSpace,
+      Duration duration) {
     this.loop = loop;
     this.core = core;
     this.processes = processes;
     this.directory = directory;
+    this.diskSpace = diskSpace;
     this.duration = duration;
   }
 
@@ -132,7 +141,7 @@ public final class WarmUp {
     long startNanos = System.nanoTime();
     try {
       deleteDirectory();
-      long callCount = runSyntheticLoad(directory, duration, cancelled);
+      long callCount = runSyntheticLoadIfSpace();
       compileDeployments(metadata.getDeploymentsList());
       deleteDirectory();
       LOG.info(
@@ -143,6 +152,18 @@ public final class WarmUp {
       LOG.warn("The warm-up failed, so the first requests will be slow", e);
     } finally {
       isFinished = true;
+    }
+  }
+
+  private long runSyntheticLoadIfSpace() throws IOException, InterruptedException {
+    try (DiskSpace.Reservation reservation =
+        diskSpace.tryReserve(DiskSpace.Purpose.WARM_UP, SCRATCH_BYTES)) {
+      if (reservation == null) {
+        LOG.warn(
+            "The warm-up is skipped: it needs {} MiB above min-free-disk", SCRATCH_BYTES >> 20);
+        return 0;
+      }
+      return runSyntheticLoad(directory, duration, cancelled);
     }
   }
 

@@ -2,6 +2,8 @@ package io.tierflow.runtime.testing;
 
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.StateStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,11 +31,23 @@ public final class SimulatedStateStorage implements StateStorage {
     writeListener = listener;
   }
 
-  /** Makes the disk finite. Call before the process starts. The records count as its contents. */
+  /**
+   * Makes the disk finite. Call before the process starts, or restart it. The records count as its
+   * contents.
+   */
   public void setCapacity(long capacityBytes, long minFreeBytes) {
     this.capacityBytes = capacityBytes;
     this.minFreeBytes = minFreeBytes;
     diskSpace = new DiskSpace(this::getUsableBytes, minFreeBytes);
+  }
+
+  /** Resizes the disk, also under a running process. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
   }
 
   /** Returns the size of the current and the staging stores. */
@@ -43,7 +57,7 @@ public final class SimulatedStateStorage implements StateStorage {
         .sum();
   }
 
-  /** Negative once the stores have overfilled the disk. */
+  /** A write that makes this negative fails, like one to a full disk. */
   public long getUsableBytes() {
     return capacityBytes - getUsedBytes();
   }
@@ -94,7 +108,10 @@ public final class SimulatedStateStorage implements StateStorage {
   @Override
   public SimulatedKeyValueStore createStagingStore(int groupId) {
     discardStore(stagingStores, groupId);
-    return stagingStores.computeIfAbsent(groupId, _ -> new SimulatedKeyValueStore());
+    SimulatedKeyValueStore store = new SimulatedKeyValueStore();
+    store.setWriteListener(this::checkCapacity);
+    stagingStores.put(groupId, store);
+    return store;
   }
 
   @Override
@@ -116,8 +133,18 @@ public final class SimulatedStateStorage implements StateStorage {
     discardStore(stores, groupId);
   }
 
+  private void checkCapacity() {
+    if (getUsableBytes() < 0) {
+      throw new UncheckedIOException(
+          new IOException("The stores exceed the disk's capacity of " + capacityBytes + " bytes"));
+    }
+  }
+
   private void installStore(int groupId, SimulatedKeyValueStore store) {
-    store.setWriteListener(() -> writeListener.accept(store, groupId));
+    store.setWriteListener(() -> {
+      checkCapacity();
+      writeListener.accept(store, groupId);
+    });
     stores.put(groupId, store);
   }
 

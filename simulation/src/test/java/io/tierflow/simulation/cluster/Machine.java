@@ -3,6 +3,7 @@ package io.tierflow.simulation.cluster;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.core.InstancePlacement;
+import io.tierflow.node.DiskMonitor;
 import io.tierflow.node.NodeCore;
 import io.tierflow.node.NodeDisk;
 import io.tierflow.partition.PartitionObserver;
@@ -19,6 +20,7 @@ import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.runtime.testing.SimulatedStateStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,7 @@ public final class Machine {
     scheduler = cluster.getScheduler();
     clock = new SimulatedClock(scheduler);
     disk = new MachineDisk(scheduler.getRandom().split());
+    disk.getState().setCapacity(MachineDisk.CAPACITY_BYTES, MachineDisk.MIN_FREE_BYTES);
     disk.getState().setWriteListener(this::onStoreWritten);
   }
 
@@ -134,6 +137,10 @@ public final class Machine {
             new EngineEvents());
     EventLoop loop = context.loop();
     loop.execute(core::start);
+    SimulatedStateStorage state = disk.getState();
+    loop.execute(
+        new DiskMonitor(context, state.getDiskSpace(), state::getCapacityBytes, core)
+            ::measureUsage);
     endpoint.setListener(
         new Network.Listener() {
           @Override

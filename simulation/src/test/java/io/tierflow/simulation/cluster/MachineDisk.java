@@ -17,6 +17,11 @@ import org.slf4j.LoggerFactory;
 
 /** The data directory of one machine. It opens like the product's, which needs real files. */
 public final class MachineDisk {
+  /** The space for the stores, unless a test or a fault reduces it. */
+  public static final long CAPACITY_BYTES = 4L << 30;
+
+  public static final long MIN_FREE_BYTES = 256 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(MachineDisk.class);
 
   private final RandomGenerator random;

@@ -3,9 +3,9 @@ package io.tierflow.simulation.fault;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.runtime.testing.SimulatedStateStorage;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
-import io.tierflow.simulation.cluster.RunningNode;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,21 +43,15 @@ final class DiskFaults {
     if (injector.random.nextBoolean()) {
       files.setCapacityBytes(files.getUsedBytes() + injector.random.nextInt(4_096));
     }
-    reportDiskUsage(machine, true);
+    SimulatedStateStorage state = machine.getDisk().getState();
+    state.setCapacityBytes(
+        state.getUsedBytes() + injector.random.nextLong(MachineDisk.MIN_FREE_BYTES));
     injector.scheduleUndo(
         "full disk of node " + machine.getNodeId(),
         () -> {
           files.setCapacityBytes(SimulatedFileStore.DEFAULT_CAPACITY_BYTES);
-          reportDiskUsage(machine, false);
+          state.setCapacityBytes(MachineDisk.CAPACITY_BYTES);
         });
-  }
-
-  private static void reportDiskUsage(Machine machine, boolean full) {
-    RunningNode node = machine.findNode();
-    long totalBytes = SimulatedFileStore.DEFAULT_CAPACITY_BYTES;
-    if (node != null) {
-      node.loop().execute(() -> node.core().setDiskUsage(full ? 0 : totalBytes, totalBytes, full));
-    }
   }
 
   static void failSyncs(FaultInjector injector) {

@@ -94,7 +94,7 @@ public final class Commands {
     return parseVariables(instance.response().getInstance().getVariables()).path(name).asInt();
   }
 
-  static Request.Builder setVariables(long instanceKey, ObjectNode variables) {
+  public static Request.Builder setVariables(long instanceKey, ObjectNode variables) {
     return Request.newBuilder()
         .setSetVariables(
             SetVariables.newBuilder()

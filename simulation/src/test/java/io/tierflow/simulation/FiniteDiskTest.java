@@ -1,0 +1,103 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.runtime.testing.SimulatedStateStorage;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.workload.Commands;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Disks that the state fills for the most part. An overflow fails the run. */
+class FiniteDiskTest {
+  private static final int REGISTER_COUNT = 150;
+  private static final String PADDING = "x".repeat(20_000);
+
+  private final List<Long> registerKeys = new ArrayList<>();
+
+  @Test
+  void growingAndShrinkingFinishOnDisksThatAre70PercentFull() {
+    Scenario scenario = startFilledCluster(3, 2, 70);
+    for (int partitionCount : List.of(5, 1)) {
+      assertThat(requestResize(scenario, partitionCount).hasResizePlan()).isTrue();
+      scenario.waitForConvergence();
+      assertThat(scenario.cluster.getActiveGroups()).hasSize(partitionCount + 1);
+    }
+    verifyRegisters(scenario);
+  }
+
+  @Test
+  void shrinkingOntoFewerNodesIsRefusedIfTheyLackTheSpace() {
+    Scenario scenario = startFilledCluster(6, 2, 70);
+    assertThat(requestResize(scenario, 1).toString()).contains("would fill the disk of node");
+  }
+
+  @Test
+  void resizeWaitsWhileAnotherProgramFillsADisk() {
+    Scenario scenario = startFilledCluster(3, 1, 70);
+    SimulatedStateStorage state = scenario.getFollowers(1).getFirst().getDisk().getState();
+    assertThat(requestResize(scenario, 2).hasResizePlan()).isTrue();
+    scenario.runForMillis(1_000);
+    long capacityBytes = state.getCapacityBytes();
+    state.setCapacityBytes(state.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 2);
+    scenario.runForMillis(3_000);
+    long lastMoveEpoch = scenario.cluster.getNewestMetadata().getLastMoveEpoch();
+    scenario.runForMillis(10_000);
+    assertThat(scenario.cluster.getNewestMetadata().hasResize()).isTrue();
+    assertThat(scenario.cluster.getNewestMetadata().getLastMoveEpoch()).isEqualTo(lastMoveEpoch);
+
+    state.setCapacityBytes(capacityBytes);
+    scenario.waitForConvergence();
+    verifyRegisters(scenario);
+  }
+
+  private Scenario startFilledCluster(int nodeCount, int partitionCount, int usedPercent) {
+    Scenario scenario = new Scenario(1, nodeCount, partitionCount);
+    IntStream.range(0, REGISTER_COUNT).forEach(_ -> registerKeys.add(scenario.createRegister()));
+    for (int index = 0; index < REGISTER_COUNT; index++) {
+      scenario.writeRegister(scenario.getLeader(1), registerKeys.get(index), index);
+      writePadding(scenario, registerKeys.get(index));
+    }
+    scenario.runForMillis(1_000);
+    for (Machine machine : scenario.cluster.getMachines()) {
+      SimulatedStateStorage state = machine.getDisk().getState();
+      state.setCapacityBytes(state.getUsedBytes() * 100 / usedPercent);
+    }
+    scenario.runForMillis(3_000);
+    return scenario;
+  }
+
+  private static void writePadding(Scenario scenario, long key) {
+    ObjectNode variables =
+        Commands.createVariables("padded")
+            .put("padding", PADDING + scenario.scheduler.getNowNanos());
+    assertThat(
+            scenario
+                .callGateway(scenario.getLeader(1), Commands.setVariables(key, variables))
+                .outcome())
+        .isEqualTo(Outcome.OK);
+  }
+
+  private static ControlResponse requestResize(Scenario scenario, int partitionCount) {
+    ControlResponse response =
+        scenario.submitOperation(
+            ControlRequest.newBuilder()
+                .setResize(ControlRequest.Resize.newBuilder().setPartitionCount(partitionCount)));
+    scenario.runForMillis(100);
+    return response;
+  }
+
+  private void verifyRegisters(Scenario scenario) {
+    for (int index = 0; index < REGISTER_COUNT; index++) {
+      assertThat(scenario.readRegister(scenario.getLeader(0), registerKeys.get(index)))
+          .isEqualTo(index);
+    }
+  }
+}
