@@ -15,6 +15,7 @@ import io.grpc.protobuf.ProtoUtils;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -87,6 +88,17 @@ final class ClientOptions {
       lines.forEach(line -> output.println(line.replaceAll("\\p{Cc}", " ")));
     }
     output.flush();
+  }
+
+  /** Prints the items of a search, and the cursor of its next page. */
+  void printPage(JsonNode page, Function<JsonNode, String> formatItem, String emptyText) {
+    List<String> lines = new ArrayList<>();
+    page.path("items").forEach(item -> lines.add(formatItem.apply(item)));
+    JsonNode endCursor = page.path("page").path("endCursor");
+    if (endCursor.isTextual()) {
+      lines.add("For the next page, add --after " + endCursor.asText());
+    }
+    printResult(page, lines.isEmpty() ? List.of(emptyText) : lines);
   }
 
   private AdminClient connectToReadyNode() {

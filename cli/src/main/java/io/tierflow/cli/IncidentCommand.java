@@ -9,7 +9,6 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentReques
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.UpdateJobRetriesRequest;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,14 +34,10 @@ final class IncidentCommand {
           long cursor,
       @Mixin ClientOptions client)
       throws IOException {
-    JsonNode page = searchIncidents(client, instanceKey, cursor, limit);
-    List<String> lines = new ArrayList<>();
-    page.path("items").forEach(incident -> lines.add(formatIncident(incident)));
-    JsonNode endCursor = page.path("page").path("endCursor");
-    if (endCursor.isTextual()) {
-      lines.add("For the next page, add --after " + endCursor.asText());
-    }
-    client.printResult(page, lines.isEmpty() ? List.of("No open incidents") : lines);
+    client.printPage(
+        searchIncidents(client, instanceKey, cursor, limit),
+        IncidentCommand::formatIncident,
+        "No open incidents");
   }
 
   @Command(name = "resolve", description = "Sets any variables, then retries the failed step.")

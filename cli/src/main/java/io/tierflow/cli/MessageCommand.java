@@ -1,17 +1,20 @@
 package io.tierflow.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.tierflow.loadtest.DurationConverter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "message", description = "Publishes messages.")
+@Command(name = "message", description = "Publishes or lists messages.")
 final class MessageCommand {
   @Command(name = "publish", description = "Publishes a message and prints its key.")
   void publishMessage(
@@ -53,5 +56,45 @@ final class MessageCommand {
     client.printResult(
         ClientOptions.createObject().put("messageKey", Long.toString(messageKey)),
         List.of("Published message " + messageKey));
+  }
+
+  @Command(name = "list", description = "Lists one page of a key's unexpired messages.")
+  void listMessages(
+      @Option(
+              names = "--correlation-key",
+              paramLabel = "KEY",
+              required = true,
+              description = "May be empty.")
+          String correlationKey,
+      @Option(names = "--name", paramLabel = "NAME", description = "Only messages with this name.")
+          @Nullable String name,
+      @Option(
+              names = "--limit",
+              paramLabel = "N",
+              defaultValue = "100",
+              description = "The page size, at most 1000. Default: ${DEFAULT-VALUE}.")
+          int limit,
+      @Option(names = "--after", paramLabel = "CURSOR", description = "From the previous page.")
+          @Nullable String cursor,
+      @Mixin ClientOptions client)
+      throws IOException {
+    ObjectNode search = ClientOptions.createObject();
+    search.putObject("filter").put("correlationKey", correlationKey).put("name", name);
+    search.putObject("page").put("after", cursor).put("limit", limit);
+    client.printPage(
+        client.runQuery("SearchMessages", search),
+        MessageCommand::formatMessage,
+        "No buffered messages");
+  }
+
+  private static String formatMessage(JsonNode message) {
+    JsonNode consumers = message.path("consumedBy");
+    return "Message %s: %s, %s, expires %s, %s"
+        .formatted(
+            message.path("messageKey").asText(),
+            message.path("name").asText(),
+            message.path("state").asText(),
+            message.path("expiryDate").asText(),
+            consumers.isEmpty() ? "not consumed" : "consumed by " + consumers);
   }
 }

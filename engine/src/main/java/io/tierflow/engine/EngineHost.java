@@ -88,6 +88,9 @@ public interface EngineHost {
 
   void sendSlotCommand(int slot, ByteString payload);
 
+  /** Reports, as an effect, messages that have expired without any process consuming them. */
+  void countExpiredMessages(String name, long messageCount);
+
   /** Background work of the engine. */
   @FunctionalInterface
   interface Task {

@@ -54,6 +54,7 @@ final class MemoryCluster {
 
   final Map<ByteString, Object> decoded = new HashMap<>();
   final Map<Long, Response> responses = new HashMap<>();
+  final Map<String, Long> expiredCountsByName = new HashMap<>();
   final Set<Long> heldCallIds = new HashSet<>();
   final List<Partition> partitions = new ArrayList<>();
   final Statistics statistics = new Statistics();
@@ -367,6 +368,11 @@ final class MemoryCluster {
                     slot,
                     transaction -> getOwner(slot).engine.executeSlotCommand(payload, transaction)));
       }
+    }
+
+    @Override
+    public void countExpiredMessages(String name, long messageCount) {
+      expiredCountsByName.merge(name, messageCount, Long::sum);
     }
 
     private int drawLocalDelayMillis() {

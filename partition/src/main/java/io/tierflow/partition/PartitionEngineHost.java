@@ -159,4 +159,9 @@ final class PartitionEngineHost implements EngineHost {
         .openEffects()
         .addSlotCommand(SlotCommand.newBuilder().setSlot(slot).setPayload(payload).build());
   }
+
+  @Override
+  public void countExpiredMessages(String name, long messageCount) {
+    state.runAfterCommit(() -> state.environment.observer.onMessagesExpired(name, messageCount));
+  }
 }

@@ -29,4 +29,7 @@ public interface PartitionObserver {
 
   /** The release has committed. */
   default void onSlotsReleased(int partitionId, SlotRange slots, long epoch) {}
+
+  /** Acknowledged messages with this name have expired, and no process had consumed them. */
+  default void onMessagesExpired(String name, long messageCount) {}
 }

@@ -9,7 +9,7 @@ public final class RequestKinds {
   /** Returns whether the command may scan an index, which is slow and has the lowest priority. */
   public static boolean isSearch(RequestOrBuilder request) {
     return switch (request.getCommandCase()) {
-      case FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS -> true;
+      case FIND_INSTANCES, LIST_INCIDENTS, LIST_USER_TASKS, LIST_MESSAGES -> true;
       default -> false;
     };
   }

@@ -1,8 +1,16 @@
 package io.tierflow.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.CaseFactory;
+import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.StateGraphCaseType;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +31,30 @@ class HeldEffectSimulationTest {
         .runSeeds(
             SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-16")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+  }
+
+  /** Messages arrive faster than the instance consumes them, one per round trip. */
+  @Test
+  void loopOverTwoBusyKeysSettles() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.submitOperation(Commands.deployModels(List.of("alternating"), "").toBuilder());
+    Machine gateway = scenario.cluster.getMachine(0);
+    List<CallResult> created = new ArrayList<>();
+
+    for (int elapsedMillis = 0; elapsedMillis < 4_000 && created.isEmpty(); elapsedMillis += 2) {
+      for (String key : List.of("left", "right")) {
+        scenario.startCall(
+            gateway, Commands.publishMessage("event", key, 60_000, Commands.createVariables("")));
+      }
+      if (elapsedMillis == 40) {
+        Request.Builder creation =
+            Commands.createInstance("alternating", Commands.createVariables(""));
+        scenario.workload.getClient().sendUntilAnswered(creation, "creation", created::add);
+      }
+      scenario.runForMillis(2);
+    }
+
+    assertThat(created).extracting(CallResult::outcome).containsExactly(Outcome.OK);
   }
 
   private static RandomSimulation.Summary runSeed(long seed) {

@@ -70,6 +70,7 @@ public final class Correlator {
     }
     message.setStartProcessIds(startProcessIds);
     channel.getLog().appendMessage(publishedKey, message);
+    new ExpiredMessages(execution, channel).onPublished(position);
     execution.getState().getBudget().chargeBytes(message.getVariables().size());
     for (SubscriberGroup group : channel.getGroups()) {
       group.setFanOutAgain(channel.isSignal());
@@ -288,6 +289,7 @@ public final class Correlator {
     for (StartSubscription start : readStartSubscriptions(channel)) {
       if (start.getProcessId().equals(processId)) {
         consumeStartMessage(channel, group, message);
+        new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
         startByMessage(start, channel, message);
       }
     }

@@ -306,6 +306,7 @@ final class Deliveries {
   private void consumeMessage(
       MessageCursor cursor, Subscriber subscriber, DeliveredMessage message) {
     cursor.consumeMessage(message.getPosition(), message.getSkippedExpiryMillis());
+    new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
     PendingCorrelations.onApplied(channel, message.getKey(), subscriber.getProcessInstanceKey());
     PendingSignals.onApplied(channel, subscriber, message.getPosition());
   }

@@ -60,7 +60,8 @@ public final class LiveMessages {
     }
   }
 
-  private static long getFirstLiveKey(Channel channel) {
+  /** Returns a value above every key if no message is live. */
+  public static long getFirstLiveKey(Channel channel) {
     BufferedMessage message = findFirstLive(channel);
     return message == null ? Deliveries.NO_MESSAGE : message.getKey();
   }

@@ -5,6 +5,7 @@ import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.MessageLog;
+import java.util.List;
 
 /**
  * Purges expired messages. A channel with a subscriber is purged by its next publish, at no extra
@@ -26,7 +27,13 @@ final class Retention {
    * Must precede any matching in the transaction, whose deliveries the limit does not yet cover.
    */
   void purgeMessages(Channel channel) {
-    channel.purgeMessages(getPurgeLimitMillis(channel));
+    long limitMillis = getPurgeLimitMillis(channel);
+    long unconsumedPosition = channel.getAttributes().getUnconsumedPosition();
+    if (unconsumedPosition != 0) {
+      new ExpiredMessages(execution, channel)
+          .onPurged(channel.getLog().listPurgeable(unconsumedPosition, limitMillis));
+    }
+    channel.purgeMessages(limitMillis);
     if (channel.getAttributes().getRequestRecordsUntilMillis() <= execution.getTimeMillis()) {
       channel.getAttributes().clearRequestRecordsUntilMillis();
     }
@@ -40,8 +47,11 @@ final class Retention {
   }
 
   void expirePage(Channel channel, long page) {
+    List<BufferedMessage> messages = channel.getLog().readPage(page);
     long purgeTimeMillis = channel.getLog().expireIndexedPage(page, getPurgeLimitMillis(channel));
-    if (purgeTimeMillis != 0) {
+    if (purgeTimeMillis == 0) {
+      new ExpiredMessages(execution, channel).onPurged(messages);
+    } else {
       schedulePageExpiry(channel, page, purgeTimeMillis);
     }
   }
@@ -49,11 +59,17 @@ final class Retention {
   /** Seals a full tail and schedules the tasks that the channel needs. */
   void prepareForSave(Channel channel) {
     MessageLog log = channel.getLog();
+    long expiryMillis = new ExpiredMessages(execution, channel).countExpired();
     MessageLog.IndexedPage page = log.sealFullTail();
     if (page != null) {
       schedulePageExpiry(channel, page.number(), page.purgeTimeMillis());
     }
     ChannelAttributes.Builder record = channel.getAttributes();
+    if (expiryMillis != 0
+        && (record.getCleanupDueMillis() == 0
+            || record.getCleanupDueMillis() > expiryMillis + 2 * TASK_DELAY_MILLIS)) {
+      scheduleCleanup(channel, expiryMillis + TASK_DELAY_MILLIS);
+    }
     if (record.getCleanupDueMillis() != 0
         || (channel.hasSubscribers() && log.getSummarizedKibibytes() <= MAX_LINGERING_KIBIBYTES)) {
       return;
@@ -61,10 +77,15 @@ final class Retention {
     long purgeTimeMillis =
         Math.max(log.getPurgeTimeMillis(), record.getRequestRecordsUntilMillis());
     if (purgeTimeMillis != 0) {
-      record.setCleanupDueMillis(computeDueMillis(purgeTimeMillis));
-      DueTask.Builder task = DueTask.newBuilder().setCleanup(channel.getRef());
-      execution.getDueTasks().scheduleTask(record.getCleanupDueMillis(), task);
+      scheduleCleanup(channel, computeDueMillis(purgeTimeMillis));
     }
+  }
+
+  /** An earlier task of the channel becomes stale. */
+  private void scheduleCleanup(Channel channel, long dueMillis) {
+    channel.getAttributes().setCleanupDueMillis(dueMillis);
+    DueTask.Builder task = DueTask.newBuilder().setCleanup(channel.getRef());
+    execution.getDueTasks().scheduleTask(dueMillis, task);
   }
 
   private void schedulePageExpiry(Channel channel, long page, long purgeTimeMillis) {

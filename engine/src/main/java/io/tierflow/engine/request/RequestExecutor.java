@@ -197,6 +197,7 @@ public final class RequestExecutor {
         case LIST_INCIDENTS, LIST_USER_TASKS ->
             new RecordListing(execution.getServices().outbox(), createSearchCall())
                 .startListing(execution);
+        case LIST_MESSAGES -> new MessageListing(execution, createSearchCall()).startListing();
         case CONFIRM_HIT -> new InstanceQuery(execution).confirmHit(request.getConfirmHit());
         case COMMAND_NOT_SET ->
             throw new Rejection(

@@ -51,6 +51,7 @@ final class RequestGate {
           PUBLISH_MESSAGE,
           BROADCAST_SIGNAL,
           FIND_INSTANCES,
+          LIST_MESSAGES,
           COMMAND_NOT_SET ->
           null;
     };

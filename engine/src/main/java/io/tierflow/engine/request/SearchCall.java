@@ -36,6 +36,10 @@ record SearchCall(EngineHost host, GatewayId gateway, Request request) {
     sendResponse(Response.newBuilder().setPage(page));
   }
 
+  void sendRejection(Rejection rejection) {
+    sendResponse(rejection.toResponse().toBuilder());
+  }
+
   private void sendResponse(Response.Builder response) {
     host.sendResponse(gateway, response.setCallId(request.getCallId()).build());
   }

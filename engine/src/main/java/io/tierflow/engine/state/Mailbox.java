@@ -73,6 +73,15 @@ public final class Mailbox {
     return getChannels().getLoadedEntries();
   }
 
+  public boolean hasSpilledChannels() {
+    return getChannels().getSize() > getInlineChannels().size();
+  }
+
+  /** Reads the name from a record of the kind {@link RecordKind#CHANNEL}. */
+  public static String parseChannelName(ByteString channelRecord) {
+    return new RecordReader(RecordSection.copyFrom(channelRecord)).readString();
+  }
+
   /** Returns the channels that this transaction may have changed. */
   Collection<Channel> getLoadedChannels() {
     return channels == null ? List.of() : channels.getLoadedEntries();

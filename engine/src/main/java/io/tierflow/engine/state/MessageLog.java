@@ -226,6 +226,20 @@ public final class MessageLog {
     }
   }
 
+  /**
+   * Returns what {@link #purgeMessages} removes from the pages that reach {@code startPosition}.
+   */
+  public List<BufferedMessage> listPurgeable(long startPosition, long limitMillis) {
+    List<BufferedMessage> messages = new ArrayList<>();
+    for (PageSummary summary : summaries) {
+      if (summary.purgeTimeMillis < limitMillis && summary.page >= startPosition >>> PAGE_BITS) {
+        messages.addAll(readPage(summary.page));
+      }
+    }
+    tail.stream().filter(next -> next.getPurgeTimeMillis() < limitMillis).forEach(messages::add);
+    return messages;
+  }
+
   /** Removes the message at {@code position}, if it is retained. */
   public void removeMessage(long position) {
     long page = position >>> PAGE_BITS;
@@ -344,7 +358,7 @@ public final class MessageLog {
     }
   }
 
-  private List<BufferedMessage> readPage(long page) {
+  public List<BufferedMessage> readPage(long page) {
     return page == getTailPage() ? tail : loadedPages.computeIfAbsent(page, this::loadPage);
   }
 

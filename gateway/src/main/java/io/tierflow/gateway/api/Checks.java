@@ -51,7 +51,7 @@ public final class Checks {
     return checkLength(field, value);
   }
 
-  static String checkLength(String field, String value) {
+  public static String checkLength(String field, String value) {
     if (UnicodeText.exceedsUtf8Length(value, Limits.MAX_NAME_BYTES)) {
       throw new InvalidRequestException(
           field + " is longer than " + Limits.MAX_NAME_BYTES + " bytes");

@@ -148,6 +148,7 @@ final class RequestRouter {
           GET_INSTANCE,
           FIND_INSTANCES,
           CONFIRM_HIT,
+          LIST_MESSAGES,
           LIST_INCIDENTS,
           LIST_USER_TASKS ->
           true;

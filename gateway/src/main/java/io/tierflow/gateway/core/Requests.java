@@ -17,6 +17,8 @@ public final class Requests {
               Slots.getSlotOfCorrelationKey(request.getPublishMessage().getCorrelationKey());
           case FIND_INSTANCES ->
               Slots.getSlotOfCorrelationKey(request.getFindInstances().getCorrelationKey());
+          case LIST_MESSAGES ->
+              Slots.getSlotOfCorrelationKey(request.getListMessages().getCorrelationKey());
           case BROADCAST_SIGNAL ->
               Slots.getSlotOfCorrelationKey(request.getBroadcastSignal().getName());
           default -> Keys.getSlot(getTargetKey(request));

@@ -10,6 +10,7 @@ import io.grpc.protobuf.ProtoUtils;
 import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.rest.JsonQuery;
+import io.tierflow.gateway.rest.MessageSearch;
 import io.tierflow.gateway.rest.RestQueries;
 import java.util.function.Function;
 
@@ -37,6 +38,9 @@ public final class QueryService {
                     api,
                     "SearchIncidents",
                     body -> RestQueries.searchIncidents(body.getBytes(UTF_8))))
+            .addMethod(
+                createMethod(
+                    api, "SearchMessages", body -> MessageSearch.parseSearch(body.getBytes(UTF_8))))
             .build());
   }
 

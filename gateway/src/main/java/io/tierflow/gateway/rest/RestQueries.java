@@ -47,6 +47,7 @@ public final class RestQueries {
         createRoute(
             "GET", "/process-instances/{}", call -> getInstance(RestCalls.getPathKey(call))),
         createRoute("POST", "/process-instances/search", call -> searchInstances(call.getBody())),
+        createRoute("POST", "/messages/search", call -> MessageSearch.parseSearch(call.getBody())),
         createRoute("POST", "/incidents/search", call -> searchIncidents(call.getBody())),
         createRoute(
             "POST",
@@ -119,7 +120,7 @@ public final class RestQueries {
         response -> RestViews.describePage(response.getPage(), response.getPage().hasNextKey()));
   }
 
-  private static int takeLimit(JsonBody page) {
+  static int takeLimit(JsonBody page) {
     int limit = page.hasField("limit") ? page.takeInt("limit") : DEFAULT_LIMIT;
     Checks.requireCondition(
         limit >= 1 && limit <= MAX_LIMIT, "page.limit must be from 1 to " + MAX_LIMIT);

@@ -195,11 +195,11 @@ final class RestViews {
         .put("processDefinitionKey", formatKey(definition.getDefinitionKey()));
   }
 
-  private static ObjectNode createEntity() {
+  static ObjectNode createEntity() {
     return JsonNodeFactory.instance.objectNode().put("tenantId", Checks.DEFAULT_TENANT);
   }
 
-  private static RawValue embedObject(ByteString document) {
+  static RawValue embedObject(ByteString document) {
     return new RawValue(JsonTexts.decodeObject(document));
   }
 
@@ -208,7 +208,7 @@ final class RestViews {
     return key == 0 ? null : Long.toString(key);
   }
 
-  private static String formatTime(long epochMillis) {
+  static String formatTime(long epochMillis) {
     return Instant.ofEpochMilli(epochMillis).toString();
   }
 }

@@ -60,6 +60,7 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   private final DistributionSummary runWork = registry.summary("tierflow.engine.run.work");
   private final Counter commandFailures = registry.counter("tierflow.engine.failures");
   private final Counter engineStarts = registry.counter("tierflow.engine.starts");
+  private final ExpiredMessageCounters expiredMessages = new ExpiredMessageCounters(registry);
 
   @Override
   public void onCallFinished(Request.CommandCase command, Outcome outcome, long latencyNanos) {
@@ -96,6 +97,11 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
   @Override
   public void onCommandFailed() {
     commandFailures.increment();
+  }
+
+  @Override
+  public void onMessagesExpired(String name, long messageCount) {
+    expiredMessages.countMessages(name, messageCount);
   }
 
   /** Thread-safe. */

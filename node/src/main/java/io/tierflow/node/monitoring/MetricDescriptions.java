@@ -18,6 +18,7 @@ final class MetricDescriptions implements MeterFilter {
           entry("pending.requests", "Requests in flight"),
           entry("workers", "Open job streams and polls"),
           entry("jobs.delivered", "Jobs delivered to workers"),
+          entry("messages.expired", "Messages that expired before any process consumed them"),
           entry("commit", "Time from the proposal of a batch to its commit, on the leader"),
           entry("fsync", "Time of one write and fsync of the log"),
           entry("elections", "Elections that the replicas on this node started"),

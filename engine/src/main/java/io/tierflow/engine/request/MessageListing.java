@@ -1,0 +1,148 @@
+package io.tierflow.engine.request;
+
+import io.tierflow.engine.execution.EngineServices;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.LiveMessages;
+import io.tierflow.engine.state.BufferedMessage;
+import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.MessageLog;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.ListMessages;
+import io.tierflow.protocol.schema.MessagePosition;
+import io.tierflow.protocol.schema.MessageView;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Lists one page of a correlation key's unexpired messages, by name and then by publication. */
+final class MessageListing {
+  private static final int MAX_SPILLED_NAME_COUNT = 1_000;
+
+  private final Execution execution;
+  private final SearchCall call;
+  private final ListMessages query;
+  private final Mailbox mailbox;
+  private final Page.Builder page = Page.newBuilder();
+  private int byteCount;
+
+  MessageListing(Execution execution, SearchCall call) {
+    this.execution = execution;
+    this.call = call;
+    query = call.request().getListMessages();
+    mailbox = execution.getState().getMailbox(query.getCorrelationKey());
+  }
+
+  /** Returns null if the response follows a scan for the key's message names. */
+  @Nullable Response startListing() {
+    if (!query.getName().isEmpty() || !mailbox.hasSpilledChannels()) {
+      return Response.newBuilder().setPage(readPage(List.of())).build();
+    }
+    List<KeyRange> ranges = List.of(mailbox.startKey(RecordKind.CHANNEL).buildRange());
+    execution
+        .getTransaction()
+        .runAfterSuccess(() -> call.scanRanges(ranges, MAX_SPILLED_NAME_COUNT, this::onScanned));
+    return null;
+  }
+
+  private void onScanned(List<List<KeyValue>> results) {
+    if (call.tryRefuseMovedSlot()) {
+      return;
+    }
+    List<String> names =
+        results.getFirst().stream().map(entry -> Mailbox.parseChannelName(entry.value())).toList();
+    if (names.size() == MAX_SPILLED_NAME_COUNT) {
+      call.sendRejection(
+          new Rejection(
+              Response.Status.INVALID_ARGUMENT,
+              "The correlation key has more than %d message names. Filter by name"
+                  .formatted(MAX_SPILLED_NAME_COUNT)));
+      return;
+    }
+    EngineServices services = execution.getServices();
+    call.host()
+        .submitTask(
+            call.request().getSlot(),
+            transaction ->
+                Execution.executeAction(
+                    services,
+                    transaction,
+                    resumed -> {
+                      Page.Builder result = new MessageListing(resumed, call).readPage(names);
+                      transaction.runAfterSuccess(() -> call.sendPage(result));
+                    }));
+  }
+
+  private Page.Builder readPage(List<String> spilledNames) {
+    NavigableSet<String> names = new TreeSet<>(spilledNames);
+    if (query.getName().isEmpty()) {
+      mailbox.getInlineChannels().forEach(channel -> names.add(channel.getName()));
+      names.remove(Channel.SIGNAL_NAME);
+    } else {
+      names.add(query.getName());
+    }
+    MessagePosition start = query.getStart();
+    for (String name : names.tailSet(start.getName())) {
+      if (page.hasNextMessage()) {
+        break;
+      }
+      addMessages(mailbox.getChannel(name), name.equals(start.getName()) ? start.getPosition() : 0);
+    }
+    return page;
+  }
+
+  /** Sets the page's continuation if it is full or the work budget is spent. */
+  private void addMessages(Channel channel, long startPosition) {
+    MessageLog log = channel.getLog();
+    long firstLiveKey = LiveMessages.getFirstLiveKey(channel);
+    long nowMillis = execution.getTimeMillis();
+    long position = startPosition;
+    while (position < log.getEndPosition()) {
+      MessageLog.SearchResult result =
+          log.searchMessages(
+              position,
+              next -> next.getExpiryMillis() > nowMillis || next.getKey() >= firstLiveKey);
+      BufferedMessage message = result.message();
+      if (message == null || !hasRoomFor(message)) {
+        position = result.position();
+        break;
+      }
+      page.addMessages(
+          describeMessage(channel, message).setIsLive(message.getKey() >= firstLiveKey));
+      byteCount += message.getVariables().size();
+      position = message.getPosition() + 1;
+    }
+    if (position < log.getEndPosition()) {
+      page.getNextMessageBuilder().setName(channel.getName()).setPosition(position);
+    }
+  }
+
+  private boolean hasRoomFor(BufferedMessage message) {
+    return page.getMessagesCount() == 0
+        || (page.getMessagesCount() < SearchCall.clampLimit(query.getLimit())
+            && byteCount + message.getVariables().size() <= Limits.BATCH_BYTES
+            && execution.getState().getBudget().allowsDelivery());
+  }
+
+  private MessageView.Builder describeMessage(Channel channel, BufferedMessage message) {
+    long offsetMillis = execution.getTimeMillis() - execution.getCalendarMillis();
+    MessageView.Builder view =
+        MessageView.newBuilder()
+            .setMessageKey(message.getKey())
+            .setName(channel.getName())
+            .setMessageIdBytes(message.getMessageId())
+            .setPublishTimeMillis(message.getPublishTimeMillis() - offsetMillis)
+            .setExpiryTimeMillis(message.getExpiryMillis() - offsetMillis)
+            .setVariables(message.getVariables());
+    channel.getGroups().stream()
+        .filter(group -> group.getCursor().hasConsumed(message.getPosition()))
+        .forEach(group -> view.addConsumerProcessIds(group.getProcessId()));
+    return view;
+  }
+}
