@@ -2,6 +2,7 @@ package io.tierflow.audit;
 
 import io.tierflow.audit.checker.HistoryChecker;
 import io.tierflow.audit.checker.Report;
+import io.tierflow.audit.faults.Fault;
 import io.tierflow.audit.faults.FaultInjector;
 import io.tierflow.audit.faults.LocalCluster;
 import io.tierflow.audit.history.HistoryFiles;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +56,7 @@ public final class Main {
           List<String> addresses,
       @Mixin RecordingOptions options)
       throws IOException, InterruptedException {
-    Recorder recorder = options.startRecorder(addresses);
+    Recorder recorder = options.startRecorder(addresses, List.of());
     Thread.sleep(options.duration);
     recorder.finishRecording(Map.of(), List.of());
     return 0;
@@ -126,20 +128,45 @@ public final class Main {
               defaultValue = "${sys:audit.home}/bin/tierflow",
               paramLabel = "FILE",
               description = "The launcher of the version to audit.")
-          Path launcher)
+          Path launcher,
+      @Option(
+              names = "--faults",
+              split = ",",
+              paramLabel = "FAULT",
+              description = "Default: all of ${COMPLETION-CANDIDATES}.")
+          @Nullable List<Fault> selectedFaults,
+      @Option(
+              names = "--libfaketime",
+              defaultValue = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
+              paramLabel = "FILE",
+              description = "The library that STEP_CLOCKS needs. Default: ${DEFAULT-VALUE}.")
+          Path libfaketime)
       throws IOException, InterruptedException {
     Path clusterDirectory = options.outputDirectory.resolve("cluster");
     if (nodeCount < 3 || Files.exists(clusterDirectory)) {
       throw new IllegalArgumentException(
           "--nodes must be at least 3, and " + clusterDirectory + " must not exist");
     }
-    try (LocalCluster cluster = new LocalCluster(launcher, clusterDirectory, nodeCount, basePort)) {
-      if (!cluster.startNodes()) {
-        throw new IOException("The cluster did not start; see commands.log in " + clusterDirectory);
-      }
-      Recorder recorder = options.startRecorder(cluster.getAddresses());
-      FaultInjector injector = new FaultInjector(cluster, seed);
-      injector.injectFaults(options.duration);
+    List<Fault> faults = selectedFaults == null ? List.of(Fault.values()) : selectedFaults;
+    boolean isSteppingClocks = faults.contains(Fault.STEP_CLOCKS);
+    if (isSteppingClocks && !Files.exists(libfaketime)) {
+      throw new IllegalArgumentException(
+          "STEP_CLOCKS needs "
+              + libfaketime
+              + "; install libfaketime, or set --libfaketime or --faults");
+    }
+    try (LocalCluster cluster =
+        new LocalCluster(
+            launcher,
+            clusterDirectory,
+            nodeCount,
+            basePort,
+            isSteppingClocks ? libfaketime : null)) {
+      cluster.startNodes();
+      Recorder recorder =
+          options.startRecorder(cluster.getAddresses(), List.of(cluster.getDuplicateAddress()));
+      FaultInjector injector = new FaultInjector(cluster, recorder, seed);
+      injector.injectFaults(faults, options.duration);
       recorder.finishRecording(injector.getFaultCounts(), injector.getRecoveryFailures());
     }
     return checkHistory(options.outputDirectory, parseDuration(DEFAULT_CLOCK_TOLERANCE));

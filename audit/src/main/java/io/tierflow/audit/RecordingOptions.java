@@ -22,6 +22,11 @@ final class RecordingOptions {
   double messagesPerSecond = 500;
 
   @Option(
+      names = "--race-rate",
+      description = "Race cases per second, of about 25 calls each. Default: ${DEFAULT-VALUE}.")
+  double racesPerSecond = 15;
+
+  @Option(
       names = "--workers",
       description = "Workers, each with its own connection. Default: ${DEFAULT-VALUE}.")
   int workerCount = 20;
@@ -41,14 +46,21 @@ final class RecordingOptions {
       description = "Time for all instances to end after the load. Default: ${DEFAULT-VALUE}.")
   Duration drainTimeout = Duration.ZERO;
 
-  Recorder startRecorder(List<String> addresses) throws IOException {
-    if (messagesPerSecond <= 0 || workerCount < 1) {
-      throw new IllegalArgumentException("--rate and --workers must be positive");
+  Recorder startRecorder(List<String> addresses, List<String> duplicateAddresses)
+      throws IOException {
+    if (messagesPerSecond <= 0 || racesPerSecond <= 0 || workerCount < 1) {
+      throw new IllegalArgumentException("--rate, --race-rate and --workers must be positive");
     }
     Recorder recorder =
         new Recorder(
             new RecorderSettings(
-                addresses, messagesPerSecond, workerCount, jobTimeout, drainTimeout),
+                addresses,
+                duplicateAddresses,
+                messagesPerSecond,
+                racesPerSecond,
+                workerCount,
+                jobTimeout,
+                drainTimeout),
             new HistoryFiles(outputDirectory));
     recorder.deployModels();
     recorder.startLoad();

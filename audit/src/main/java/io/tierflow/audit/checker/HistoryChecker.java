@@ -4,6 +4,7 @@ import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.HistoryFiles;
 import io.tierflow.audit.history.Kind;
 import io.tierflow.audit.history.Manifest;
+import io.tierflow.audit.history.StatusSample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,7 +22,9 @@ public final class HistoryChecker {
         Promise.VALID_RESPONSES,
         manifest.clientFailure() == null,
         () -> String.valueOf(manifest.clientFailure()));
-    new StatusChecks(total).checkSamples(files.readStatusSamples());
+    List<StatusSample> samples = files.readStatusSamples();
+    new StatusChecks(total).checkSamples(samples);
+    HealthTimeline health = new HealthTimeline(samples);
     manifest.faultCounts().forEach((fault, count) -> total.addCount("fault " + fault, count));
     long faultCount = manifest.faultCounts().values().stream().mapToLong(Long::longValue).sum();
     manifest
@@ -41,15 +44,30 @@ public final class HistoryChecker {
                 .values()
                 .forEach(events ->
                     checkCase(
-                        events, report, manifest.jobTimeoutMillis(), clockTolerance.toMillis()));
+                        events,
+                        health,
+                        report,
+                        manifest.jobTimeoutMillis(),
+                        clockTolerance.toMillis()));
           }
           total.addReport(report);
         });
     return total;
   }
 
+  /** Checks a case without status samples. */
   static void checkCase(
       List<Event> events, Report report, long jobTimeoutMillis, long clockToleranceMillis) {
+    checkCase(
+        events, new HealthTimeline(List.of()), report, jobTimeoutMillis, clockToleranceMillis);
+  }
+
+  static void checkCase(
+      List<Event> events,
+      HealthTimeline health,
+      Report report,
+      long jobTimeoutMillis,
+      long clockToleranceMillis) {
     CaseHistory history = new CaseHistory(events);
     events.forEach(event -> report.addCount(event.getKind() + " " + event.getOutcome(), 1));
     if (!history.getEvents(Kind.DEPLOY).isEmpty()) {
@@ -58,6 +76,18 @@ public final class HistoryChecker {
     }
     if (!history.getEvents(Kind.CREATE_RECEIVER).isEmpty()) {
       new SignalChecks(history, report).checkSignals();
+      return;
+    }
+    if (!history.getEvents(Kind.CREATE_RACE).isEmpty()) {
+      new RaceChecks(history, report, clockToleranceMillis).checkRace();
+      return;
+    }
+    if (!history.getEvents(Kind.CREATE_STOCK).isEmpty()) {
+      new StockWorkerChecks(history, health, report).checkJob();
+      return;
+    }
+    if (!history.getEvents(Kind.PROBE).isEmpty()) {
+      new ProgressChecks(history, health, report).checkProbes();
       return;
     }
     new EffectChecks(history, report).checkEffects();

@@ -2,6 +2,7 @@ package io.tierflow.audit.faults;
 
 import io.tierflow.audit.history.ClusterStatus;
 import io.tierflow.audit.recorder.HttpQueries;
+import io.tierflow.audit.recorder.Recorder;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,28 +19,28 @@ import java.util.stream.IntStream;
 public final class FaultInjector {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
-  private enum Fault {
-    KILL,
-    TERMINATE,
-    PAUSE,
-    KILL_TWO,
-    KILL_DURING_PAUSE,
-    KILL_ALL,
-    PAUSE_ALL,
-    WIPE,
-    ROLL_BACK,
-    WIPE_AND_KILL_ALL,
-    ROLL_BACK_AND_KILL_ALL
-  }
+  /** The target is 10 s. The rest is for a cold JVM on a machine that it shares. */
+  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Exceeds the 10 s after which a group stops waiting for a silent voter. */
+  private static final long LONG_OUTAGE_MILLIS = 20_000;
+
+  private static final Duration DUPLICATE_EXIT_TIMEOUT = Duration.ofSeconds(40);
+
+  /** Steps of at most 1 s are followed, so they are not among these. */
+  private static final List<Integer> CLOCK_STEPS_SECONDS =
+      List.of(3, 20, 3600, 31_536_000, -3, -3600);
 
   private final LocalCluster cluster;
+  private final Recorder recorder;
   private final HttpQueries queries;
   private final Random random;
   private final List<Integer> allNodeIds;
   private final Map<String, Long> faultCounts = new TreeMap<>();
   private final List<String> recoveryFailures = new ArrayList<>();
 
-  public FaultInjector(LocalCluster cluster, long seed) {
+  public FaultInjector(LocalCluster cluster, Recorder recorder, long seed) {
+    this.recorder = recorder;
     this.cluster = cluster;
     queries = new HttpQueries(cluster.getAddresses());
     random = new Random(seed);
@@ -55,9 +56,9 @@ public final class FaultInjector {
   }
 
   /**
-   * Goes through all fault types in random order, repeatedly. Stops if the cluster stays unhealthy.
+   * Goes through {@code faults} in random order, repeatedly. Stops if the cluster stays unhealthy.
    */
-  public void injectFaults(Duration duration) throws InterruptedException {
+  public void injectFaults(List<Fault> faults, Duration duration) throws InterruptedException {
     long endNanos = System.nanoTime() + duration.toNanos();
     List<Fault> remainingFaults = new ArrayList<>();
     String description = "the start";
@@ -66,7 +67,7 @@ public final class FaultInjector {
           System.nanoTime() < endNanos;
           status = waitUntilHealthy()) {
         if (remainingFaults.isEmpty()) {
-          remainingFaults.addAll(List.of(Fault.values()));
+          remainingFaults.addAll(faults);
         }
         Fault fault = remainingFaults.remove(random.nextInt(remainingFaults.size()));
         int victimId =
@@ -75,7 +76,8 @@ public final class FaultInjector {
             "%s of node %d (control leader %d)"
                 .formatted(fault, victimId, status.findControlLeader());
         faultCounts.merge(fault.name(), 1L, Long::sum);
-        if (fault == Fault.ROLL_BACK || fault == Fault.ROLL_BACK_AND_KILL_ALL) {
+        setBackgroundDelays();
+        if (fault.needsDiskCopy()) {
           cluster.saveDisk(victimId);
           sleepBetween(2000, 6000);
           status = waitUntilHealthy();
@@ -85,10 +87,10 @@ public final class FaultInjector {
         injectFault(fault, victimId);
       }
       description = "the last resize";
+      cluster.getLinks().healLinks();
       waitUntil(status -> status.isHealthy() && status.operations().isEmpty());
     } catch (IOException exception) {
-      recoveryFailures.add("after " + description + ": " + exception.getMessage());
-      System.err.println(recoveryFailures.getLast());
+      addRecoveryFailure("after " + description + ": " + exception.getMessage());
     }
   }
 
@@ -108,9 +110,122 @@ public final class FaultInjector {
     sleepBetween(0, 2000);
   }
 
+  /**
+   * Half of the faults meet a network in which clients are faster than some links between nodes.
+   */
+  private void setBackgroundDelays() {
+    cluster.getLinks().healLinks();
+    if (random.nextBoolean()) {
+      for (int sourceId : allNodeIds) {
+        for (int targetId : allNodeIds) {
+          cluster
+              .getLinks()
+              .setDelay(sourceId, targetId, random.nextBoolean() ? 0 : random.nextInt(30));
+        }
+      }
+    }
+  }
+
   private void injectFault(Fault fault, int victimId) throws IOException, InterruptedException {
-    List<Integer> victim = List.of(victimId);
     int otherId = (victimId + random.nextInt(1, allNodeIds.size())) % allNodeIds.size();
+    switch (fault) {
+      case DELAY_LINKS ->
+          impairLinks(
+              victimId, random.nextBoolean() ? random.nextInt(20, 60) : random.nextInt(60, 400));
+      case CUT_LINKS -> impairLinks(victimId, LinkProxy.CUT);
+      case SLOW_NODE -> slowNode(victimId);
+      case STEP_CLOCKS -> stepClocks(victimId);
+      case DUPLICATE, DUPLICATE_AT_OTHER_ADDRESS ->
+          runDuplicate(victimId, fault == Fault.DUPLICATE);
+      case RESTART_WHILE_DOWN -> restartWhileDown(victimId, otherId);
+      default -> injectProcessFault(fault, victimId, otherId);
+    }
+  }
+
+  /** Impairs one direction: into the victim, or out of it. */
+  private void impairLinks(int victimId, long delayMillis) throws InterruptedException {
+    boolean isInbound = random.nextBoolean();
+    System.err.printf(
+        "  %s, %s%n",
+        isInbound ? "inbound" : "outbound",
+        delayMillis == LinkProxy.CUT ? "cut" : delayMillis + " ms");
+    for (int peerId : allNodeIds) {
+      cluster
+          .getLinks()
+          .setDelay(isInbound ? peerId : victimId, isInbound ? victimId : peerId, delayMillis);
+    }
+    sleepBetween(8000, 25_000);
+    cluster.getLinks().healLinks();
+  }
+
+  /**
+   * Most pauses are shorter than the election timeout, so the victim tends to keep its leaderships.
+   */
+  private void slowNode(int victimId) throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + Duration.ofSeconds(random.nextInt(10, 20)).toNanos();
+    while (System.nanoTime() < endNanos) {
+      cluster.signalNodes("STOP", List.of(victimId));
+      sleepBetween(50, 400);
+      cluster.signalNodes("CONT", List.of(victimId));
+      sleepBetween(50, 200);
+    }
+  }
+
+  private void stepClocks(int victimId) throws IOException, InterruptedException {
+    int nodeCount = allNodeIds.size();
+    int steppedCount = random.nextInt(nodeCount / 2 + 1, nodeCount + 1);
+    int offsetSeconds = CLOCK_STEPS_SECONDS.get(random.nextInt(CLOCK_STEPS_SECONDS.size()));
+    System.err.printf("  %d clocks, %+d s%n", steppedCount, offsetSeconds);
+    for (int index = 0; index < steppedCount; index++) {
+      cluster.setClockOffset((victimId + index) % nodeCount, offsetSeconds);
+    }
+    sleepBetween(3000, 10_000);
+    for (int nodeId : allNodeIds) {
+      cluster.setClockOffset(nodeId, 0);
+    }
+    // libfaketime reads the offset once a second.
+    Thread.sleep(2000);
+  }
+
+  private void runDuplicate(int victimId, boolean isAdvertisingOriginal)
+      throws IOException, InterruptedException {
+    recorder.setCallingDuplicates(true);
+    try {
+      if (!cluster.runDuplicate(victimId, isAdvertisingOriginal, DUPLICATE_EXIT_TIMEOUT)) {
+        addRecoveryFailure(
+            "a duplicate of node " + victimId + " still ran after " + DUPLICATE_EXIT_TIMEOUT);
+      }
+    } finally {
+      recorder.setCallingDuplicates(false);
+    }
+  }
+
+  private void restartWhileDown(int downId, int restartedId)
+      throws IOException, InterruptedException {
+    cluster.signalNodes("KILL", List.of(downId));
+    Thread.sleep(LONG_OUTAGE_MILLIS);
+    cluster.signalNodes(random.nextBoolean() ? "KILL" : "TERM", List.of(restartedId));
+    cluster.startNode(restartedId);
+    if (!recorder.awaitProgress(SERVING_TIMEOUT)) {
+      addRecoveryFailure(
+          "not serving %s after node %d restarted while node %d was down: %s"
+              .formatted(
+                  SERVING_TIMEOUT,
+                  restartedId,
+                  downId,
+                  queries.fetchStatus(restartedId).map(ClusterStatus::problems)));
+    }
+    cluster.startNodes();
+  }
+
+  private void addRecoveryFailure(String description) {
+    recoveryFailures.add(description);
+    System.err.println(description);
+  }
+
+  private void injectProcessFault(Fault fault, int victimId, int otherId)
+      throws IOException, InterruptedException {
+    List<Integer> victim = List.of(victimId);
     switch (fault) {
       case KILL, WIPE, ROLL_BACK -> cluster.signalNodes("KILL", victim);
       case KILL_ALL, WIPE_AND_KILL_ALL, ROLL_BACK_AND_KILL_ALL ->
@@ -129,13 +244,13 @@ public final class FaultInjector {
           return;
         }
       }
+      default -> throw new IllegalArgumentException(fault + " is not a process fault");
     }
     switch (fault) {
       case WIPE, WIPE_AND_KILL_ALL -> cluster.wipeDisk(victimId);
       case ROLL_BACK, ROLL_BACK_AND_KILL_ALL -> cluster.restoreDisk(victimId);
       default -> sleepBetween(0, 3000);
     }
-    // The health check that follows has the longer timeout, and decides.
     cluster.startNodes();
   }
 
@@ -150,6 +265,7 @@ public final class FaultInjector {
     int healthyCount = 0;
     while (true) {
       Thread.sleep(400);
+      cluster.checkNodesRun();
       Optional<ClusterStatus> status = queries.fetchStatus(healthyCount);
       healthyCount = status.filter(condition).isPresent() ? healthyCount + 1 : 0;
       if (healthyCount == allNodeIds.size()) {

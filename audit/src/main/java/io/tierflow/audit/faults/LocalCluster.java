@@ -3,48 +3,159 @@ package io.tierflow.audit.faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Operates a cluster of {@code tierflow local start} through its documented commands and files. */
+/**
+ * Runs nodes with {@code tierflow node start} and its documented settings. Nodes advertise names,
+ * and each node's JVM has a hosts file that resolves its peers' names to the {@link LinkProxy}.
+ */
 public final class LocalCluster implements AutoCloseable {
-  private static final long COMMAND_TIMEOUT_SECONDS = 600;
+  private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final String HOST = "127.0.0.1";
+  private static final String DUPLICATE_HOST = "127.0.0.2";
 
   private final Path launcher;
   private final Path directory;
   private final int nodeCount;
   private final int basePort;
+  private final @Nullable Path libfaketime;
+  private final LinkProxy links = new LinkProxy();
 
-  public LocalCluster(Path launcher, Path directory, int nodeCount, int basePort)
+  /** By node id: the processes that should be running. */
+  private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+
+  /** Without {@code libfaketime}, clock offsets have no effect. */
+  public LocalCluster(
+      Path launcher, Path directory, int nodeCount, int basePort, @Nullable Path libfaketime)
       throws IOException {
     this.launcher = launcher;
-    this.directory = Files.createDirectories(directory);
+    this.directory = Files.createDirectories(directory).toAbsolutePath();
     this.nodeCount = nodeCount;
     this.basePort = basePort;
+    this.libfaketime = libfaketime;
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      Files.createDirectories(getNodeFile(nodeId, ""));
+      setClockOffset(nodeId, 0);
+      List<String> hostLines = new ArrayList<>(List.of(HOST + " localhost"));
+      for (int peerId = 0; peerId < nodeCount; peerId++) {
+        hostLines.add(LinkProxy.getProxyHost(nodeId, peerId) + " " + getNodeName(peerId));
+        links.openRoute(nodeId, peerId, getGrpcPort(peerId) + 2);
+      }
+      Files.write(getNodeFile(nodeId, "hosts"), hostLines);
+    }
+    // SIGTERM for the audit must not leave nodes behind.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::killDescendants));
   }
 
   public List<String> getAddresses() {
     return IntStream.range(0, nodeCount)
-        .mapToObj(nodeId -> "127.0.0.1:" + (basePort + 10 * nodeId))
+        .mapToObj(nodeId -> HOST + ":" + getGrpcPort(nodeId))
         .toList();
   }
 
-  /** Starts the nodes that are down, and returns whether every partition serves. */
-  public boolean startNodes() throws IOException, InterruptedException {
-    return runCommand(
-        launcher,
-        "local",
-        "start",
-        "--dir",
-        directory,
-        "--nodes",
-        nodeCount,
-        "--base-port",
-        basePort);
+  public String getDuplicateAddress() {
+    return DUPLICATE_HOST + ":" + getGrpcPort(nodeCount);
+  }
+
+  LinkProxy getLinks() {
+    return links;
+  }
+
+  /** Starts the nodes that are down, and returns at once. */
+  public void startNodes() throws IOException {
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      if (!processes.containsKey(nodeId)) {
+        startNode(nodeId);
+      }
+    }
+  }
+
+  void startNode(int nodeId) throws IOException {
+    processes.put(
+        nodeId,
+        createNodeCommand(
+                nodeId, getNodeName(nodeId), HOST, getGrpcPort(nodeId), getNodeFile(nodeId, "data"))
+            .redirectOutput(appendToFile(getNodeFile(nodeId, "node.log")))
+            .start());
+  }
+
+  /** Runs a second process on the saved disk, and returns whether it exited by itself in time. */
+  boolean runDuplicate(int nodeId, boolean isAdvertisingOriginal, Duration timeout)
+      throws IOException, InterruptedException {
+    String advertisedHost = isAdvertisingOriginal ? getNodeName(nodeId) : DUPLICATE_HOST;
+    Process duplicate =
+        createNodeCommand(
+                nodeId, advertisedHost, DUPLICATE_HOST, getGrpcPort(nodeCount), getSavedDisk())
+            .redirectOutput(appendToFile(directory.resolve("duplicates.log")))
+            .start();
+    boolean hasExited = duplicate.waitFor(timeout);
+    duplicate.destroyForcibly().waitFor();
+    runFileCommand("rm", "-r", getSavedDisk());
+    return hasExited;
+  }
+
+  private ProcessBuilder createNodeCommand(
+      int nodeId, String advertisedHost, String host, int grpcPort, Path dataDirectory) {
+    String members =
+        IntStream.range(0, nodeCount)
+            .mapToObj(id ->
+                id
+                    + "="
+                    + (id == nodeId ? advertisedHost : getNodeName(id))
+                    + ":"
+                    + (getGrpcPort(id) + 2))
+            .collect(Collectors.joining(","));
+    // A paused process gets SIGHUP if its process group is orphaned, so each node has its own
+    // session.
+    ProcessBuilder command =
+        createCommand(
+            "setsid",
+            launcher,
+            "node",
+            "start",
+            "--id=" + nodeId,
+            "--data-dir=" + dataDirectory,
+            "--host=" + host,
+            "--advertised-host=" + advertisedHost,
+            "--grpc-port=" + grpcPort,
+            "--http-port=" + (grpcPort + 1),
+            "--cluster-port=" + (getGrpcPort(nodeId) + 2),
+            "--members=" + members);
+    Map<String, String> environment = command.environment();
+    // Later options override earlier ones, so the caller's come last.
+    environment.put(
+        "TIERFLOW_JAVA_OPTIONS",
+        "-Djdk.net.hosts.file=%s -XX:ActiveProcessorCount=%d %s"
+            .formatted(
+                getNodeFile(nodeId, "hosts"),
+                Math.max(2, Runtime.getRuntime().availableProcessors() / nodeCount),
+                environment.getOrDefault("TIERFLOW_JAVA_OPTIONS", "")));
+    if (libfaketime != null) {
+      environment.put("LD_PRELOAD", libfaketime.toString());
+      environment.put("FAKETIME_TIMESTAMP_FILE", getNodeFile(nodeId, "clock-offset").toString());
+      environment.put("FAKETIME_CACHE_DURATION", "1");
+      environment.put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+      environment.put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
+      environment.put("NO_FAKE_STAT", "1");
+    }
+    return command;
+  }
+
+  void setClockOffset(int nodeId, int offsetSeconds) throws IOException {
+    Path newFile =
+        Files.writeString(
+            getNodeFile(nodeId, "clock-offset.new"), "%+d%n".formatted(offsetSeconds));
+    Files.move(newFile, getNodeFile(nodeId, "clock-offset"), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Returns whether the cluster accepted the request. */
@@ -52,31 +163,39 @@ public final class LocalCluster implements AutoCloseable {
     return runCommand(launcher, "resize", option, "--address", String.join(",", getAddresses()));
   }
 
+  void checkNodesRun() throws IOException {
+    for (Map.Entry<Integer, Process> entry : processes.entrySet()) {
+      if (!entry.getValue().isAlive()) {
+        throw new IOException(
+            "Node "
+                + entry.getKey()
+                + " exited by itself with code "
+                + entry.getValue().exitValue());
+      }
+    }
+  }
+
   /** Signals all of the nodes with one command. For KILL and TERM, waits until they have exited. */
   void signalNodes(String signal, List<Integer> nodeIds) throws IOException, InterruptedException {
-    List<ProcessHandle> processes = new ArrayList<>();
-    for (int nodeId : nodeIds) {
-      String pid = Files.readString(directory.resolve("node-" + nodeId + "/pid")).trim();
-      processes.add(
-          ProcessHandle.of(Long.parseLong(pid))
-              .orElseThrow(() -> new IOException("Node " + nodeId + " exited by itself")));
-    }
+    checkNodesRun();
+    List<Process> targets = nodeIds.stream().map(processes::get).toList();
     runCommand(
         "sh",
         "-c",
         "kill -"
             + signal
             + " "
-            + processes.stream()
+            + targets.stream()
                 .map(process -> String.valueOf(process.pid()))
                 .collect(Collectors.joining(" ")));
     if (signal.equals("KILL") || signal.equals("TERM")) {
-      for (int pollCount = 0; processes.stream().anyMatch(ProcessHandle::isAlive); pollCount++) {
-        if (pollCount == 1200) {
-          throw new IOException("Nodes " + nodeIds + " still run 60 s after SIG" + signal);
+      for (Process process : targets) {
+        if (!process.waitFor(EXIT_TIMEOUT)) {
+          throw new IOException(
+              "Nodes " + nodeIds + " still run " + EXIT_TIMEOUT + " after SIG" + signal);
         }
-        Thread.sleep(50);
       }
+      nodeIds.forEach(processes::remove);
     }
   }
 
@@ -84,21 +203,33 @@ public final class LocalCluster implements AutoCloseable {
   void saveDisk(int nodeId) throws IOException, InterruptedException {
     signalNodes("STOP", List.of(nodeId));
     Thread.sleep(200);
-    runFileCommand("cp", "-a", getDataDirectory(nodeId), directory.resolve("saved-data"));
+    runFileCommand("cp", "-a", getNodeFile(nodeId, "data"), getSavedDisk());
     signalNodes("CONT", List.of(nodeId));
   }
 
   void restoreDisk(int nodeId) throws IOException, InterruptedException {
     wipeDisk(nodeId);
-    Files.move(directory.resolve("saved-data"), getDataDirectory(nodeId));
+    Files.move(getSavedDisk(), getNodeFile(nodeId, "data"));
   }
 
   void wipeDisk(int nodeId) throws IOException, InterruptedException {
-    runFileCommand("rm", "-r", getDataDirectory(nodeId));
+    runFileCommand("rm", "-r", getNodeFile(nodeId, "data"));
   }
 
-  private Path getDataDirectory(int nodeId) {
-    return directory.resolve("node-" + nodeId + "/data").toAbsolutePath();
+  private static String getNodeName(int nodeId) {
+    return "node-" + nodeId;
+  }
+
+  private int getGrpcPort(int nodeId) {
+    return basePort + 10 * nodeId;
+  }
+
+  private Path getNodeFile(int nodeId, String name) {
+    return directory.resolve(getNodeName(nodeId)).resolve(name);
+  }
+
+  private Path getSavedDisk() {
+    return directory.resolve("saved-data");
   }
 
   private void runFileCommand(Object... words) throws IOException, InterruptedException {
@@ -109,24 +240,32 @@ public final class LocalCluster implements AutoCloseable {
 
   private boolean runCommand(Object... words) throws IOException, InterruptedException {
     Process process =
-        new ProcessBuilder(Stream.of(words).map(String::valueOf).toList())
-            .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(directory.resolve("commands.log").toFile()))
+        createCommand(words)
+            .redirectOutput(appendToFile(directory.resolve("commands.log")))
             .start();
-    if (!process.waitFor(COMMAND_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+    if (!process.waitFor(COMMAND_TIMEOUT)) {
       process.destroyForcibly();
       return false;
     }
     return process.exitValue() == 0;
   }
 
+  private static ProcessBuilder createCommand(Object... words) {
+    return new ProcessBuilder(Stream.of(words).map(String::valueOf).toList())
+        .redirectErrorStream(true);
+  }
+
+  private static ProcessBuilder.Redirect appendToFile(Path file) {
+    return ProcessBuilder.Redirect.appendTo(file.toFile());
+  }
+
+  private void killDescendants() {
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+  }
+
   @Override
   public void close() throws IOException {
-    try {
-      runCommand(launcher, "local", "stop", "--dir", directory);
-    } catch (InterruptedException exception) {
-      throw new IOException("Interrupted while stopping " + directory, exception);
-    }
+    killDescendants();
+    links.close();
   }
 }

@@ -23,7 +23,16 @@ public record ClusterStatus(
   public record Engine(int node, long term) {}
 
   public record Partition(
-      int id, @Nullable Integer recordedLeader, long recordedTerm, List<Engine> engines) {
+      int id,
+      @Nullable Integer recordedLeader,
+      long recordedTerm,
+      List<Engine> engines,
+      @Nullable List<Integer> replicas) {
+    public Partition(
+        int id, @Nullable Integer recordedLeader, long recordedTerm, List<Engine> engines) {
+      this(id, recordedLeader, recordedTerm, engines, null);
+    }
+
     /** Returns whether the recorded leader runs the only engine, in the recorded term. */
     public boolean matchesRecord() {
       return recordedLeader != null
@@ -37,6 +46,35 @@ public record ClusterStatus(
         && problems.isEmpty()
         && nodes.stream().allMatch(node -> node.state().equals("UP"))
         && partitions.stream().allMatch(Partition::matchesRecord);
+  }
+
+  public boolean areAllNodesUp() {
+    return !nodes.isEmpty() && nodes.stream().allMatch(node -> node.state().equals("UP"));
+  }
+
+  /** Returns whether the status lists partitions, and each has a majority that is able to vote. */
+  public boolean hasHealthyMajorities() {
+    return !partitions.isEmpty() && partitions.stream().allMatch(this::hasHealthyMajority);
+  }
+
+  /** A replica may await admission only while another one is down. */
+  private boolean hasHealthyMajority(Partition partition) {
+    List<Integer> replicas = partition.replicas() == null ? List.of() : partition.replicas();
+    List<Integer> upIds =
+        replicas.stream().filter(nodeId -> nodes.contains(new Node(nodeId, "UP"))).toList();
+    long waitingCount =
+        upIds.size() == replicas.size()
+            ? 0
+            : upIds.stream()
+                .filter(nodeId ->
+                    hasProblem(
+                        "Partition "
+                            + partition.id()
+                            + ": the replica on node "
+                            + nodeId
+                            + " awaits admission"))
+                .count();
+    return upIds.size() - waitingCount > replicas.size() / 2;
   }
 
   /** The record is the answering node's own copy, whether or not the control group answered. */

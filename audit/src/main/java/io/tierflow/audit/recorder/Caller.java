@@ -16,6 +16,7 @@ import java.net.ConnectException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Sends operations, retries them through other gateways, and records every attempt. */
 final class Caller {
@@ -45,13 +46,26 @@ final class Caller {
   /** Returns the last attempt. Some repeatable operations are sent twice concurrently. */
   Event executeOperation(Operation operation, int firstGatewayIndex) {
     if (operation.isRepeatable() && Session.drawPercent(2)) {
-      session.startTask(() -> sendAttempt(operation, gateways.selectGateway()));
+      session.startTask(
+          () -> sendAttempt(operation, gateways.selectGateway(), drawTimeoutMillis()));
     }
-    Event attempt = sendAttempt(operation, firstGatewayIndex);
+    long shortTimeoutMillis = operation.template().getFirstTimeoutMillis();
+    Event attempt =
+        sendAttempt(
+            operation,
+            firstGatewayIndex,
+            shortTimeoutMillis == 0 ? drawTimeoutMillis() : shortTimeoutMillis);
     for (long backoffMillis = 20; !session.isStopped && isRetryable(operation, attempt); ) {
-      Session.sleepMillis(backoffMillis);
+      // A client with short deadlines retries while its earlier attempt is still in progress.
+      Session.sleepMillis(
+          Math.min(backoffMillis, shortTimeoutMillis == 0 ? 1000 : shortTimeoutMillis / 4));
+      shortTimeoutMillis = Math.min(shortTimeoutMillis * 3 / 2, 10_000);
       backoffMillis = Math.min(2 * backoffMillis, 1000);
-      attempt = sendAttempt(operation, gateways.selectGateway());
+      attempt =
+          sendAttempt(
+              operation,
+              gateways.selectGateway(),
+              shortTimeoutMillis == 0 ? drawTimeoutMillis() : shortTimeoutMillis);
     }
     return attempt;
   }
@@ -64,21 +78,24 @@ final class Caller {
     };
   }
 
-  private Event sendAttempt(Operation operation, int gatewayIndex) {
+  /**
+   * Short deadlines expire during an election, when the gateway must tell "refused" from "unknown".
+   */
+  private static long drawTimeoutMillis() {
+    return Session.drawPercent(20) ? ThreadLocalRandom.current().nextLong(100, 1500) : 10_000;
+  }
+
+  Event sendAttempt(Operation operation, int gatewayIndex, long timeoutMillis) {
     Event.Builder attempt = operation.template().toBuilder().setGatewayIndex(gatewayIndex);
     GatewayBlockingStub stub = GatewayGrpc.newBlockingStub(gateways.getChannel(gatewayIndex));
     if (attempt.getDeduplication() == Deduplication.IDEMPOTENCY_KEY) {
       Metadata headers = new Metadata();
-      headers.put(IDEMPOTENCY_KEY, session.runId + "-" + attempt.getOperationId());
+      headers.put(IDEMPOTENCY_KEY, session.getIdempotencyKey(attempt));
       stub = stub.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
       attempt.setToken(attempt.getOperationId());
-    } else {
+    } else if (attempt.getToken() == 0) {
       attempt.setToken(session.createToken());
     }
-    // Short deadlines expire during an election, when the gateway must tell "refused" from
-    // "unknown".
-    long timeoutMillis =
-        Session.drawPercent(20) ? ThreadLocalRandom.current().nextLong(100, 1500) : 10_000;
     attempt.setStartMicros(session.getMicros());
     try {
       operation
@@ -128,7 +145,7 @@ final class Caller {
             read.setOutcome(Outcome.OK)
                 .setState(Variables.parseState(instance.required("variables")));
             List<String> elementIds = instance.path("activeElements").findValuesAsText("elementId");
-            SignalDriver.WAITS.stream()
+            Stream.concat(SignalDriver.WAITS.stream(), RaceDriver.STAGES.stream())
                 .filter(wait -> elementIds.contains(wait.name()))
                 .forEach(read::setStep);
             if (session.isStopped) {

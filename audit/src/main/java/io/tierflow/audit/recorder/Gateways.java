@@ -18,8 +18,11 @@ final class Gateways implements AutoCloseable {
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final Map<Integer, Long> failureNanos = new ConcurrentHashMap<>();
 
+  private volatile int selectableCount;
+
   Gateways(List<String> addresses) {
     this.addresses = addresses;
+    selectableCount = addresses.size();
     for (int index = 0; index < addresses.size(); index++) {
       channels.add(openChannel(index));
     }
@@ -39,10 +42,15 @@ final class Gateways implements AutoCloseable {
     return channels.get(index);
   }
 
+  /** Limits {@link #selectGateway} to the first {@code count} addresses. */
+  void setSelectableCount(int count) {
+    selectableCount = count;
+  }
+
   int selectGateway() {
     int index = 0;
     for (int drawCount = 0; drawCount < 8; drawCount++) {
-      index = ThreadLocalRandom.current().nextInt(addresses.size());
+      index = ThreadLocalRandom.current().nextInt(selectableCount);
       Long failedAt = failureNanos.get(index);
       if (failedAt == null || System.nanoTime() - failedAt > AVOIDANCE_NANOS) {
         break;

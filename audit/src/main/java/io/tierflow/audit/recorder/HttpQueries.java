@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads from the HTTP port, which follows a node's gRPC port. */
+/** Calls the HTTP port, which follows a node's gRPC port. */
 public final class HttpQueries {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -23,17 +23,26 @@ public final class HttpQueries {
 
   /** Returns nothing if the connection fails or times out. */
   Optional<HttpResponse<String>> fetchPath(int gatewayIndex, String path) {
-    URI address = URI.create("http://" + addresses.get(gatewayIndex));
-    URI uri = URI.create("http://" + address.getHost() + ":" + (address.getPort() + 1) + path);
+    return sendRequest(createRequest(gatewayIndex, path).timeout(Duration.ofSeconds(12)).build());
+  }
+
+  static URI getHttpUri(String grpcAddress, String path) {
+    URI address = URI.create("http://" + grpcAddress);
+    return URI.create("http://" + address.getHost() + ":" + (address.getPort() + 1) + path);
+  }
+
+  HttpRequest.Builder createRequest(int gatewayIndex, String path) {
+    return HttpRequest.newBuilder(getHttpUri(addresses.get(gatewayIndex), path));
+  }
+
+  /** Returns nothing if the connection fails or times out. */
+  Optional<HttpResponse<String>> sendRequest(HttpRequest request) {
     try {
-      return Optional.of(
-          client.send(
-              HttpRequest.newBuilder(uri).timeout(Duration.ofSeconds(12)).build(),
-              HttpResponse.BodyHandlers.ofString()));
+      return Optional.of(client.send(request, HttpResponse.BodyHandlers.ofString()));
     } catch (IOException exception) {
       return Optional.empty();
     } catch (InterruptedException exception) {
-      throw new IllegalStateException("Interrupted while fetching " + uri, exception);
+      throw new IllegalStateException("Interrupted while fetching " + request.uri(), exception);
     }
   }
 

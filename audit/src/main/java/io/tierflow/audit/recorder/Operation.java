@@ -3,7 +3,6 @@ package io.tierflow.audit.recorder;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc.GatewayBlockingStub;
 import io.tierflow.audit.history.Deduplication;
 import io.tierflow.audit.history.Event;
-import io.tierflow.audit.history.Kind;
 
 /**
  * A command that a client may attempt several times.
@@ -18,6 +17,9 @@ record Operation(Event template, Sender sender) {
 
   /** Returns whether a repeat after an unknown outcome is promised to be harmless. */
   boolean isRepeatable() {
-    return template.getDeduplication() != Deduplication.NONE || template.getKind() == Kind.COMPLETE;
+    return switch (template.getKind()) {
+      case COMPLETE, SEARCH_INSTANCES, SEARCH_USER_TASKS -> true;
+      default -> template.getDeduplication() != Deduplication.NONE;
+    };
   }
 }

@@ -9,11 +9,13 @@ import io.tierflow.audit.history.Manifest;
 import io.tierflow.audit.history.Outcome;
 import io.tierflow.audit.history.StatusSample;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs one recording: deploys its own models, applies load, and drives every instance to its end.
@@ -25,27 +27,43 @@ public final class Recorder {
   /** Is even, so that signal cases replace only timer cases. */
   private static final int SIGNAL_CASE_PERIOD = 40;
 
+  // Each type of case has its own range of ids.
+  private static final int FIRST_RACE_CASE_ID = 100_000_000;
+  private static final int FIRST_STOCK_CASE_ID = 200_000_000;
+  private static final int FIRST_PROBE_CASE_ID = 300_000_000;
+
+  private static final long STOCK_PERIOD_MILLIS = 500;
+
+  /** One period in this many starts as many stock cases, which exceeds one worker's capacity. */
+  private static final int STOCK_BURST_SIZE = 80;
+
   private static final long STATUS_PERIOD_MILLIS = 500;
 
   private final Session session;
   private final Gateways gateways;
   private final HttpQueries queries;
   private final Caller caller;
+  private final ProgressProbes probes;
+  private final StockWorkers stockWorkers;
   private final List<Worker> workers = new ArrayList<>();
   private final Instant startTime = Instant.now();
   private volatile int controlLeaderId = -1;
 
   public Recorder(RecorderSettings settings, HistoryFiles files) throws IOException {
     session = new Session(settings, new HistoryWriter(files));
-    gateways = new Gateways(settings.addresses());
-    queries = new HttpQueries(settings.addresses());
+    gateways = new Gateways(settings.getAllAddresses());
+    gateways.setSelectableCount(settings.addresses().size());
+    queries = new HttpQueries(settings.getAllAddresses());
     caller = new Caller(session, gateways, queries);
+    probes = new ProgressProbes(session, caller);
+    stockWorkers = new StockWorkers(session, caller);
   }
 
   /** Deploys the models, retrying for about two minutes. */
   public void deployModels() throws IOException {
     var request = DeployResourceRequest.newBuilder();
-    for (String name : List.of("ledger.bpmn", "timer.bpmn", "signal.bpmn")) {
+    for (String name :
+        List.of("ledger.bpmn", "timer.bpmn", "signal.bpmn", "race.bpmn", "stock.bpmn")) {
       request.addResources(DeploymentDriver.loadModel(name, session.runId, 0));
     }
     while (true) {
@@ -72,8 +90,46 @@ public final class Recorder {
       session.startTask(worker);
     }
     session.startTask(this::sampleStatus);
+    stockWorkers.openWorkers();
+    probes.startProbes(FIRST_PROBE_CASE_ID);
     session.startTask(this::startCases);
+    session.startTask(this::startRaceCases);
+    session.startTask(this::startStockCases);
     startCase(DeploymentDriver.CASE_ID, new DeploymentDriver(session, caller)::runCase);
+  }
+
+  /** Sets whether clients also call the addresses of duplicate nodes. */
+  public void setCallingDuplicates(boolean isCalling) {
+    RecorderSettings settings = session.settings;
+    gateways.setSelectableCount(
+        (isCalling ? settings.getAllAddresses() : settings.addresses()).size());
+  }
+
+  /** Returns whether every probed key accepts a new message within {@code timeout}. */
+  public boolean awaitProgress(Duration timeout) {
+    return probes.awaitProgress(timeout);
+  }
+
+  private void startRaceCases() {
+    RestCalls restCalls = new RestCalls(session, queries);
+    for (int caseId = FIRST_RACE_CASE_ID; !session.isDraining; caseId++) {
+      if (session.openCases.size() < MAX_OPEN_CASES) {
+        startCase(caseId, new RaceDriver(session, caller, restCalls, caseId)::runCase);
+      }
+      LockSupport.parkNanos((long) (1e9 / session.settings.racesPerSecond()));
+    }
+  }
+
+  private void startStockCases() {
+    int nextCaseId = FIRST_STOCK_CASE_ID;
+    while (!session.isDraining) {
+      int caseCount = Session.drawPercent(100.0 / STOCK_BURST_SIZE) ? STOCK_BURST_SIZE : 1;
+      for (int index = 0; index < caseCount; index++) {
+        int caseId = nextCaseId++;
+        startCase(caseId, () -> stockWorkers.runCase(caseId));
+      }
+      Session.sleepMillis(STOCK_PERIOD_MILLIS);
+    }
   }
 
   private void startCases() {
@@ -148,6 +204,7 @@ public final class Recorder {
     }
     // An instance or a job that should not exist still has time to reach a worker.
     Session.sleepMillis(3000);
+    stockWorkers.closeWorkers();
     session.isStopped = true;
     Session.sleepMillis(STATUS_PERIOD_MILLIS);
     workers.forEach(Worker::closeConnection);

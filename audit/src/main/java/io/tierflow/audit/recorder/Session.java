@@ -1,6 +1,7 @@
 package io.tierflow.audit.recorder;
 
 import io.tierflow.audit.history.Event;
+import io.tierflow.audit.history.EventOrBuilder;
 import io.tierflow.audit.history.HistoryWriter;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class Session {
 
   /** By case id: the instance's key once its last job has a final result, and 0 until then. */
   final Map<Integer, Long> openCases = new ConcurrentHashMap<>();
+
+  /** By case id: the latest job of a race case that is open, or 0. */
+  final Map<Integer, Long> raceJobKeys = new ConcurrentHashMap<>();
 
   /** The first exception of any client. It fails the check. */
   volatile @Nullable String failure;
@@ -48,6 +52,10 @@ final class Session {
     return lastToken.incrementAndGet();
   }
 
+  String getIdempotencyKey(EventOrBuilder attempt) {
+    return runId + "-" + attempt.getOperationId();
+  }
+
   Event recordAttempt(Event.Builder attempt) {
     Event event = attempt.setEndMicros(getMicros()).build();
     history.appendEvent(event);
@@ -55,21 +63,21 @@ final class Session {
   }
 
   void startTask(Runnable task) {
-    if (isStopped) {
-      return;
+    if (!isStopped) {
+      executor.execute(() -> runGuarded(task));
     }
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException exception) {
-            if (failure == null) {
-              failure = exception + " at " + List.of(exception.getStackTrace());
-              System.err.println(failure);
-            }
-          }
-        };
-    executor.execute(guardedTask);
+  }
+
+  /** Stores an exception of {@code task} as the recording's failure. */
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException exception) {
+      if (failure == null) {
+        failure = exception + " at " + List.of(exception.getStackTrace());
+        System.err.println(failure);
+      }
+    }
   }
 
   static boolean drawPercent(double percent) {

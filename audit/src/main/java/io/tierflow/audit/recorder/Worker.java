@@ -108,7 +108,11 @@ final class Worker implements Runnable {
             .setDeadlineMillis(job.getDeadline())
             .setState(state)
             .build());
-    session.startTask(() -> handleJob(jobFields, gatewayIndex));
+    if (jobFields.getStep() == Step.RACE_JOB) {
+      session.raceJobKeys.replace(jobFields.getCaseId(), job.getKey());
+    } else {
+      session.startTask(() -> handleJob(jobFields, gatewayIndex));
+    }
   }
 
   private void handleJob(Event jobFields, int gatewayIndex) {

@@ -1,0 +1,34 @@
+package io.tierflow.audit.checker;
+
+import io.tierflow.audit.history.Event;
+import io.tierflow.audit.history.Kind;
+import java.util.List;
+
+/** Checks that the probes of one key fail for long only while some partition lacks a majority. */
+record ProgressChecks(CaseHistory history, HealthTimeline health, Report report) {
+  /** Three times what the leader record may take after an election. */
+  private static final long MAX_OUTAGE_MILLIS = 15_000;
+
+  void checkProbes() {
+    List<Event> probes = history.getEvents(Kind.PROBE);
+    int firstFailureIndex = 0;
+    for (int index = 0; index < probes.size(); index++) {
+      Event probe = probes.get(index);
+      if (CaseHistory.isAcknowledged(probe) || index == probes.size() - 1) {
+        long outageMillis =
+            index == firstFailureIndex
+                ? 0
+                : health.findLongestMajorityMicros(
+                        probes.get(firstFailureIndex).getStartMicros(), probe.getEndMicros())
+                    / 1000;
+        report.addMaximum("key unusable with healthy majorities, ms", outageMillis);
+        report.addCheck(
+            Promise.PROGRESS,
+            outageMillis <= MAX_OUTAGE_MILLIS,
+            "all probes failed for " + outageMillis + " ms with healthy majorities, from",
+            probes.get(firstFailureIndex));
+        firstFailureIndex = index + 1;
+      }
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.tierflow.audit.faults;
+
+/** The faults of a local cluster. docs/audit.md describes them. */
+public enum Fault {
+  KILL,
+  TERMINATE,
+  PAUSE,
+  KILL_TWO,
+  KILL_DURING_PAUSE,
+  KILL_ALL,
+  PAUSE_ALL,
+  WIPE,
+  ROLL_BACK,
+  WIPE_AND_KILL_ALL,
+  ROLL_BACK_AND_KILL_ALL,
+  DELAY_LINKS,
+  CUT_LINKS,
+  SLOW_NODE,
+  STEP_CLOCKS,
+  DUPLICATE,
+  DUPLICATE_AT_OTHER_ADDRESS,
+  RESTART_WHILE_DOWN;
+
+  boolean needsDiskCopy() {
+    return switch (this) {
+      case ROLL_BACK, ROLL_BACK_AND_KILL_ALL, DUPLICATE, DUPLICATE_AT_OTHER_ADDRESS -> true;
+      default -> false;
+    };
+  }
+}
