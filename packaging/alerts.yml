@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The control group has not recorded a leader for over 10 s
+      - alert: TierflowDeploymentStuck
+        expr: min by (job, partition) (tierflow_deployment_lag) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} has lacked a deployment for 5 minutes"
       - alert: TierflowConnectionsNearLimit
         expr: tierflow_client_connections > 0.9 * tierflow_client_connections_limit
         for: 2m

@@ -17,6 +17,7 @@ tests:
       - {series: 'tierflow_disk_damages_found_total{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_elections_total{job="tierflow"}', values: 30+0x40}
       - {series: 'tierflow_leader_record_lag_seconds{job="tierflow"}', values: 0+0x40}
+      - {series: 'tierflow_deployment_lag{job="tierflow", partition="1"}', values: 0 1 0+0x38}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 100+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
       - {series: 'tierflow_certificate_expiry_timestamp_seconds{job="tierflow"}', values: 9000000+0x40}
@@ -55,10 +56,11 @@ tests:
       - {series: 'tierflow_disk_damages_found_total{job="tierflow"}', values: 0 0 1+0x38}
       - {series: 'tierflow_elections_total{job="tierflow"}', values: 0+1x40}
       - {series: 'tierflow_leader_record_lag_seconds{job="tierflow"}', values: 11+0x40}
+      - {series: 'tierflow_deployment_lag{job="tierflow", partition="1"}', values: 1+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
       - {series: 'tierflow_certificate_expiry_timestamp_seconds{job="tierflow"}', values: 86400+0x40}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 13}]

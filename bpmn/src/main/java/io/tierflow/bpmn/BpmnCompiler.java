@@ -22,6 +22,11 @@ public final class BpmnCompiler {
   /** The largest accepted resource. */
   public static final int MAX_RESOURCE_BYTES = 4 * 1024 * 1024;
 
+  /**
+   * The most heap that a new resource, or all resources of a deployment, may take once compiled.
+   */
+  public static final long MAX_COMPILED_BYTES = 48 << 20;
+
   private static final String WARM_UP_MODEL =
       """
       <definitions xmlns="http://www.omg.org/spec/BPMN/20100524/MODEL"
@@ -56,7 +61,7 @@ public final class BpmnCompiler {
    */
   public static List<ExecutableProcess> compileResource(String resourceName, byte[] xml)
       throws InvalidModelException {
-    return parseAndCompile(resourceName, xml, _ -> null, true);
+    return compileNew(resourceName, xml, true).getProcesses();
   }
 
   /**
@@ -66,7 +71,7 @@ public final class BpmnCompiler {
    * @param indexTables the result of {@link #encodeIndexTables} at deployment; empty for a resource
    *     that was deployed at feature level 1
    */
-  public static List<ExecutableProcess> compileDeployed(
+  public static CompiledResource compileDeployed(
       String resourceName, byte[] xml, byte[] indexTables) throws InvalidModelException {
     if (indexTables.length == 0) {
       return parseAndCompile(resourceName, xml, Level1IndexTable::deriveTable, false);
@@ -84,10 +89,10 @@ public final class BpmnCompiler {
         processes.stream().map(ExecutableProcess::getIndexTable).toList());
   }
 
-  /** Compiles a model that ships with the product, which needs no validation. */
-  static List<ExecutableProcess> compileWithoutValidation(String resourceName, byte[] xml)
+  /** Compiles a resource that is not deployed. Only the product's own models skip validation. */
+  static CompiledResource compileNew(String resourceName, byte[] xml, boolean validating)
       throws InvalidModelException {
-    return parseAndCompile(resourceName, xml, _ -> null, false);
+    return parseAndCompile(resourceName, xml, _ -> null, validating);
   }
 
   /**
@@ -101,7 +106,7 @@ public final class BpmnCompiler {
     }
   }
 
-  private static List<ExecutableProcess> parseAndCompile(
+  private static CompiledResource parseAndCompile(
       String resourceName, byte[] xml, TableSource tables, boolean validating)
       throws InvalidModelException {
     if (xml.length > MAX_RESOURCE_BYTES) {
@@ -110,24 +115,48 @@ public final class BpmnCompiler {
     }
     try {
       XmlElement definitions = BpmnXmlParser.parseDefinitions(xml);
+      List<XmlElement> executables =
+          definitions.getChildren().stream()
+              .filter(child ->
+                  child.getType().equals("process")
+                      && Boolean.parseBoolean(child.getAttribute("isExecutable")))
+              .toList();
+      long sizeBytes = estimateSizeBytes(executables, validating);
       if (validating) {
         DesignTimeValidation.validateDefinitions(definitions);
       }
       List<ExecutableProcess> processes = new ArrayList<>();
-      for (XmlElement child : definitions.getChildren()) {
-        if (child.getType().equals("process")
-            && Boolean.parseBoolean(child.getAttribute("isExecutable"))) {
-          processes.add(ProcessCompiler.compileProcess(child, tables.findTable(child)));
-        }
+      for (XmlElement executable : executables) {
+        processes.add(ProcessCompiler.compileProcess(executable, tables.findTable(executable)));
       }
       if (validating) {
         for (ExecutableProcess process : processes) {
           StartEventNames.checkNames(process);
         }
       }
-      return List.copyOf(processes);
+      return new CompiledResource(List.copyOf(processes), sizeBytes);
     } catch (ModelException e) {
       throw new InvalidModelException(resourceName, requireNonNull(e.getMessage()));
+    } catch (RuntimeException | StackOverflowError e) {
+      // The libraries are not hardened against arbitrary documents, and compiling changes no state.
+      InvalidModelException failure =
+          new InvalidModelException(resourceName, "the compiler cannot process it: " + e);
+      failure.initCause(e);
+      throw failure;
     }
+  }
+
+  private static long estimateSizeBytes(List<XmlElement> processes, boolean isLimited)
+      throws ModelException {
+    long sizeBytes = 0;
+    for (XmlElement process : processes) {
+      sizeBytes += CompiledSize.estimateBytes(process);
+      if (isLimited && sizeBytes > MAX_COMPILED_BYTES) {
+        throw process.createProblem(
+            "with it the compiled resource takes about %d bytes; the limit is %d"
+                .formatted(sizeBytes, MAX_COMPILED_BYTES));
+      }
+    }
+    return sizeBytes;
   }
 }

@@ -1,31 +1,43 @@
 package io.tierflow.bpmn;
 
-import io.tierflow.bpmn.model.ExecutableProcess;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiled resources by content, so that the gateway and all partitions of a node share one graph.
- * Thread-safe. Evicts the least recently used resources; a result never depends on the cache's
- * state.
+ * Compiled resources by the digest of their content, so that all partitions of a node share one
+ * graph. Thread-safe. Beyond its byte budget it evicts the oldest resources that are not {@link
+ * CompiledResource#markUsed in use}; a result never depends on the cache's state.
  */
 public final class ProcessCache {
-  private static final long DEFAULT_MAX_CONTENT_BYTES = 32L * 1024 * 1024;
+  private static final long DEFAULT_MAX_BYTES = 2 * BpmnCompiler.MAX_COMPILED_BYTES;
 
-  private final long maxContentBytes;
-  private final Map<CacheKey, CachedResource> resources = new LinkedHashMap<>(16, 0.75f, true);
-  private long contentBytes;
+  /** {@code tablesDigest} is null for a resource that is not deployed yet. */
+  private record CacheKey(ByteBuffer contentDigest, @Nullable ByteBuffer tablesDigest) {}
+
+  private interface Compiler {
+    CompiledResource compileResource() throws InvalidModelException;
+  }
+
+  private final long maxBytes;
+  private final LinkedHashMap<CacheKey, CompiledResource> resources = new LinkedHashMap<>();
+
+  /** A lock per resource, so that a compilation delays only the callers that need its result. */
+  private final Map<CacheKey, Object> compilationLocks = new HashMap<>();
+
+  private long sizeBytes;
   private boolean skipsValidation;
 
   public ProcessCache() {
-    this(DEFAULT_MAX_CONTENT_BYTES);
+    this(DEFAULT_MAX_BYTES);
   }
 
-  ProcessCache(long maxContentBytes) {
-    this.maxContentBytes = maxContentBytes;
+  public ProcessCache(long maxBytes) {
+    this.maxBytes = maxBytes;
   }
 
   /** Returns a cache for models that ship with the product, which need no validation. */
@@ -35,77 +47,76 @@ public final class ProcessCache {
     return cache;
   }
 
-  /**
-   * Returns the result of {@link BpmnCompiler#compileResource}. Concurrent callers compile a
-   * resource once.
-   */
-  public List<ExecutableProcess> getOrCompile(String resourceName, byte[] content)
+  /** Compiles like {@link BpmnCompiler#compileResource}, once for concurrent callers. */
+  public CompiledResource getOrCompile(String resourceName, byte[] content)
       throws InvalidModelException {
-    return getProcesses(
-        new CacheKey(ByteBuffer.wrap(content.clone()), null),
-        () ->
-            skipsValidation
-                ? BpmnCompiler.compileWithoutValidation(resourceName, content)
-                : BpmnCompiler.compileResource(resourceName, content));
+    return getResource(
+        new CacheKey(computeDigest(content), null),
+        () -> BpmnCompiler.compileNew(resourceName, content, !skipsValidation));
   }
 
-  /**
-   * Returns the result of {@link BpmnCompiler#compileDeployed}, for resources read from storage.
-   * The caller must not modify the arrays afterwards.
-   */
-  public List<ExecutableProcess> getOrCompileDeployed(
+  /** Compiles like {@link BpmnCompiler#compileDeployed}, once for concurrent callers. */
+  public CompiledResource getOrCompileDeployed(
       String resourceName, byte[] content, byte[] indexTables) throws InvalidModelException {
-    return getProcesses(
-        new CacheKey(ByteBuffer.wrap(content), ByteBuffer.wrap(indexTables)),
+    return getResource(
+        new CacheKey(computeDigest(content), computeDigest(indexTables)),
         () -> BpmnCompiler.compileDeployed(resourceName, content, indexTables));
   }
 
-  private List<ExecutableProcess> getProcesses(CacheKey key, Compilation compilation)
+  public synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  private CompiledResource getResource(CacheKey key, Compiler compiler)
       throws InvalidModelException {
+    Object lock = getCompilationLock(key);
     try {
-      return getOrAddResource(key).getProcesses(compilation);
-    } catch (InvalidModelException e) {
-      removeResource(key);
-      throw e;
+      synchronized (lock) {
+        CompiledResource resource = findResource(key);
+        return resource == null ? addResource(key, compiler.compileResource()) : resource;
+      }
+    } finally {
+      removeCompilationLock(key, lock);
     }
   }
 
-  private synchronized CachedResource getOrAddResource(CacheKey key) {
-    CachedResource resource = resources.get(key);
-    if (resource == null) {
-      resource = new CachedResource();
-      resources.put(key, resource);
-      contentBytes += key.content().capacity();
-      while (contentBytes > maxContentBytes) {
-        removeResource(resources.keySet().iterator().next());
+  private synchronized Object getCompilationLock(CacheKey key) {
+    return compilationLocks.computeIfAbsent(key, _ -> new Object());
+  }
+
+  private synchronized void removeCompilationLock(CacheKey key, Object lock) {
+    compilationLocks.remove(key, lock);
+  }
+
+  private synchronized @Nullable CompiledResource findResource(CacheKey key) {
+    return resources.get(key);
+  }
+
+  private synchronized CompiledResource addResource(CacheKey key, CompiledResource resource) {
+    CompiledResource existing = resources.get(key);
+    if (existing != null) {
+      return existing;
+    }
+    // Other threads keep marking, so each resource is spared at most once per call.
+    int sparableCount = resources.size();
+    while (!resources.isEmpty() && sizeBytes + resource.getSizeBytes() > maxBytes) {
+      Map.Entry<CacheKey, CompiledResource> oldest = resources.pollFirstEntry();
+      if (sparableCount-- > 0 && oldest.getValue().takeUsedMark()) {
+        resources.put(oldest.getKey(), oldest.getValue());
+      } else {
+        sizeBytes -= oldest.getValue().getSizeBytes();
       }
     }
+    resources.put(key, resource);
+    sizeBytes += resource.getSizeBytes();
     return resource;
   }
 
-  private synchronized void removeResource(CacheKey key) {
-    if (resources.remove(key) != null) {
-      contentBytes -= key.content().capacity();
-    }
-  }
-
-  /** {@code indexTables} is null for a resource that is not deployed yet. */
-  private record CacheKey(ByteBuffer content, @Nullable ByteBuffer indexTables) {}
-
-  private interface Compilation {
-    List<ExecutableProcess> compileProcesses() throws InvalidModelException;
-  }
-
-  /** Has its own lock, so that a compilation delays only the callers that need its result. */
-  private static final class CachedResource {
-    private @Nullable List<ExecutableProcess> processes;
-
-    synchronized List<ExecutableProcess> getProcesses(Compilation compilation)
-        throws InvalidModelException {
-      if (processes == null) {
-        processes = compilation.compileProcesses();
-      }
-      return processes;
+  private static ByteBuffer computeDigest(byte[] bytes) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks SHA-256", e);
     }
   }
 }

@@ -29,6 +29,7 @@ class CorpusTest {
         assertThat(BpmnCompiler.compileResource(name, xml).getFirst().getElements().toString())
             .isEqualTo(
                 BpmnCompiler.compileDeployed(name, xml, new byte[0])
+                    .getProcesses()
                     .getFirst()
                     .getElements()
                     .toString());

@@ -93,6 +93,7 @@ class IgnoredSettingsTest {
         Models.createDocument(Models.createElement("startEvent", "start", INPUT, timer))
             .getBytes(UTF_8);
     assertThatThrownBy(() -> Models.compileBytes(xml)).isInstanceOf(InvalidModelException.class);
-    assertThat(BpmnCompiler.compileDeployed("test.bpmn", xml, new byte[0])).hasSize(1);
+    assertThat(BpmnCompiler.compileDeployed("test.bpmn", xml, new byte[0]).getProcesses())
+        .hasSize(1);
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.tierflow.bpmn.model.ExecutableProcess;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -17,21 +17,26 @@ class ProcessCacheTest {
     assertThat(
             IntStream.range(0, 16)
                 .parallel()
-                .mapToObj(index -> getProcess(cache, "r" + index, "a"))
+                .mapToObj(index -> getResource(cache, "r" + index, "a"))
                 .distinct())
         .hasSize(1);
   }
 
   @Test
-  void evictsTheLeastRecentlyUsedResource() {
-    ProcessCache cache = new ProcessCache(2L * createContent("a").length);
-    ExecutableProcess first = getProcess(cache, "r", "a");
-    ExecutableProcess second = getProcess(cache, "r", "b");
-    getProcess(cache, "r", "a");
-    getProcess(cache, "r", "c");
+  void staysWithinItsBudgetAndKeepsTheResourceInUse() {
+    long maxBytes = 3 * getResource(new ProcessCache(), "r", "a00").getSizeBytes();
+    ProcessCache cache = new ProcessCache(maxBytes);
+    CompiledResource used = getResource(cache, "r", "a00");
+    CompiledResource unused = getResource(cache, "r", "a01");
 
-    assertThat(getProcess(cache, "r", "a")).isSameAs(first);
-    assertThat(getProcess(cache, "r", "b")).isNotSameAs(second);
+    for (int index = 10; index < 30; index++) {
+      used.markUsed();
+      getResource(cache, "r", "a" + index);
+      assertThat(cache.getSizeBytes()).isLessThanOrEqualTo(maxBytes);
+    }
+
+    assertThat(getResource(cache, "r", "a00")).isSameAs(used);
+    assertThat(getResource(cache, "r", "a01")).isNotSameAs(unused);
   }
 
   @Test
@@ -49,18 +54,34 @@ class ProcessCacheTest {
     ProcessCache cache = new ProcessCache();
     byte[] withoutStartEvent = Models.createDocument("").getBytes(UTF_8);
 
-    assertThat(cache.getOrCompileDeployed("r", withoutStartEvent, new byte[0])).hasSize(1);
+    assertThat(cache.getOrCompileDeployed("r", withoutStartEvent, new byte[0]).getProcesses())
+        .hasSize(1);
     assertThatThrownBy(() -> cache.getOrCompile("r", withoutStartEvent))
         .hasMessageContaining("start event");
   }
 
-  private static byte[] createContent(String startEventId) {
-    return Models.createDocument("<startEvent id='" + startEventId + "'/>").getBytes(UTF_8);
+  /** The document has 150 KB, and each of its processes would compile the same 60 KB expression. */
+  @Test
+  void refusesASmallDocumentThatIsLargeOnceCompiled() {
+    String processes =
+        IntStream.range(0, 1_000)
+            .mapToObj(
+                "<process id='p%d' isExecutable='true'><receiveTask messageRef='otherMessage'/></process>"
+                    ::formatted)
+            .collect(Collectors.joining());
+    String document =
+        Models.createDocument(Models.START)
+            .replace("=customsId", "=[" + "1,".repeat(30_000) + "1]")
+            .replace("</process>", "</process>" + processes);
+
+    assertThatThrownBy(() -> new ProcessCache().getOrCompile("r", document.getBytes(UTF_8)))
+        .hasMessageContaining("the limit is " + BpmnCompiler.MAX_COMPILED_BYTES);
   }
 
-  private static ExecutableProcess getProcess(
+  private static CompiledResource getResource(
       ProcessCache cache, String resourceName, String startEventId) {
-    return assertDoesNotThrow(
-        () -> cache.getOrCompile(resourceName, createContent(startEventId)).getFirst());
+    byte[] content =
+        Models.createDocument("<startEvent id='" + startEventId + "'/>").getBytes(UTF_8);
+    return assertDoesNotThrow(() -> cache.getOrCompile(resourceName, content));
   }
 }

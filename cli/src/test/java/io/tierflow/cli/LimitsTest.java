@@ -133,7 +133,7 @@ class LimitsTest extends ClusterTest {
 
   @Test
   void answersUnimplementedForMissingMethods() {
-    assertRejected(UNIMPLEMENTED, client.newDeleteResourceCommand(1)::execute);
+    assertRejected(UNIMPLEMENTED, client.newEvaluateDecisionCommand().decisionKey(1)::execute);
     assertRejected(UNIMPLEMENTED, client.newEvaluateDecisionCommand().decisionId("d")::execute);
   }
 

@@ -3,6 +3,7 @@ package io.tierflow.control;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.placement.FeatureLevelRules;
 import io.tierflow.control.placement.HotPartitionBalancer;
 import io.tierflow.control.placement.ReplicaPlanner;
@@ -23,9 +24,12 @@ import io.tierflow.protocol.schema.MetadataDelta;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.BatchTrigger;
+import io.tierflow.runtime.KeyValueReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,9 @@ final class ControlLeader {
   private final RequestExecutor executor;
   private final BatchTrigger proposalTrigger;
   private final Map<Integer, ControlCallLog> callLogByNode = new HashMap<>();
+
+  /** Nodes fetch a deployment as soon as it commits, which is before the store holds it. */
+  private final NavigableMap<Long, List<Deployment>> unappliedDeploymentsByIndex = new TreeMap<>();
 
   /** What the store holds once all proposals have committed. */
   private Metadata proposed;
@@ -104,11 +111,23 @@ final class ControlLeader {
     stopped = true;
   }
 
-  List<Deployment> getCommittedDeployments() {
-    return deployments.getDeployments().subList(0, publisher.getCommitted().getDeploymentCount());
+  /** The reader may be used on any thread. */
+  DeploymentSender.Source getCommittedDeployments() {
+    KeyValueReader store = session.getStore();
+    Map<Long, Deployment> unappliedBySequence = new HashMap<>();
+    unappliedDeploymentsByIndex.values().stream()
+        .flatMap(List::stream)
+        .forEach(deployment -> unappliedBySequence.put(deployment.getSequence(), deployment));
+    return new DeploymentSender.Source(
+        publisher.getCommitted().getDeploymentCount(),
+        sequence ->
+            unappliedBySequence.containsKey(sequence)
+                ? unappliedBySequence.get(sequence)
+                : ControlStore.readDeployment(store, sequence));
   }
 
   void onSessionProgress() {
+    unappliedDeploymentsByIndex.headMap(session.getAppliedIndex(), true).clear();
     recordControlGroup();
     requestProposal();
   }
@@ -275,12 +294,13 @@ final class ControlLeader {
     Metadata result = state.sealChanges();
     MetadataDelta delta = MetadataTable.computeDelta(proposed, result);
     ControlStore.putDelta(batch, delta);
-    deployments
-        .getDeployments()
-        .subList(proposed.getDeploymentCount(), result.getDeploymentCount())
-        .forEach(deployment -> ControlStore.putDeployment(batch, deployment));
+    List<Deployment> added = deployments.takeUnstoredEntries();
+    added.forEach(deployment -> ControlStore.putDeployment(batch, deployment));
     proposed = result;
-    session.proposeEntry(batch.build());
+    long index = session.proposeEntry(batch.build());
+    if (!added.isEmpty()) {
+      unappliedDeploymentsByIndex.put(index, added);
+    }
     session.confirmLeadership(() -> publisher.publishDelta(result, delta));
   }
 }

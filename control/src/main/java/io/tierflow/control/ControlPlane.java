@@ -4,11 +4,10 @@ import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.control.state.Groups;
-import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
-import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
@@ -16,7 +15,6 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.LoopContext;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +33,7 @@ public final class ControlPlane {
   private final AddressCheck addressCheck;
   private final HeartbeatSender heartbeats;
   private final CallClient calls;
+  private final DeploymentSender deploymentSender;
   private @Nullable LeaderLifecycle lifecycle;
   private long lastUpdateTerm;
 
@@ -64,6 +63,7 @@ public final class ControlPlane {
     addressCheck = new AddressCheck(channel, bootstrap, settings, localMember);
     heartbeats = new HeartbeatSender(channel, copy, localMember);
     calls = new CallClient(channel, copy, heartbeats);
+    deploymentSender = new DeploymentSender(channel, this::getDeploymentSource);
   }
 
   /**
@@ -147,6 +147,11 @@ public final class ControlPlane {
     calls.submitRequest(request, timeoutMillis, callback);
   }
 
+  /** The result is thread-safe. */
+  public DeploymentReader getDeploymentReader() {
+    return copy.getDeployments()::readDeployment;
+  }
+
   public void setDiskUsage(long usableBytes, long totalBytes) {
     heartbeats.setDiskUsage(usableBytes, totalBytes);
   }
@@ -173,7 +178,7 @@ public final class ControlPlane {
       bootstrap.sendProbe(channel.selectPeer());
     }
     bootstrap.probeDownMembers();
-    copy.onTick();
+    copy.getDeployments().onTick();
     calls.onTick();
   }
 
@@ -193,9 +198,10 @@ public final class ControlPlane {
       case HEARTBEAT, CALL -> forwardToLeader(fromNodeId, message);
       case UPDATE -> onUpdate(fromNodeId, message.getUpdate());
       case REDIRECT -> onLeaderHint(message.getRedirect());
-      case FETCH_DEPLOYMENTS -> sendDeployments(fromNodeId, message.getFetchDeployments());
+      case FETCH_DEPLOYMENTS -> deploymentSender.onFetch(fromNodeId, message.getFetchDeployments());
       case DEPLOYMENT_CHUNK ->
-          copy.acceptDeployments(fromNodeId, message.getDeploymentChunk().getDeploymentsList());
+          copy.getDeployments()
+              .acceptChunk(fromNodeId, message.getDeploymentChunk().getDeploymentsList());
       case CALL_REPLY -> calls.onReply(message.getCallReply());
       case PROBE, BODY_NOT_SET -> {}
     }
@@ -231,19 +237,11 @@ public final class ControlPlane {
     }
   }
 
-  private void sendDeployments(int nodeId, long firstSequence) {
+  private DeploymentSender.Source getDeploymentSource() {
     ControlLeader leader = getLeader();
-    List<Deployment> deployments =
-        leader == null ? copy.getDeployments() : leader.getCommittedDeployments();
-    ControlMessage.DeploymentChunk.Builder chunk = ControlMessage.DeploymentChunk.newBuilder();
-    long bytes = 0;
-    for (long sequence = Math.max(1, firstSequence);
-        sequence <= deployments.size() && bytes < Limits.BATCH_BYTES;
-        sequence++) {
-      Deployment deployment = deployments.get((int) sequence - 1);
-      chunk.addDeployments(deployment);
-      bytes += deployment.getSerializedSize();
-    }
-    channel.sendMessage(nodeId, ControlMessage.newBuilder().setDeploymentChunk(chunk));
+    return leader == null
+        ? new DeploymentSender.Source(
+            copy.getDeployments().getSummaries().size(), getDeploymentReader())
+        : leader.getCommittedDeployments();
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
@@ -19,13 +20,14 @@ import io.tierflow.runtime.KeyValueReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of the control group's key-value store. A key is a two-byte table id and an eight-byte
  * row key; a value is a protobuf message.
  */
 final class ControlStore {
-  /** The metadata has no deployments, and its index is 0 if the store is empty. */
+  /** The deployments are summaries. The metadata has none, and index 0 if the store is empty. */
   record Contents(Metadata metadata, List<Deployment> deployments, List<ControlCallLog> callLogs) {}
 
   private static final int HEADER_TABLE = 0;
@@ -41,18 +43,25 @@ final class ControlStore {
    */
   static Contents loadContents(KeyValueReader store, List<Deployment> knownDeployments) {
     Metadata.Builder metadata = Metadata.newBuilder();
-    scanTable(store, HEADER_TABLE, 0, Metadata.parser()).forEach(metadata::mergeFrom);
+    scanTable(store, HEADER_TABLE, Metadata.parser()).forEach(metadata::mergeFrom);
     MetadataTable.ALL.forEach(table -> loadTable(store, table, metadata));
     List<Deployment> deployments =
         new ArrayList<>(
             knownDeployments.subList(
                 0, Math.min(knownDeployments.size(), metadata.getDeploymentCount())));
-    deployments.addAll(
-        scanTable(store, DEPLOYMENT_TABLE, deployments.size() + 1L, Deployment.parser()));
+    for (Deployment deployment = readDeployment(store, deployments.size() + 1L);
+        deployment != null;
+        deployment = readDeployment(store, deployments.size() + 1L)) {
+      deployments.add(Deployments.createSummary(deployment));
+    }
     return new Contents(
-        metadata.build(),
-        deployments,
-        scanTable(store, CALL_LOG_TABLE, 0, ControlCallLog.parser()));
+        metadata.build(), deployments, scanTable(store, CALL_LOG_TABLE, ControlCallLog.parser()));
+  }
+
+  /** Blocks. */
+  static @Nullable Deployment readDeployment(KeyValueReader store, long sequence) {
+    ByteString row = store.get(createKey(DEPLOYMENT_TABLE, sequence));
+    return row == null ? null : parseRecord(Deployment.parser(), row);
   }
 
   static void putDelta(MutationBatch.Builder batch, MetadataDelta delta) {
@@ -80,13 +89,13 @@ final class ControlStore {
 
   private static <T extends Message> void loadTable(
       KeyValueReader store, MetadataTable<T> table, Metadata.Builder metadata) {
-    table.rowsAppender().accept(metadata, scanTable(store, table.id(), 0, table.parser()));
+    table.rowsAppender().accept(metadata, scanTable(store, table.id(), table.parser()));
   }
 
   private static <T extends Message> List<T> scanTable(
-      KeyValueReader store, int tableId, long firstKey, Parser<T> parser) {
+      KeyValueReader store, int tableId, Parser<T> parser) {
     List<T> rows = new ArrayList<>();
-    KeyRange range = new KeyRange(createKey(tableId, firstKey), StorageKeys.getPrefix(tableId + 1));
+    KeyRange range = new KeyRange(createKey(tableId, 0), StorageKeys.getPrefix(tableId + 1));
     while (true) {
       List<KeyValue> page = store.scan(List.of(range), SCAN_COUNT, Limits.BATCH_BYTES).getFirst();
       if (page.isEmpty()) {

@@ -63,7 +63,7 @@ final class LeaderLifecycle implements LeaderSession.Listener {
       return;
     }
     KeyValueReader store = session.getStore();
-    List<Deployment> knownDeployments = List.copyOf(copy.getDeployments());
+    List<Deployment> knownDeployments = List.copyOf(copy.getDeployments().getSummaries());
     channel
         .context
         .bindExecutor(channel.context.readPool())

@@ -1,18 +1,12 @@
 package io.tierflow.control;
 
-import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
-
-import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.FeatureLevels;
-import io.tierflow.protocol.schema.ControlMessage;
-import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MetadataDelta;
 import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.FileStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -21,27 +15,20 @@ import java.util.function.Consumer;
  * count, and publishes a version only when all of it is on disk.
  */
 final class MetadataCopy {
-  private static final long FETCH_TIMEOUT_MILLIS = 1_000;
-
   private final ControlChannel channel;
   private final VersionRange featureLevels;
   private final MetadataFiles files;
   private final BlockingExecutor diskExecutor;
   private final Consumer<Metadata> listener;
-
-  /** A prefix of the committed deployments. */
-  private final List<Deployment> deployments = new ArrayList<>();
+  private final DeploymentCopy deployments;
 
   /** The newest known version, without deployments. Its index is 0 while there is none. */
   private Metadata newest = Metadata.getDefaultInstance();
 
   private Metadata published = Metadata.getDefaultInstance();
-  private int savedDeploymentCount;
   private boolean loaded;
   private boolean initialized;
   private boolean saving;
-  private boolean fetching;
-  private long fetchDeadlineMillis;
 
   MetadataCopy(
       ControlChannel channel,
@@ -52,6 +39,7 @@ final class MetadataCopy {
     this.channel = channel;
     this.listener = listener;
     files = new MetadataFiles(fileStore);
+    deployments = new DeploymentCopy(channel, files, this::advanceCopy);
     diskExecutor = channel.context.bindExecutor(channel.context.backgroundPool());
   }
 
@@ -61,12 +49,11 @@ final class MetadataCopy {
         contents -> {
           loaded = true;
           initialized = contents.initialized();
-          deployments.addAll(contents.deployments());
-          savedDeploymentCount = deployments.size();
+          deployments.addLoadedSummaries(contents.deployments());
           Metadata snapshot = contents.snapshot();
           if (snapshot != null) {
             setNewest(snapshot);
-            if (isComplete()) {
+            if (deployments.requireDeployments(snapshot)) {
               publishVersion(snapshot);
             }
             advanceCopy();
@@ -93,7 +80,7 @@ final class MetadataCopy {
     return published;
   }
 
-  List<Deployment> getDeployments() {
+  DeploymentCopy getDeployments() {
     return deployments;
   }
 
@@ -119,36 +106,6 @@ final class MetadataCopy {
     return true;
   }
 
-  void acceptDeployments(int fromNodeId, List<Deployment> chunk) {
-    int countBefore = deployments.size();
-    for (Deployment deployment : chunk) {
-      if (deployment.getSequence() == deployments.size() + 1L && !isComplete()) {
-        deployments.add(deployment);
-      }
-    }
-    if (deployments.size() > countBefore) {
-      fetching = false;
-      if (isComplete()) {
-        advanceCopy();
-      } else {
-        fetchDeployments(fromNodeId);
-      }
-    }
-  }
-
-  void onTick() {
-    if (fetching && channel.getNowMillis() >= fetchDeadlineMillis) {
-      fetchDeployments(
-          channel.context.random().nextBoolean()
-              ? channel.selectPeer()
-              : channel.getLeader().getNodeId());
-    }
-  }
-
-  private boolean isComplete() {
-    return deployments.size() >= newest.getDeploymentCount();
-  }
-
   private void setNewest(Metadata snapshot) {
     FeatureLevels.checkReadable("the cluster", snapshot.getFeatureLevel(), featureLevels);
     newest = snapshot;
@@ -157,32 +114,20 @@ final class MetadataCopy {
   }
 
   private void advanceCopy() {
-    if (!isComplete()) {
-      if (!fetching) {
-        fetchDeployments(Groups.getLeader(newest.getGroups(CONTROL_GROUP_ID)).getNodeId());
-      }
-    } else if (!saving && newest.getIndex() > published.getIndex()) {
+    if (deployments.requireDeployments(newest)
+        && !saving
+        && newest.getIndex() > published.getIndex()) {
       saveNewest();
     }
   }
 
-  private void fetchDeployments(int nodeId) {
-    fetching = true;
-    fetchDeadlineMillis = channel.getNowMillis() + FETCH_TIMEOUT_MILLIS;
-    channel.sendMessage(
-        nodeId, ControlMessage.newBuilder().setFetchDeployments(deployments.size() + 1L));
-  }
-
   private void saveNewest() {
     Metadata snapshot = newest;
-    List<Deployment> unsaved =
-        List.copyOf(deployments.subList(savedDeploymentCount, snapshot.getDeploymentCount()));
     saving = true;
     diskExecutor.run(
-        () -> files.saveContents(snapshot, unsaved),
+        () -> files.saveSnapshot(snapshot),
         () -> {
           saving = false;
-          savedDeploymentCount = snapshot.getDeploymentCount();
           publishVersion(snapshot);
           advanceCopy();
         });
@@ -191,7 +136,7 @@ final class MetadataCopy {
   private void publishVersion(Metadata snapshot) {
     published =
         snapshot.toBuilder()
-            .addAllDeployments(deployments.subList(0, snapshot.getDeploymentCount()))
+            .addAllDeployments(deployments.getSummaries().subList(0, snapshot.getDeploymentCount()))
             .build();
     listener.accept(published);
   }

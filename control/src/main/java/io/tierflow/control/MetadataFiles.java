@@ -1,9 +1,10 @@
 package io.tierflow.control;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.control.placement.Genesis;
+import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.Deployment;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class MetadataFiles {
   /**
    * @param snapshot without deployments; null if it is absent or damaged
-   * @param deployments the snapshot's deployments up to the first damaged one
+   * @param deployments the summaries of the snapshot's deployments, up to the first damaged one
    * @param initialized whether the node has ever stored metadata
    */
   record Contents(@Nullable Metadata snapshot, List<Deployment> deployments, boolean initialized) {}
@@ -61,23 +62,28 @@ final class MetadataFiles {
     Metadata snapshot = readFile(SNAPSHOT_FILE, Metadata.parser());
     List<Deployment> deployments = new ArrayList<>();
     while (snapshot != null && deployments.size() < snapshot.getDeploymentCount()) {
-      Deployment deployment =
-          readFile(getDeploymentFile(deployments.size() + 1), Deployment.parser());
+      Deployment deployment = readDeployment(deployments.size() + 1L);
       if (deployment == null) {
         break;
       }
-      deployments.add(deployment);
+      deployments.add(Deployments.createSummary(deployment));
     }
     return new Contents(snapshot, deployments, true);
   }
 
-  /** The deployments are durable before the snapshot that counts them. */
-  void saveContents(Metadata snapshot, List<Deployment> newDeployments) {
-    if (!newDeployments.isEmpty()) {
-      newDeployments.forEach(
-          deployment -> writeFile(getDeploymentFile(deployment.getSequence()), deployment));
-      files.syncDirectory();
-    }
+  /** Returns null if the file is damaged. */
+  @Nullable Deployment readDeployment(long sequence) {
+    return readFile(getDeploymentFile(sequence), Deployment.parser());
+  }
+
+  void saveDeployments(List<Deployment> deployments) {
+    deployments.forEach(
+        deployment -> writeFile(getDeploymentFile(deployment.getSequence()), deployment));
+    files.syncDirectory();
+  }
+
+  /** Requires that the deployments which {@code snapshot} counts are saved. */
+  void saveSnapshot(Metadata snapshot) {
     writeFile(TEMPORARY_FILE, snapshot);
     boolean isGenesis =
         snapshot.getIndex() == Genesis.INDEX && !files.listFiles().contains(SNAPSHOT_FILE);
@@ -118,7 +124,8 @@ final class MetadataFiles {
       throw new UnknownFormatException(
           "the metadata file '%s' of version %d".formatted(name, version));
     }
-    return ControlStore.parseRecord(parser, ByteString.copyFrom(buffer.position(HEADER_BYTES)));
+    return ControlStore.parseRecord(
+        parser, UnsafeByteOperations.unsafeWrap(buffer.position(HEADER_BYTES)));
   }
 
   private static int computeChecksum(ByteBuffer buffer) {

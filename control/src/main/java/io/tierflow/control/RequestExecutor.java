@@ -1,5 +1,6 @@
 package io.tierflow.control;
 
+import io.tierflow.control.deployment.DeploymentRegistry;
 import io.tierflow.control.placement.FeatureLevelRules;
 import io.tierflow.control.placement.Membership;
 import io.tierflow.control.placement.RefusalException;
@@ -8,6 +9,7 @@ import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ResizeState;
 
@@ -40,12 +42,8 @@ final class RequestExecutor {
     ControlResponse.Builder response = ControlResponse.newBuilder();
     try {
       switch (request.getOperationCase()) {
-        case DEPLOY -> {
-          response.setDeployment(deployments.addDeployment(request.getDeploy()));
-          if (deployments.getDeployments().size() > state.getHeader().getDeploymentCount()) {
-            state.editHeader().setDeploymentCount(deployments.getDeployments().size());
-          }
-        }
+        case DEPLOY -> deployResources(request.getDeploy(), response);
+        case DELETE_DEFINITION_KEY -> deleteDefinition(request.getDeleteDefinitionKey(), response);
         case RESIZE -> {
           int partitionCount = request.getResize().getPartitionCount();
           response.setResizePlan(
@@ -78,6 +76,41 @@ final class RequestExecutor {
       return CallClient.createFailure(ControlResponse.Status.REFUSED, e.getReason());
     }
     return response.setMetadataIndex(state.getPendingIndex()).build();
+  }
+
+  private void deployResources(Deployment request, ControlResponse.Builder response)
+      throws RefusalException {
+    Deployment duplicate = deployments.findDuplicate(request);
+    if (duplicate != null) {
+      response.setDeployment(duplicate);
+      return;
+    }
+    for (Member member : state.getMembers()) {
+      if (member.getDiskNearlyFull() && state.isNodeUp(member.getNodeId())) {
+        response
+            .setStatus(ControlResponse.Status.OVERLOADED)
+            .setErrorMessage(
+                "the disk of node %d is nearly full, and every node stores each deployment"
+                    .formatted(member.getNodeId()));
+        return;
+      }
+    }
+    response.setDeployment(deployments.addDeployment(request));
+    state.editHeader().setDeploymentCount(deployments.getEntryCount());
+  }
+
+  /** The retry of a deletion that timed out also waits until the partitions have installed it. */
+  private void deleteDefinition(long definitionKey, ControlResponse.Builder response) {
+    if (deployments.deleteDefinition(definitionKey)) {
+      state.editHeader().setDeploymentCount(deployments.getEntryCount());
+    } else {
+      response
+          .setStatus(ControlResponse.Status.NOT_FOUND)
+          .setErrorMessage(
+              "Expected to delete resource with key '%d', but no such resource was found"
+                  .formatted(definitionKey));
+    }
+    response.getDeploymentBuilder().setSequence(deployments.getLastDeletionSequence());
   }
 
   private static ResizeState.Phase getPhaseAfter(ControlRequest.ResizeAction action)

@@ -1,10 +1,8 @@
 package io.tierflow.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.control.placement.RefusalException;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
@@ -21,47 +19,6 @@ class DeploymentTest {
   private static final ByteString FIRST = ByteString.copyFromUtf8("first");
   private static final ByteString SECOND = ByteString.copyFromUtf8("second");
 
-  private final DeploymentRegistry registry = new DeploymentRegistry(List.of());
-
-  @Test
-  void onlyTheLatestVersionIsADuplicate() throws RefusalException {
-    Deployment original = registry.addDeployment(createDeployment("a", FIRST));
-
-    assertThat(registry.addDeployment(createDeployment("a", FIRST))).isEqualTo(original);
-    assertThat(getVersions(registry.addDeployment(createDeployment("a", SECOND))))
-        .containsExactly(2);
-    assertThat(getVersions(registry.addDeployment(createDeployment("a", FIRST))))
-        .containsExactly(3);
-    assertThat(original.getResources(0).getContent()).isEmpty();
-  }
-
-  @Test
-  void oneChangedResourceGivesAllANewVersion() throws RefusalException {
-    registry.addDeployment(createDeployment("a", FIRST));
-    registry.addDeployment(createDeployment("b", FIRST));
-    Deployment unchanged =
-        createDeployment("a", FIRST).toBuilder().mergeFrom(createDeployment("b", FIRST)).build();
-    Deployment changed =
-        createDeployment("a", FIRST).toBuilder().mergeFrom(createDeployment("b", SECOND)).build();
-
-    assertThat(getVersions(registry.addDeployment(unchanged))).containsExactly(1, 1);
-    Deployment result = new DeploymentRegistry(registry.getDeployments()).addDeployment(changed);
-    assertThat(getVersions(result)).containsExactly(2, 2);
-    assertThat(result.getDeploymentKey()).isEqualTo(5);
-  }
-
-  @Test
-  void refusesAnEmptyDeploymentAndARepeatedProcessId() {
-    Deployment repeated =
-        createDeployment("a", FIRST).toBuilder().mergeFrom(createDeployment("a", SECOND)).build();
-
-    assertThatThrownBy(() -> registry.addDeployment(Deployment.getDefaultInstance()))
-        .hasMessageContaining("no resource");
-    assertThatThrownBy(() -> registry.addDeployment(repeated))
-        .hasMessageContaining("more than once");
-    assertThat(registry.getDeployments()).isEmpty();
-  }
-
   @Test
   void responseWaitsForEveryPartitionAndTheOwnCopy() {
     TestCluster cluster = TestCluster.startCluster(1, 3, 4);
@@ -74,7 +31,42 @@ class DeploymentTest {
 
     cluster.ledger.stalledPartitionIds.clear();
     assertThat(cluster.waitForResponse(responses).getDeployment().getSequence()).isEqualTo(1);
-    assertThat(node.metadata.getDeployments(0).getResources(0).getContent()).isEqualTo(FIRST);
+    assertThat(node.metadata.getDeployments(0).getResources(0).getContent()).isEmpty();
+    assertThat(node.control.getDeploymentReader().readDeployment(1).getResources(0).getContent())
+        .isEqualTo(FIRST);
+  }
+
+  @Test
+  void aRepeatedDeletionAlsoWaitsForEveryPartition() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 4);
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    cluster.ledger.stalledPartitionIds.add(3);
+    ControlRequest deletion = ControlRequest.newBuilder().setDeleteDefinitionKey(2).build();
+
+    List<ControlResponse> first = cluster.submitAsync(cluster.nodes.getFirst(), deletion);
+    cluster.runSeconds(2);
+    List<ControlResponse> second = cluster.submitAsync(cluster.nodes.getLast(), deletion);
+    cluster.runSeconds(2);
+
+    assertThat(List.of(first, second)).allMatch(List::isEmpty);
+    cluster.ledger.stalledPartitionIds.clear();
+    assertThat(cluster.waitForResponse(first).getStatus()).isEqualTo(ControlResponse.Status.OK);
+    assertThat(cluster.waitForResponse(second).getStatus())
+        .isEqualTo(ControlResponse.Status.NOT_FOUND);
+  }
+
+  @Test
+  void aNearlyFullDiskRefusesOnlyNewVersions() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    cluster.nodes.getFirst().control.setDiskNearlyFull(true);
+    cluster.runSeconds(3);
+
+    ControlResponse refusal = cluster.submitRequest(TestCluster.createDeploy("a", SECOND));
+    assertThat(refusal.getStatus()).isEqualTo(ControlResponse.Status.OVERLOADED);
+    assertThat(refusal.getErrorMessage()).contains("disk of node 0 is nearly full");
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    cluster.expectOk(ControlRequest.newBuilder().setDeleteDefinitionKey(2).build());
   }
 
   @ParameterizedTest
@@ -135,10 +127,6 @@ class DeploymentTest {
         .isEqualTo(ControlResponse.Status.OVERLOADED);
     assertThat(cluster.waitForResponse(calls.getFirst()).getStatus())
         .isEqualTo(ControlResponse.Status.TIMEOUT);
-  }
-
-  private static Deployment createDeployment(String processId, ByteString content) {
-    return TestCluster.createDeploy(processId, content).getDeploy();
   }
 
   private static List<Integer> getVersions(Deployment deployment) {

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.control.placement.Genesis;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataCopyTest {
   private static final ByteString LARGE_CONTENT = ByteString.copyFrom(new byte[700_000]);
@@ -49,6 +51,22 @@ class MetadataCopyTest {
     assertThat(new MetadataFiles(node.files).loadContents().deployments()).hasSize(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void fetchesADeploymentAgainThatIsDamagedWhileTheNodeRuns(int nodeCount) {
+    TestCluster cluster = TestCluster.startCluster(2, nodeCount, 2);
+    cluster.expectOk(TestCluster.createDeploy("a", LARGE_CONTENT));
+    cluster.runSeconds(1);
+    TestNode node = cluster.nodes.getFirst();
+    DeploymentReader reader = node.control.getDeploymentReader();
+    node.files.flipBit(MetadataFiles.getDeploymentFile(1), 20, 3);
+    assertThat(reader.readDeployment(1)).isNull();
+
+    cluster.runSeconds(5);
+
+    assertThat(reader.readDeployment(1).getResources(0).getContent()).isEqualTo(LARGE_CONTENT);
+  }
+
   @Test
   void treatsADamagedGenesisAsAbsent() {
     TestCluster cluster = TestCluster.startCluster(2, 1, 1);
@@ -57,7 +75,7 @@ class MetadataCopyTest {
     node.files.deleteFile(MetadataFiles.SNAPSHOT_FILE);
     MetadataFiles files = new MetadataFiles(node.files);
     Metadata genesis = Metadata.newBuilder().setIndex(1).setClusterId(7).build();
-    files.saveContents(genesis, List.of());
+    files.saveSnapshot(genesis);
     assertThat(files.loadContents().snapshot()).isEqualTo(genesis);
 
     node.files.flipBit(MetadataFiles.GENESIS_FILE, 9, 3);

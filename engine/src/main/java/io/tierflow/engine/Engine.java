@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SlotRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workflow logic of one partition in one term, confined to one thread. The host discards it
@@ -27,9 +28,11 @@ public interface Engine {
   void executeSlotCommand(ByteString payload, Transaction transaction);
 
   /**
-   * Called once per deployment over the partition's life, in order, in the definition namespace.
+   * Reads and compiles what the deployment {@code summary} needs. Unlike all other methods, it
+   * blocks and runs on another thread. Returns null while the node's copy of the contents is
+   * damaged. The host runs each deployment's steps once over the partition's life, in order.
    */
-  void installDeployment(Deployment deployment, Transaction transaction);
+  @Nullable Installation prepareInstallation(Deployment summary, long nowMillis);
 
   void updateJobDemand(GatewayId gateway, JobDemand demand);
 

@@ -60,10 +60,10 @@ public interface Transaction {
   void prefetchKey(ByteString key);
 
   /**
-   * Reads an immutable record that is expensive to decode. {@code decoder} runs on another thread,
-   * and its result is cached by {@code key} for the term.
+   * Reads an immutable record that exists and is expensive to decode. The read and {@code decoder}
+   * run on another thread. The result is cached by {@code key} while anything else references it.
    */
-  <T> @Nullable T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder);
+  <T> T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder);
 
   void put(ByteString key, ByteString value);
 

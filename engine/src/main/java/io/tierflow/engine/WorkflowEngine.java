@@ -8,6 +8,7 @@ import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.background.SignalBarrier;
 import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.background.SlotProbe;
+import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
@@ -20,10 +21,10 @@ import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.state.DefinitionCache;
-import io.tierflow.engine.state.DeploymentInstaller;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The engine: wires the transaction logic to the host and to the background indexes. */
 public final class WorkflowEngine implements Engine {
@@ -48,9 +50,12 @@ public final class WorkflowEngine implements Engine {
 
   private final List<Outbox> outboxes;
   private final SlotProbe slotProbe;
+  private final InstallationPlanner installations;
 
-  public WorkflowEngine(EngineHost host, ProcessCache processes) {
+  public WorkflowEngine(EngineHost host, ProcessCache processes, DeploymentReader deployments) {
     this.host = host;
+    this.installations =
+        new InstallationPlanner(processes, deployments, this::onLatestVersionsChanged);
     DueIndex leases =
         createDueIndex(
             RecordKind.LEASE, (execution, entry) -> execution.getJobs().expireLease(entry));
@@ -118,10 +123,8 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
-  public void installDeployment(Deployment deployment, Transaction transaction) {
-    List<String> timerProcessIds =
-        new DeploymentInstaller(transaction, services.definitions()).installDeployment(deployment);
-    transaction.runAfterSuccess(() -> timerProcessIds.forEach(this::reconcileStartTimers));
+  public @Nullable Installation prepareInstallation(Deployment summary, long nowMillis) {
+    return installations.planInstallation(summary, nowMillis);
   }
 
   @Override
@@ -203,6 +206,11 @@ public final class WorkflowEngine implements Engine {
 
   private void executeAction(Transaction transaction, Consumer<Execution> action) {
     Execution.executeAction(services, transaction, action);
+  }
+
+  private void onLatestVersionsChanged(List<String> timerProcessIds) {
+    services.definitions().onDeploymentInstalled();
+    timerProcessIds.forEach(this::reconcileStartTimers);
   }
 
   /** A deployment may have been installed while neither owner of a moving slot served it. */

@@ -45,6 +45,8 @@ final class MemoryCluster {
 
   private static final ProcessCache PROCESSES = new ProcessCache();
 
+  private final Map<Long, Deployment> deploymentsBySequence = new HashMap<>();
+
   final Random random;
   final NavigableMap<ByteString, ByteString> store =
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
@@ -127,11 +129,22 @@ final class MemoryCluster {
     runPending();
   }
 
-  void installDeployment(Deployment deployment) {
+  /** Assigns the next sequence. */
+  void installDeployment(Deployment contents) {
+    Deployment deployment =
+        contents.toBuilder().setSequence(deploymentsBySequence.size() + 1L).build();
+    deploymentsBySequence.put(deployment.getSequence(), deployment);
     for (Partition partition : partitions) {
-      executeTransaction(
-          StorageKeys.DEFINITION_NAMESPACE,
-          transaction -> partition.engine.installDeployment(deployment, transaction));
+      Installation installation = partition.engine.prepareInstallation(deployment, nowMillis);
+      int[] position = {0};
+      while (position[0] != Installation.FINISHED) {
+        executeTransaction(
+            StorageKeys.DEFINITION_NAMESPACE,
+            transaction -> {
+              int next = installation.executeStep(position[0], transaction);
+              transaction.runAfterSuccess(() -> position[0] = next);
+            });
+      }
     }
     runPending();
   }
@@ -237,7 +250,7 @@ final class MemoryCluster {
 
   /** One term of one partition. */
   final class Partition implements EngineHost {
-    final Engine engine = new WorkflowEngine(this, PROCESSES);
+    final Engine engine = new WorkflowEngine(this, PROCESSES, deploymentsBySequence::get);
 
     private final int index;
     private final long term = ++termCount;

@@ -21,6 +21,7 @@ import io.tierflow.gateway.api.CoreBridge;
 import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.grpc.MessageLimiter;
@@ -30,6 +31,7 @@ import io.tierflow.gateway.http.AcceptBatching;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Limits;
 import io.tierflow.runtime.FileDescriptors;
 import io.tierflow.runtime.LoopContext;
@@ -102,15 +104,18 @@ public final class ClientServer {
       GatewayCore core,
       LoopContext context,
       ControlClient control,
-      ProcessCache processCache) {
+      ProcessCache processCache,
+      DeploymentReader deployments) {
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             settings.threadCount(),
             new DefaultThreadFactory("gateway-io", true),
             EpollIoHandler.newFactory(0, ClientServer::createSelectStrategy));
     bridge = new CoreBridge(core, context.loop(), ioThreads);
-    ClientApi api = new ClientApi(bridge, processCache, context.backgroundPool());
-    Deployer deployer = new Deployer(processCache, context.backgroundPool(), control::submit);
+    ClientApi api =
+        new ClientApi(
+            bridge, new InstancePlacement(processCache, deployments), context.compilerPool());
+    Deployer deployer = new Deployer(processCache, context.deploymentPool(), control::submit);
     feed = new FeedService(bridge);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
@@ -157,9 +162,11 @@ public final class ClientServer {
       GatewayCore core,
       LoopContext context,
       ControlClient control,
-      ProcessCache processCache)
+      ProcessCache processCache,
+      DeploymentReader deployments)
       throws IOException {
-    ClientServer server = new ClientServer(settings, core, context, control, processCache);
+    ClientServer server =
+        new ClientServer(settings, core, context, control, processCache, deployments);
     String listener = "gRPC on " + settings.bindHost() + ":" + settings.grpcPort();
     try {
       server.grpcServer.start();

@@ -42,7 +42,9 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
           thread,
           thread,
           Thread::startVirtualThread,
-          thread);
+          thread,
+          Thread::startVirtualThread,
+          Thread::startVirtualThread);
   final GatewayCore core = new GatewayCore(context, GatewaySettings.createDefault());
   final ClientServer server;
   final ManagedChannel channel;
@@ -68,11 +70,15 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
         context,
         (request, timeoutMillis, callback) ->
             execute(() -> callback.accept(applyDeployment(request.getDeploy()))),
-        new ProcessCache());
+        new ProcessCache(),
+        sequence -> core.getMetadata().getDeployments((int) sequence - 1));
   }
 
   private ControlResponse applyDeployment(Deployment request) {
-    Deployment.Builder deployment = request.toBuilder().setDeploymentKey(6);
+    Deployment.Builder deployment =
+        request.toBuilder()
+            .setSequence(core.getMetadata().getDeploymentsCount() + 1L)
+            .setDeploymentKey(6);
     deployment.getResourcesBuilder(0).getProcessesBuilder(0).setVersion(1).setDefinitionKey(7);
     core.onMetadata(core.getMetadata().toBuilder().addDeployments(deployment).build());
     return ControlResponse.newBuilder().setDeployment(deployment).build();

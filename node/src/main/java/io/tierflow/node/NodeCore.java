@@ -3,6 +3,7 @@ package io.tierflow.node;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.ControlPlane;
 import io.tierflow.control.state.Groups;
+import io.tierflow.engine.WorkflowEngine;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.partition.PartitionObserver;
 import io.tierflow.protocol.schema.ClusterView;
@@ -70,7 +71,7 @@ public final class NodeCore implements Network.Listener {
               context.loop(),
               settings,
               disk,
-              processes,
+              host -> new WorkflowEngine(host, processes, control.getDeploymentReader()),
               observer,
               new ReplicaEvents()));
     }

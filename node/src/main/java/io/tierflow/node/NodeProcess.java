@@ -114,7 +114,7 @@ public final class NodeProcess {
   public static NodeProcess start(NodeConfig config) {
     NodeSettings settings = NodeSettings.create(config);
     NodeThreads threads = new NodeThreads(settings.partitionLoopCount());
-    threads.backgroundPool.execute(BpmnCompiler::warmUpCompiler);
+    threads.deploymentPool.execute(BpmnCompiler::warmUpCompiler);
     DataDirectory directory = null;
     try {
       directory =
@@ -203,6 +203,12 @@ public final class NodeProcess {
                 .loop()
                 .execute(
                     () -> core.getControlPlane().submitRequest(request, timeoutMillis, callback));
-    return ClientServer.start(serverSettings, core.getGateway(), context, control, processes);
+    return ClientServer.start(
+        serverSettings,
+        core.getGateway(),
+        context,
+        control,
+        processes,
+        core.getControlPlane().getDeploymentReader());
   }
 }

@@ -25,6 +25,9 @@ final class NodeThreads {
 
   private static final int BACKGROUND_THREAD_COUNT = 8;
 
+  /** A compilation holds a whole document in memory, so few run at a time. */
+  private static final int COMPILER_THREAD_COUNT = 2;
+
   /** These threads only wait. Their number bounds a batch of creations or deletions of stores. */
   private static final int STORE_THREAD_COUNT = 64;
 
@@ -34,6 +37,8 @@ final class NodeThreads {
   final ExecutorService readPool = createPool("read", READ_THREAD_COUNT);
   final ExecutorService backgroundPool = createPool("background", BACKGROUND_THREAD_COUNT);
   final ExecutorService storePool = createPool("store", STORE_THREAD_COUNT);
+  final ExecutorService compilerPool = createPool("compiler", COMPILER_THREAD_COUNT);
+  final ExecutorService deploymentPool = createPool("deployment", COMPILER_THREAD_COUNT);
 
   private final List<NettyEventLoop> loops = new ArrayList<>(List.of(loop));
 
@@ -56,14 +61,23 @@ final class NodeThreads {
                 readPool,
                 stateWriter,
                 backgroundPool,
-                storePool))
+                storePool,
+                compilerPool,
+                deploymentPool))
         .toList();
   }
 
   /** Stops the event loops, and waits for the work that the pools have accepted. */
   void stop() {
     loops.forEach(NettyEventLoop::close);
-    List.of(logWriter, stateWriter, readPool, backgroundPool, storePool)
+    List.of(
+            logWriter,
+            stateWriter,
+            readPool,
+            backgroundPool,
+            storePool,
+            compilerPool,
+            deploymentPool)
         .forEach(ExecutorService::close);
   }
 

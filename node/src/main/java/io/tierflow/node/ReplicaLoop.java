@@ -1,8 +1,8 @@
 package io.tierflow.node;
 
-import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.state.Groups;
-import io.tierflow.engine.WorkflowEngine;
+import io.tierflow.engine.Engine;
+import io.tierflow.engine.EngineHost;
 import io.tierflow.partition.PartitionHost;
 import io.tierflow.partition.PartitionObserver;
 import io.tierflow.partition.ReportSink;
@@ -14,6 +14,7 @@ import io.tierflow.raft.host.ReplicaHost;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The replicas and partition leaders of one event loop, which may be the node's main loop. */
 public final class ReplicaLoop {
@@ -38,7 +39,7 @@ public final class ReplicaLoop {
       EventLoop mainLoop,
       CoreSettings settings,
       NodeDisk disk,
-      ProcessCache processes,
+      Function<EngineHost, Engine> engineFactory,
       PartitionObserver observer,
       Listener listener) {
     this.context = context;
@@ -46,12 +47,7 @@ public final class ReplicaLoop {
     this.listener = listener;
     EventForwarder forwarder = new EventForwarder();
     partitions =
-        new PartitionHost(
-            context,
-            settings.partition(),
-            forwarder,
-            observer,
-            host -> new WorkflowEngine(host, processes));
+        new PartitionHost(context, settings.partition(), forwarder, observer, engineFactory);
     replicas = new ReplicaHost(context, settings.raft(), disk.log(), disk.state(), forwarder);
   }
 

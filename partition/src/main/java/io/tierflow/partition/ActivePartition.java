@@ -56,6 +56,7 @@ final class ActivePartition {
     state.ended = true;
     state.scheduler.stop();
     handoffSource.close();
+    deployments.close();
   }
 
   EngineStatus getStatus() {
@@ -184,6 +185,7 @@ final class ActivePartition {
             .setSequence(++reportSequence)
             .setCommitted(assignment)
             .setDeploymentSequence(state.counters.deploymentSequence)
+            .setDeploymentFailure(deployments.getFailure())
             .setPurgeBoundMillis(Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
             .setIsCongested(state.environment.congestion.wasRecentlyCongested())
             .setStateBytes(stateBytes);

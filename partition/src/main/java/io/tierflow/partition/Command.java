@@ -1,7 +1,10 @@
 package io.tierflow.partition;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Work that runs in a transaction on one slot or in the definition namespace. */
@@ -18,6 +21,9 @@ abstract class Command {
   /** The records that the last attempt read, while the command is parked. */
   List<StateOverlay.Cell> pinnedCells = List.of();
 
+  /** The decoded records that the command waited for, which no cache is obliged to retain. */
+  Map<ByteString, Object> pinnedDecodedRecords = Map.of();
+
   /** The command waits behind another with its ordering key. */
   boolean isBlocked;
 
@@ -31,6 +37,13 @@ abstract class Command {
     this.slot = slot;
     this.orderingKey = orderingKey;
     this.sizeBytes = sizeBytes;
+  }
+
+  final void pinDecodedRecord(ByteString key, Object decoded) {
+    if (pinnedDecodedRecords.isEmpty()) {
+      pinnedDecodedRecords = new HashMap<>();
+    }
+    pinnedDecodedRecords.put(key, decoded);
   }
 
   abstract void executeCommand(Transaction transaction);

@@ -246,7 +246,7 @@ final class CommandScheduler {
   private OverlayTransaction createTransaction(
       Command command, Runnable onMissResolved, @Nullable Supplier<CommandResources> resources) {
     return new OverlayTransaction(
-        overlay, decodedRecords, counters, command.slot, onMissResolved, resources);
+        overlay, decodedRecords, counters, command, onMissResolved, resources);
   }
 
   private CommandResources getResources(Command command) {

@@ -1,57 +1,130 @@
 package io.tierflow.partition;
 
 import io.tierflow.engine.Engine;
+import io.tierflow.engine.Installation;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.runtime.LoopContext;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Copies the control tier's deployments into the partition's log, one at a time and in order. */
+/**
+ * Copies the control tier's deployments into the partition's log, in order and in steps. The header
+ * holds the position of the next step, so a new leader continues where its predecessor stopped.
+ */
 final class DeploymentInstaller {
+  private static final Logger LOG = LoggerFactory.getLogger(DeploymentInstaller.class);
   private static final long RETRY_DELAY_MILLIS = 5000;
 
   private final PartitionState state;
   private final Engine engine;
-  private final Runnable onInstalled;
-  private boolean installing;
-  private long earliestRetryMillis;
+  private final Runnable onProgress;
 
-  DeploymentInstaller(PartitionState state, Engine engine, Runnable onInstalled) {
+  /** Those of the installation in progress, and of finished ones that the store lacks. */
+  private final ArrayDeque<InstallationBudget.Reservation> reservations = new ArrayDeque<>();
+
+  private boolean isInstalling;
+  private long earliestRetryMillis;
+  private String failure = "";
+
+  DeploymentInstaller(PartitionState state, Engine engine, Runnable onProgress) {
     this.state = state;
     this.engine = engine;
-    this.onInstalled = onInstalled;
+    this.onProgress = onProgress;
+  }
+
+  /** Returns why the next deployment is not installed, or the empty string. */
+  String getFailure() {
+    return failure;
   }
 
   void installNextDeployment() {
     Metadata metadata = state.environment.metadata;
-    if (installing
+    if (isInstalling
         || state.counters.deploymentSequence >= metadata.getDeploymentsCount()
         || state.environment.getMonotonicMillis() < earliestRetryMillis) {
       return;
     }
-    installing = true;
-    Deployment deployment = metadata.getDeployments((int) state.counters.deploymentSequence);
+    isInstalling = true;
+    Deployment summary = metadata.getDeployments((int) state.counters.deploymentSequence);
+    long sizeBytes = summary.getResourcesList().stream().mapToLong(Resource::getContentBytes).sum();
+    reservations.add(
+        state.environment.installationBudget.reserveBytes(
+            sizeBytes, () -> prepareInstallation(summary)));
+  }
+
+  void close() {
+    List.copyOf(reservations).reversed().forEach(InstallationBudget.Reservation::close);
+    reservations.clear();
+  }
+
+  private void prepareInstallation(Deployment summary) {
+    LoopContext context = state.environment.context;
+    long nowMillis = state.counters.timeMillis;
+    context
+        .bindExecutor(context.deploymentPool())
+        .submit(
+            () -> Optional.ofNullable(engine.prepareInstallation(summary, nowMillis)),
+            installation -> {
+              if (!state.ended) {
+                installation.ifPresentOrElse(
+                    this::submitStep,
+                    () -> retryLater("the leader is replacing its damaged copy of the contents"));
+              }
+            });
+  }
+
+  private void submitStep(Installation installation) {
     state.scheduler.submitCommand(
         new Command(StorageKeys.DEFINITION_NAMESPACE, null, 0) {
           @Override
           void executeCommand(Transaction transaction) {
-            engine.installDeployment(deployment, transaction);
-            transaction.runAfterSuccess(() -> completeInstallation(deployment));
+            int position = installation.executeStep(state.counters.deploymentPosition, transaction);
+            transaction.runAfterSuccess(() -> completeStep(installation, position));
           }
 
           @Override
-          void onFailure(RuntimeException failure) {
-            installing = false;
-            earliestRetryMillis = state.environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
+          void onFailure(RuntimeException exception) {
+            retryLater(String.valueOf(exception.getMessage()));
           }
         });
   }
 
-  private void completeInstallation(Deployment deployment) {
-    state.counters.deploymentSequence = deployment.getSequence();
+  private void completeStep(Installation installation, int nextPosition) {
     state.pipeline.requestHeaderWrite();
-    installing = false;
-    onInstalled.run();
+    if (nextPosition != Installation.FINISHED) {
+      state.counters.deploymentPosition = nextPosition;
+      submitStep(installation);
+      return;
+    }
+    state.counters.deploymentPosition = 0;
+    state.counters.deploymentSequence++;
+    failure = "";
+    endAttempt();
     installNextDeployment();
+  }
+
+  private void retryLater(String reason) {
+    LOG.error(
+        "Partition {} cannot install deployment {}: {}",
+        state.getPartitionId(),
+        state.counters.deploymentSequence + 1,
+        reason);
+    failure = reason;
+    earliestRetryMillis = state.environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
+    endAttempt();
+  }
+
+  /** The contents stay on the heap until the store holds them. */
+  private void endAttempt() {
+    isInstalling = false;
+    state.pipeline.runAfterApply(() -> reservations.remove().close());
+    onProgress.run();
   }
 }

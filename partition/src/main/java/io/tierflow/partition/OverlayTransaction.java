@@ -11,7 +11,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.TimeOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -25,12 +25,15 @@ final class OverlayTransaction implements Transaction {
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
   private final PartitionCounters counters;
+  private final Command command;
   private final int slot;
   private final Runnable onMissResolved;
   private final @Nullable Supplier<CommandResources> resources;
   private final List<StateOverlay.Cell> readCells = new ArrayList<>(4);
-  private final List<Mutation> mutations = new ArrayList<>(4);
-  private final Map<ByteString, Mutation> lastMutationByKey = new HashMap<>();
+
+  /** In the order of their last writes. A range deletion is its own map key. */
+  private final Map<Object, Mutation> lastMutationByKey = new LinkedHashMap<>();
+
   private final List<ByteString> prefetchKeys = new ArrayList<>(0);
   private final List<Runnable> successActions = new ArrayList<>(4);
   private final WorkMeter workMeter = new WorkMeter();
@@ -47,14 +50,15 @@ final class OverlayTransaction implements Transaction {
       StateOverlay overlay,
       DecodedRecordCache decodedRecords,
       PartitionCounters counters,
-      int slot,
+      Command command,
       Runnable onMissResolved,
       @Nullable Supplier<CommandResources> resources) {
     this.resources = resources;
     this.overlay = overlay;
     this.decodedRecords = decodedRecords;
     this.counters = counters;
-    this.slot = slot;
+    this.command = command;
+    this.slot = command.slot;
     this.onMissResolved = onMissResolved;
     this.nextKeyCounter = counters.nextKeyCounter;
   }
@@ -112,17 +116,20 @@ final class OverlayTransaction implements Transaction {
   }
 
   @Override
-  public <T> @Nullable T getDecoded(
-      ByteString key, Class<T> type, Function<ByteString, T> decoder) {
-    Object decoded = decodedRecords.getDecoded(key);
+  public <T> T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder) {
+    Object decoded = decodedRecords.getDecoded(key, command.pinnedDecodedRecords);
     if (decoded != null) {
       return type.cast(decoded);
     }
-    ByteString value = get(key);
-    if (value == null) {
-      return null;
-    }
-    registerMiss(waiter -> decodedRecords.decodeRecord(key, () -> decoder.apply(value), waiter));
+    registerMiss(waiter ->
+        decodedRecords.decodeRecord(
+            key,
+            overlay.createReader(key),
+            decoder,
+            result -> {
+              command.pinDecodedRecord(key, result);
+              waiter.run();
+            }));
     throw new StateMiss();
   }
 
@@ -177,7 +184,6 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public void discardChanges() {
-    mutations.clear();
     lastMutationByKey.clear();
     successActions.clear();
     nextKeyCounter = counters.nextKeyCounter;
@@ -196,7 +202,7 @@ final class OverlayTransaction implements Transaction {
   }
 
   void commitTo(PendingEntry entry) {
-    for (Mutation mutation : mutations) {
+    for (Mutation mutation : lastMutationByKey.values()) {
       overlay.writeMutation(mutation, entry);
     }
     counters.nextKeyCounter = nextKeyCounter;
@@ -229,15 +235,15 @@ final class OverlayTransaction implements Transaction {
 
   private void addMutation(Mutation mutation) {
     checkSlot(mutation.getKey());
-    writtenBytes += mutation.getSerializedSize();
+    Object mapKey = mutation.hasRangeEnd() ? mutation : mutation.getKey();
+    Mutation replaced = lastMutationByKey.remove(mapKey);
+    writtenBytes +=
+        mutation.getSerializedSize() - (replaced == null ? 0 : replaced.getSerializedSize());
     if (writtenBytes > Limits.MAX_TRANSACTION_BYTES) {
       throw new IllegalStateException(
           "The step writes more than " + Limits.MAX_TRANSACTION_BYTES + " bytes");
     }
-    mutations.add(mutation);
-    if (!mutation.hasRangeEnd()) {
-      lastMutationByKey.put(mutation.getKey(), mutation);
-    }
+    lastMutationByKey.put(mapKey, mutation);
   }
 
   private void checkSlot(ByteString key) {

@@ -20,6 +20,7 @@ final class PartitionCounters {
   TimeOffsets timeOffsets = TimeOffsets.NONE;
 
   long deploymentSequence;
+  int deploymentPosition;
 
   /** Every entry carries the header, so no record commits before the level that permitted it. */
   int featureLevel = FeatureLevels.SUPPORTED.getMin();
@@ -42,6 +43,7 @@ final class PartitionCounters {
         .setTimeMillis(timeMillis)
         .addAllTimeOffsets(timeOffsets.ranges())
         .setDeploymentSequence(deploymentSequence)
+        .setDeploymentPosition(deploymentPosition)
         .setFeatureLevel(featureLevel)
         .build();
   }

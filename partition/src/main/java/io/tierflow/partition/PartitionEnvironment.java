@@ -29,6 +29,8 @@ final class PartitionEnvironment {
   final CopyThrottle copyThrottle = new CopyThrottle();
 
   /** A new leader scans every slot, which must not take all cores from the waiting requests. */
+  final InstallationBudget installationBudget = new InstallationBudget();
+
   final ScanQueue indexScans = new ScanQueue(2);
 
   final ScanQueue searchScans = new ScanQueue(1);

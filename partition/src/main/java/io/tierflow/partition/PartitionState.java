@@ -41,6 +41,7 @@ final class PartitionState {
     counters.mergeHeader(header);
     counters.loadTime(header);
     counters.deploymentSequence = header.getDeploymentSequence();
+    counters.deploymentPosition = header.getDeploymentPosition();
     clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
     directory = new SlotDirectory(session.getGroupId(), slots);
     overlay = new StateOverlay(session.getStore(), environment.recordLoader);

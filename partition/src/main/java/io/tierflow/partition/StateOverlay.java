@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,13 @@ final class StateOverlay {
     Cell cell = addCell(key);
     loader.loadRecord(store, key, value -> completeLoad(cell, value));
     return cell;
+  }
+
+  /** Returns a blocking read of an immutable record, for any thread. It does not fill the cache. */
+  Supplier<@Nullable ByteString> createReader(ByteString key) {
+    Cell cell = cells.get(key);
+    ByteString cached = cell == null ? null : cell.value;
+    return () -> cached == null ? store.get(key) : cached;
   }
 
   /** Adds {@code mutation} to {@code entry}, and makes it visible unless it deletes a range. */

@@ -4,20 +4,25 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.Installation;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
  * The name "read" only reads, "level" answers with the feature level, "throw" throws after its
  * write, and a message id is two further reads. A list request scans as often as its limit says.
+ * Each step of an installation appends the name of one resource to a record, and writes the size of
+ * that resource twice to another.
  */
 record CounterEngine(EngineHost host) implements Engine {
   @Override
@@ -63,7 +68,21 @@ record CounterEngine(EngineHost host) implements Engine {
   public void executeSlotCommand(ByteString payload, Transaction transaction) {}
 
   @Override
-  public void installDeployment(Deployment deployment, Transaction transaction) {}
+  public Installation prepareInstallation(Deployment summary, long nowMillis) {
+    return (position, transaction) -> {
+      ByteString key = StorageKeys.getPrefix(transaction.getSlot());
+      ByteString stored = Objects.requireNonNullElse(transaction.get(key), ByteString.EMPTY);
+      Resource resource = summary.getResources(position);
+      if (resource.getName().equals("throw") && host.getTerm() == 1) {
+        throw new IllegalStateException("planted failure");
+      }
+      transaction.put(key, stored.concat(resource.getNameBytes()));
+      ByteString content = ByteString.copyFrom(new byte[resource.getContentBytes()]);
+      transaction.put(key.concat(key), content);
+      transaction.put(key.concat(key), content);
+      return position + 1 < summary.getResourcesCount() ? position + 1 : Installation.FINISHED;
+    };
+  }
 
   @Override
   public void updateJobDemand(GatewayId gateway, JobDemand demand) {}

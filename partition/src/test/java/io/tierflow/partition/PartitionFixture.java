@@ -3,6 +3,7 @@ package io.tierflow.partition;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -104,6 +105,14 @@ final class PartitionFixture implements Network, ReportSink {
     scheduler.waitUntil(
         "response " + callId, () -> responses.containsKey(callId), Duration.ofSeconds(5));
     return responses.get(callId);
+  }
+
+  void publishDeployment(Deployment.Builder summary) {
+    host.onMetadata(metadata.addDeployments(summary).build());
+  }
+
+  GroupReport getReport(int partitionId) {
+    return reports.get(partitionId);
   }
 
   void publishFeatureLevel(int level) {

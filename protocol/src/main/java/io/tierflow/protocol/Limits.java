@@ -24,6 +24,9 @@ public final class Limits {
 
   public static final int BATCH_BYTES = 1 << 20;
 
+  /** The most processes in one deployment. A partition publishes them in one transaction. */
+  public static final int MAX_DEPLOYED_PROCESSES = 2_000;
+
   /** The gateway stops retrying a call after this duration, whatever the call's deadline. */
   public static final long MAX_RETRY_MILLIS = 60_000;
 

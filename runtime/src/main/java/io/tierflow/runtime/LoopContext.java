@@ -9,8 +9,10 @@ import java.util.random.RandomGenerator;
  * @param random confined to {@code loop}
  * @param readPool runs short reads concurrently and in any order
  * @param stateWriter runs key-value store writes one at a time, in submission order
- * @param backgroundPool runs long work such as scans and compilation, in any order
+ * @param backgroundPool runs long work such as scans, in any order
  * @param storePool creates, flushes and deletes stores, which can block for seconds, in any order
+ * @param compilerPool compiles the definitions that requests and instances wait for, in any order
+ * @param deploymentPool validates and prepares new deployments, in any order
  */
 public record LoopContext(
     int nodeId,
@@ -20,7 +22,9 @@ public record LoopContext(
     Executor readPool,
     Executor stateWriter,
     Executor backgroundPool,
-    Executor storePool) {
+    Executor storePool,
+    Executor compilerPool,
+    Executor deploymentPool) {
 
   /** Returns an adapter that runs work on {@code executor} and continues on this loop. */
   public BlockingExecutor bindExecutor(Executor executor) {

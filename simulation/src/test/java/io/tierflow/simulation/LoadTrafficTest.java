@@ -123,10 +123,7 @@ class LoadTrafficTest implements ClusterObserver {
 
   private void createInstance(RunningNode node) {
     Request.Builder creation = Commands.createInstance("jobs", Commands.createVariables(""));
-    submitRequest(
-        node,
-        node.placement()
-            .createRequest(creation.getCreateInstance(), null, node.core().getMetadata(), random));
+    submitRequest(node, node.placeCreation(creation.getCreateInstance(), null, random));
   }
 
   private static void submitRequest(RunningNode node, Request request) {

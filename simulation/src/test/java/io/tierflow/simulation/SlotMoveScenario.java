@@ -234,12 +234,8 @@ final class SlotMoveScenario {
     String id = createId(true);
     CreateInstance.Builder creation = Commands.createRegister(id).getCreateInstanceBuilder();
     Request request =
-        node.placement()
-            .createRequest(
-                creation.setStoreResult(true).build(),
-                null,
-                node.core().getMetadata(),
-                scenario.scheduler.getRandom());
+        node.placeCreation(
+            creation.setStoreResult(true).build(), null, scenario.scheduler.getRandom());
     assertThat(Slots.containsSlot(MOVING_SLOTS, request.getSlot())).isTrue();
     List<CallResult> results = new ArrayList<>();
     node.loop()

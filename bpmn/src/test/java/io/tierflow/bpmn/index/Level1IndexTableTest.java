@@ -1,7 +1,7 @@
 package io.tierflow.bpmn.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
@@ -36,7 +36,11 @@ class Level1IndexTableTest {
         Objects.requireNonNull(BpmnXmlParser.parseDefinitions(xml).findChild("process"));
 
     assertThat(Level1IndexTable.deriveTable(process)).isEqualTo(releasedTable);
-    assertThat(BpmnCompiler.compileDeployed("r", xml, new byte[0]).getFirst().getIndexTable())
+    assertThat(
+            BpmnCompiler.compileDeployed("r", xml, new byte[0])
+                .getProcesses()
+                .getFirst()
+                .getIndexTable())
         .isEqualTo(releasedTable);
   }
 
@@ -61,7 +65,7 @@ class Level1IndexTableTest {
 
   @Test
   void refusesAStoredIndexWithoutElement() {
-    assertThatIllegalStateException()
+    assertThatExceptionOfType(InvalidModelException.class)
         .isThrownBy(() -> compileWith(List.of("process", "missing"), List.of()))
         .withMessageContaining("'missing' for the stored index 1");
   }
@@ -70,6 +74,6 @@ class Level1IndexTableTest {
       throws InvalidModelException {
     byte[] tables =
         IndexTable.encodeTables(List.of(new IndexTable("process", elementIds, variableNames)));
-    return BpmnCompiler.compileDeployed("r", xml, tables).getFirst();
+    return BpmnCompiler.compileDeployed("r", xml, tables).getProcesses().getFirst();
   }
 }

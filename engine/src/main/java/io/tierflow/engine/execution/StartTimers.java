@@ -39,14 +39,19 @@ public final class StartTimers {
     return Slots.getSlotOfCorrelationKey(processId);
   }
 
-  /** Replaces the timers if they belong to an older version than the latest. */
+  /** Replaces the timers if they belong to another version than the latest. */
   public void reconcileTimers() {
     Definition latest = execution.getState().getDefinitions().findLatest(processId);
-    if (latest == null || latest.getKey() == record.getDefinitionKey()) {
+    if ((latest == null ? 0 : latest.getKey()) == record.getDefinitionKey()) {
       return;
     }
     for (TimerRecord timer : record.getTimersList()) {
       execution.getDueTasks().cancelTimer(record.getOwnerKey(), timer);
+    }
+    if (latest == null) {
+      record.clear();
+      execution.getTransaction().delete(storageKey);
+      return;
     }
     record.clearTimers().setDefinitionKey(latest.getKey());
     record.setOwnerKey(execution.getTransaction().generateKey());

@@ -176,7 +176,7 @@ final class InstanceCommands {
     Definition definition;
     String selector = "process ID '" + command.getProcessId() + "'";
     if (command.getDefinitionKey() != 0) {
-      definition = definitions.findByKey(command.getDefinitionKey());
+      definition = definitions.findUndeletedByKey(command.getDefinitionKey());
       selector = "key '" + command.getDefinitionKey() + "'";
     } else if (command.getVersion() > 0) {
       definition = definitions.findByVersion(command.getProcessId(), command.getVersion());

@@ -3,9 +3,9 @@ package io.tierflow.engine.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
-import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.DefinitionRecord;
 import io.tierflow.engine.schema.LatestDefinition;
@@ -22,8 +22,6 @@ public final class Definitions {
   private final Transaction transaction;
   private final DefinitionCache cache;
 
-  private record CompiledResource(List<ExecutableProcess> processes) {}
-
   Definitions(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
     this.cache = cache;
@@ -33,8 +31,18 @@ public final class Definitions {
     return requireNonNull(findByKey(definitionKey), () -> "No definition " + definitionKey);
   }
 
+  /** Also finds a deleted definition, which running instances may still use. */
   public @Nullable Definition findByKey(long definitionKey) {
-    return cache.definitions.computeIfAbsent(definitionKey, this::loadDefinition);
+    Definition cached = cache.findDefinition(definitionKey);
+    return cached == null ? loadDefinition(definitionKey) : cached;
+  }
+
+  /** Returns null for a deleted definition. */
+  public @Nullable Definition findUndeletedByKey(long definitionKey) {
+    Definition definition = findByKey(definitionKey);
+    return definition == null
+        ? null
+        : findByVersion(definition.getProcessId(), definition.metadata().getVersion());
   }
 
   public @Nullable Definition findByVersion(String processId, int version) {
@@ -71,39 +79,28 @@ public final class Definitions {
         name, _ -> readStartSubscriptions(RecordKind.MESSAGE_START, name));
   }
 
-  static ByteString createNameKey(RecordKind kind, String name) {
+  public static ByteString createNameKey(RecordKind kind, String name) {
     return kind.startDefinitionKey().addString(name).build();
   }
 
-  static ByteString createNumberKey(RecordKind kind, long number) {
+  public static ByteString createNumberKey(RecordKind kind, long number) {
     return kind.startDefinitionKey().addLong(number).build();
   }
 
-  static ByteString createVersionKey(String processId, int version) {
+  public static ByteString createVersionKey(String processId, int version) {
     return RecordKind.VERSION.startDefinitionKey().addString(processId).addLong(version).build();
   }
 
   /** Compiles a resource that the gateway has accepted. */
-  private static List<ExecutableProcess> compileResource(
-      ProcessCache processes, Resource resource) {
+  private static CompiledResource compileResource(ProcessCache processes, Resource resource) {
     try {
       return processes.getOrCompileDeployed(
           resource.getName(),
           resource.getContent().toByteArray(),
           resource.getIndexTables().toByteArray());
     } catch (InvalidModelException e) {
-      throw new IllegalStateException("A deployed resource does not compile", e);
+      throw new IllegalStateException(e.getMessage(), e);
     }
-  }
-
-  private static Definition selectProcess(
-      List<ExecutableProcess> compiled, ProcessDefinition metadata) {
-    for (ExecutableProcess process : compiled) {
-      if (process.getId().equals(metadata.getProcessId())) {
-        return new Definition(metadata, process);
-      }
-    }
-    throw new IllegalStateException("The resource lacks process " + metadata.getProcessId());
   }
 
   private @Nullable Definition loadDefinition(long definitionKey) {
@@ -117,9 +114,7 @@ public final class Definitions {
         transaction.getDecoded(
             createNumberKey(RecordKind.RESOURCE, record.getResourceKey()),
             CompiledResource.class,
-            bytes ->
-                new CompiledResource(
-                    compileResource(processes, Records.parseRecord(Resource.parser(), bytes))));
-    return selectProcess(requireNonNull(resource).processes(), record.getDefinition());
+            bytes -> compileResource(processes, Records.parseRecord(Resource.parser(), bytes)));
+    return cache.addDefinition(record.getDefinition(), resource);
   }
 }

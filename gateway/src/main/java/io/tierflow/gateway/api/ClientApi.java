@@ -3,7 +3,6 @@ package io.tierflow.gateway.api;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
-import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.IdempotencyKeys;
@@ -48,7 +47,7 @@ public final class ClientApi {
 
   private final CoreBridge bridge;
   private final InstancePlacement placement;
-  private final Executor backgroundPool;
+  private final Executor compilerPool;
 
   /** Creations that wait for their model to arrive or to be compiled. */
   private final AtomicLong waitingCreationBytes = new AtomicLong();
@@ -56,10 +55,10 @@ public final class ClientApi {
   /** The compilation in progress. There is one at a time, however many creations need it. */
   private final AtomicBoolean isCompiling = new AtomicBoolean();
 
-  public ClientApi(CoreBridge bridge, ProcessCache processCache, Executor backgroundPool) {
+  public ClientApi(CoreBridge bridge, InstancePlacement placement, Executor compilerPool) {
     this.bridge = bridge;
-    this.backgroundPool = backgroundPool;
-    placement = new InstancePlacement(processCache);
+    this.compilerPool = compilerPool;
+    this.placement = placement;
   }
 
   public ReplyQueue getReplyQueue() {
@@ -191,10 +190,8 @@ public final class ClientApi {
 
     private void startCompilation(Metadata metadata) {
       if (isCompiling.compareAndSet(false, true)) {
-        backgroundPool.execute(() -> {
-          // The placement keeps the compiled expression.
-          placement.createRequest(
-              creation, options.idempotencyKey(), metadata, ThreadLocalRandom.current());
+        compilerPool.execute(() -> {
+          placement.compileMainKey(creation, options.idempotencyKey(), metadata);
           isCompiling.set(false);
         });
       }

@@ -1,31 +1,31 @@
 package io.tierflow.gateway.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.google.protobuf.ByteString;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
-import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
-import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Compiles resources on the background pool, and has the control tier order them. Thread-safe. */
+/** Validates deployments, and has the control tier order them and deletions. Thread-safe. */
 public final class Deployer {
+  private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
   private static final int MAX_PENDING_BYTES = 8 * Limits.MAX_PAYLOAD_BYTES;
   private static final int DEPLOYMENT_OVERHEAD_BYTES = 32 << 10;
   private static final int MAX_RESOURCES = 1000;
@@ -45,13 +45,16 @@ public final class Deployer {
   }
 
   private final ProcessCache processCache;
-  private final Executor backgroundPool;
+
+  /** Runs one validation at a time, which bounds their memory and leaves threads for installing. */
+  private final Executor validator;
+
   private final Submitter control;
   private final Semaphore freeBytes = new Semaphore(MAX_PENDING_BYTES);
 
-  public Deployer(ProcessCache processCache, Executor backgroundPool, Submitter control) {
+  public Deployer(ProcessCache processCache, Executor deploymentPool, Submitter control) {
     this.processCache = processCache;
-    this.backgroundPool = backgroundPool;
+    this.validator = MoreExecutors.newSequentialExecutor(deploymentPool);
     this.control = control;
   }
 
@@ -82,44 +85,58 @@ public final class Deployer {
           freeBytes.release(reservedBytes);
           callback.accept(result);
         };
-    long startNanos = System.nanoTime();
-    backgroundPool.execute(() -> {
-      try {
-        ControlRequest order =
-            ControlRequest.newBuilder().setDeploy(compileDeployment(request)).build();
-        long elapsedMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        control.submitDeployment(
-            order,
-            Math.clamp(timeoutMillis - elapsedMillis, 1, Limits.MAX_RETRY_MILLIS),
-            response -> finish.accept(translateResponse(response)));
-      } catch (InvalidModelException e) {
-        finish.accept(
-            Result.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
+    long deadlineNanos =
+        System.nanoTime() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Limits.MAX_RETRY_MILLIS));
+    validator.execute(() -> {
+      DeploymentCompiler compiler = new DeploymentCompiler(processCache);
+      Result failure = compileResources(request, compiler, deadlineNanos);
+      if (failure == null) {
+        submitRequest(
+            ControlRequest.newBuilder().setDeploy(compiler.getDeployment()),
+            NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()),
+            finish);
+      } else {
+        finish.accept(failure);
       }
     });
   }
 
-  private Deployment compileDeployment(DeployResourceRequest request) throws InvalidModelException {
-    Deployment.Builder deployment = Deployment.newBuilder();
-    Set<String> processIds = new HashSet<>();
-    for (GatewayOuterClass.Resource source : request.getResourcesList()) {
-      Resource.Builder resource =
-          deployment
-              .addResourcesBuilder()
-              .setName(source.getName())
-              .setContent(source.getContent());
-      List<ExecutableProcess> processes =
-          processCache.getOrCompile(source.getName(), source.getContent().toByteArray());
-      resource.setIndexTables(ByteString.copyFrom(BpmnCompiler.encodeIndexTables(processes)));
-      for (ExecutableProcess process : processes) {
-        if (!processIds.add(process.getId())) {
-          throw new InvalidModelException(
-              source.getName(), "the deployment defines process '" + process.getId() + "' twice");
+  /** Calls back on any thread. There is no history, so {@code deleteHistory} has no effect. */
+  public void deleteResource(
+      DeleteResourceRequest request, long timeoutMillis, Consumer<CallResult> callback) {
+    Checks.requireAbsent("operationReference", request.getOperationReference() != 0);
+    submitRequest(
+        ControlRequest.newBuilder().setDeleteDefinitionKey(request.getResourceKey()),
+        timeoutMillis,
+        result -> callback.accept(result.call()));
+  }
+
+  /** Returns null on success. */
+  private static @Nullable Result compileResources(
+      DeployResourceRequest request, DeploymentCompiler compiler, long deadlineNanos) {
+    try {
+      for (GatewayOuterClass.Resource resource : request.getResourcesList()) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          return Result.createFailure(
+              Outcome.UNAVAILABLE, "The call timed out during validation. Nothing was deployed");
         }
-        resource.addProcessesBuilder().setProcessId(process.getId());
+        compiler.addResource(resource);
       }
+      return null;
+    } catch (InvalidModelException e) {
+      return Result.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+    } catch (RuntimeException | StackOverflowError e) {
+      LOG.error("The validation of a deployment failed", e);
+      return Result.createFailure(Outcome.INTERNAL, "The validation failed. Nothing was deployed");
     }
-    return deployment.build();
+  }
+
+  private void submitRequest(
+      ControlRequest.Builder request, long timeoutMillis, Consumer<Result> callback) {
+    control.submitDeployment(
+        request.build(),
+        Math.clamp(timeoutMillis, 1, Limits.MAX_RETRY_MILLIS),
+        response -> callback.accept(translateResponse(response)));
   }
 
   private static Result translateResponse(ControlResponse response) {
@@ -128,11 +145,13 @@ public final class Deployer {
           new Result(
               new CallResult(Outcome.OK, Response.getDefaultInstance()), response.getDeployment());
       case REFUSED -> Result.createFailure(Outcome.FAILED_PRECONDITION, response.getErrorMessage());
-      case OVERLOADED -> new Result(ClientApi.QUEUE_FULL, Deployment.getDefaultInstance());
+      case NOT_FOUND -> Result.createFailure(Outcome.NOT_FOUND, response.getErrorMessage());
+      case OVERLOADED -> Result.createFailure(Outcome.OVERLOADED, response.getErrorMessage());
       default ->
           Result.createFailure(
               Outcome.UNKNOWN,
-              "The deployment was not confirmed in time. Deploying the same resources again is safe");
+              "The call was not confirmed in time, and is safe to repeat (%s)"
+                  .formatted(response.getErrorMessage()));
     };
   }
 }

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.core;
 
+import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.expression.EvaluationException;
@@ -8,7 +9,8 @@ import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
-import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.gateway.core.DefinitionIndex.Definition;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Deployment;
@@ -16,11 +18,9 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Resource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +30,22 @@ import org.jspecify.annotations.Nullable;
  * one commit. Thread-safe.
  */
 public final class InstancePlacement {
-  private final ProcessCache processCache;
-  private final Map<Long, Optional<Expression>> mainKeyByDefinitionKey = new ConcurrentHashMap<>();
-  private volatile DefinitionIndex index = new DefinitionIndex(List.of());
+  private static final long MAX_CACHED_KEY_BYTES = 16 << 20;
+  private static final int KEY_OVERHEAD_BYTES = 256;
+  private static final int KEY_BYTES_PER_CHARACTER = 128;
 
-  public InstancePlacement(ProcessCache processCache) {
+  private final ProcessCache processCache;
+  private final DeploymentReader deployments;
+  private final DefinitionIndex index = new DefinitionIndex();
+  private final Map<Long, Optional<Expression>> mainKeyByDefinitionKey = new ConcurrentHashMap<>();
+  private long cachedKeyBytes;
+
+  public InstancePlacement(ProcessCache processCache, DeploymentReader deployments) {
     this.processCache = processCache;
+    this.deployments = deployments;
   }
 
-  /** Returns whether {@link #createRequest} would compile a model, which takes milliseconds. */
+  /** Returns whether {@link #createRequest} needs {@link #compileMainKey} first. */
   public boolean needsCompilation(
       CreateInstance creation, @Nullable String idempotencyKey, Metadata metadata) {
     Definition definition = findDefinition(creation, idempotencyKey, metadata);
@@ -46,12 +53,25 @@ public final class InstancePlacement {
         && !mainKeyByDefinitionKey.containsKey(definition.process().getDefinitionKey());
   }
 
+  /** Blocks. Has no effect while the node's copy of the model is damaged. */
+  public void compileMainKey(
+      CreateInstance creation, @Nullable String idempotencyKey, Metadata metadata) {
+    Definition definition = findDefinition(creation, idempotencyKey, metadata);
+    Deployment deployment =
+        definition == null ? null : deployments.readDeployment(definition.sequence());
+    if (definition != null && deployment != null) {
+      ProcessDefinition process = definition.process();
+      Resource resource = deployment.getResources(definition.resourceIndex());
+      cacheMainKey(process.getDefinitionKey(), findMainKey(resource, process.getProcessId()));
+    }
+  }
+
   /**
    * Returns the request with its slot and, given {@code idempotencyKey}, its request id.
    *
    * <p>All attempts with one idempotency key must reach one slot, through any gateway and at any
-   * time. They are therefore placed by version 1 of the process, and the result is null while
-   * {@code metadata} lacks the process.
+   * time. They are therefore placed by version 1 of the process, even after its deletion, and the
+   * result is null while {@code metadata} lacks the process or its key is not compiled.
    */
   public @Nullable Request createRequest(
       CreateInstance creation,
@@ -59,10 +79,14 @@ public final class InstancePlacement {
       Metadata metadata,
       RandomGenerator random) {
     Definition definition = findDefinition(creation, idempotencyKey, metadata);
-    if (definition == null && idempotencyKey != null) {
+    Optional<Expression> expression =
+        definition == null
+            ? null
+            : mainKeyByDefinitionKey.get(definition.process().getDefinitionKey());
+    if (expression == null && idempotencyKey != null) {
       return null;
     }
-    String mainKey = definition == null ? null : evaluateMainKey(definition, creation);
+    String mainKey = expression == null ? null : evaluateMainKey(expression, creation);
     Request.Builder request = Request.newBuilder().setCreateInstance(creation);
     if (mainKey != null) {
       request.setSlot(Slots.getSlotOfCorrelationKey(mainKey));
@@ -77,37 +101,23 @@ public final class InstancePlacement {
 
   private @Nullable Definition findDefinition(
       CreateInstance creation, @Nullable String idempotencyKey, Metadata metadata) {
-    DefinitionIndex current = index;
-    if (current.deploymentCount < metadata.getDeploymentsCount()) {
-      current = new DefinitionIndex(metadata.getDeploymentsList());
-      index = current;
-    }
+    index.addDeployments(metadata.getDeploymentsList());
     String processId = creation.getProcessId();
     if (creation.getDefinitionKey() != 0) {
-      Definition definition = current.byKey.get(creation.getDefinitionKey());
+      Definition definition = index.findByKey(creation.getDefinitionKey());
       if (definition == null || idempotencyKey == null) {
         return definition;
       }
       processId = definition.process().getProcessId();
     }
-    TreeMap<Integer, Definition> versions = current.byProcessId.get(processId);
-    if (versions == null) {
-      return null;
-    }
-    if (idempotencyKey != null) {
-      return versions.get(1);
-    }
-    return versions.getOrDefault(creation.getVersion(), versions.lastEntry().getValue());
+    return idempotencyKey == null
+        ? index.findVersionOrLatest(processId, creation.getVersion())
+        : index.findFirstVersion(processId);
   }
 
   /** Returns null if the process has no main key, or if the start variables do not determine it. */
-  private @Nullable String evaluateMainKey(Definition definition, CreateInstance creation) {
-    Optional<Expression> expression =
-        mainKeyByDefinitionKey.get(definition.process().getDefinitionKey());
-    if (expression == null) {
-      expression = compileMainKey(definition);
-      mainKeyByDefinitionKey.put(definition.process().getDefinitionKey(), expression);
-    }
+  private static @Nullable String evaluateMainKey(
+      Optional<Expression> expression, CreateInstance creation) {
     // A constant key would put every instance of the process in one slot.
     if (expression.isEmpty() || expression.get().getVariableNames().isEmpty()) {
       return null;
@@ -122,45 +132,31 @@ public final class InstancePlacement {
     }
   }
 
-  private Optional<Expression> compileMainKey(Definition definition) {
-    Resource resource = definition.resource();
+  private Optional<Expression> findMainKey(Resource resource, String processId) {
     try {
-      return processCache
-          .getOrCompileDeployed(
+      CompiledResource compiled =
+          processCache.getOrCompileDeployed(
               resource.getName(),
               resource.getContent().toByteArray(),
-              resource.getIndexTables().toByteArray())
-          .stream()
-          .filter(process -> process.getId().equals(definition.process().getProcessId()))
-          .findFirst()
-          .map(ExecutableProcess::getMainCorrelationKey);
+              resource.getIndexTables().toByteArray());
+      return Optional.ofNullable(
+          compiled.getProcesses().get(compiled.getProcessIndex(processId)).getMainCorrelationKey());
     } catch (InvalidModelException e) {
       // The partition reports the invalid model to the client.
       return Optional.empty();
     }
   }
 
-  private record Definition(ProcessDefinition process, Resource resource) {}
-
-  /** The definitions of a prefix of the deployments. Never modified after construction. */
-  private static final class DefinitionIndex {
-    final int deploymentCount;
-    final Map<Long, Definition> byKey = new HashMap<>();
-    final Map<String, TreeMap<Integer, Definition>> byProcessId = new HashMap<>();
-
-    DefinitionIndex(List<Deployment> deployments) {
-      deploymentCount = deployments.size();
-      for (Deployment deployment : deployments) {
-        for (Resource resource : deployment.getResourcesList()) {
-          for (ProcessDefinition process : resource.getProcessesList()) {
-            Definition definition = new Definition(process, resource);
-            byKey.putIfAbsent(process.getDefinitionKey(), definition);
-            byProcessId
-                .computeIfAbsent(process.getProcessId(), processId -> new TreeMap<>())
-                .putIfAbsent(process.getVersion(), definition);
-          }
-        }
-      }
+  /** The budget holds thousands of ordinary keys, so it is enough to start over beyond it. */
+  private synchronized void cacheMainKey(long definitionKey, Optional<Expression> mainKey) {
+    long sizeBytes =
+        KEY_OVERHEAD_BYTES
+            + (long) KEY_BYTES_PER_CHARACTER * mainKey.map(key -> key.getText().length()).orElse(0);
+    if (cachedKeyBytes + sizeBytes > MAX_CACHED_KEY_BYTES) {
+      mainKeyByDefinitionKey.clear();
+      cachedKeyBytes = 0;
     }
+    mainKeyByDefinitionKey.put(definitionKey, mainKey);
+    cachedKeyBytes += sizeBytes;
   }
 }

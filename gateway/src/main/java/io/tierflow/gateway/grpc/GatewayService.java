@@ -8,6 +8,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstance
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultResponse;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentResponse;
@@ -69,6 +71,7 @@ public final class GatewayService {
         response -> ResolveIncidentResponse.getDefaultInstance());
     addJobMethods();
     addDeployProcess();
+    addMethod(GatewayGrpc.getDeleteResourceMethod(), this::deleteResource);
     addMethod(GatewayGrpc.getCreateProcessInstanceMethod(), this::createInstance);
     service.addMethod(
         GatewayGrpc.getCreateProcessInstanceWithResultMethod(),
@@ -193,6 +196,21 @@ public final class GatewayService {
             replies.runOnIoThread(() ->
                 GrpcCalls.sendResult(
                     call, result.call(), response -> translation.apply(result.deployment()))));
+  }
+
+  private void deleteResource(
+      DeleteResourceRequest request,
+      CallOptions options,
+      ServerCall<?, DeleteResourceResponse> call) {
+    DeleteResourceResponse deleted =
+        DeleteResourceResponse.newBuilder()
+            .setResourceKey(Long.toString(request.getResourceKey()))
+            .build();
+    ReplyQueue replies = api.getReplyQueue();
+    deployer.deleteResource(
+        request,
+        options.timeoutMillis(),
+        result -> replies.runOnIoThread(() -> GrpcCalls.sendResult(call, result, _ -> deleted)));
   }
 
   private void sendTopology(ServerCall<?, TopologyResponse> call) {

@@ -65,6 +65,7 @@ public final class RestApi {
         createRoute("POST", "/process-instances/{}/cancellation", RestParsers::parseCancellation),
         createRoute("POST", "/incidents/{}/resolution", RestParsers::parseResolution),
         createRoute("POST", "/user-tasks/{}/completion", RestParsers::parseUserTaskCompletion),
+        RestCalls.createRoute("POST", "/resources/{}/deletion", this::deleteResource),
         RestCalls.createRoute("POST", "/deployments", this::deployResources));
   }
 
@@ -120,6 +121,14 @@ public final class RestApi {
     ActivateJobsRequest request = parseBody(call, RestParsers::parseActivation);
     JobListener listener = new RestPollListener(call, request);
     call.setDisconnectListener(api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, listener)::close);
+  }
+
+  private void deleteResource(HttpCall call) {
+    long resourceKey = RestCalls.getPathKey(call);
+    deployer.deleteResource(
+        parseBody(call, body -> RestParsers.parseDeletion(resourceKey, body)),
+        RestCalls.getOptions(call).timeoutMillis(),
+        RestCalls.createResponder(call, _ -> RestViews.describeDeletion(resourceKey)));
   }
 
   private void deployResources(HttpCall call) {

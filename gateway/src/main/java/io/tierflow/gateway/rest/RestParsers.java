@@ -5,6 +5,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalReques
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CancelProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
@@ -132,6 +133,14 @@ final class RestParsers {
             .setProcessInstanceKey(instanceKey)
             .setOperationReference(body.takeLong("operationReference"))
             .build());
+  }
+
+  static DeleteResourceRequest parseDeletion(long resourceKey, JsonBody body) {
+    return DeleteResourceRequest.newBuilder()
+        .setResourceKey(resourceKey)
+        .setOperationReference(body.takeLong("operationReference"))
+        .setDeleteHistory(body.takeBoolean("deleteHistory"))
+        .build();
   }
 
   static Request parseResolution(long incidentKey, JsonBody body) {

@@ -40,6 +40,13 @@ final class RestViews {
     return createEntity().put(field, formatKey(response.getKey()));
   }
 
+  static JsonNode describeDeletion(long resourceKey) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("resourceKey", formatKey(resourceKey))
+        .putNull("batchOperation");
+  }
+
   static JsonNode describeCorrelation(Response response) {
     return describeKey("messageKey", response)
         .put(INSTANCE_KEY, formatKey(response.getInstance().getInstanceKey()));

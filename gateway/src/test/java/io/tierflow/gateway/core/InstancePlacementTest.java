@@ -45,8 +45,47 @@ class InstancePlacementTest {
 
   private @Nullable Request placeInstance(
       CreateInstance creation, @Nullable String key, String... keyVariables) {
-    return new InstancePlacement(new ProcessCache())
-        .createRequest(creation, key, createMetadata(keyVariables), random);
+    return placeInstance(creation, key, createMetadata(keyVariables));
+  }
+
+  private @Nullable Request placeInstance(
+      CreateInstance creation, @Nullable String key, Metadata metadata) {
+    InstancePlacement placement =
+        new InstancePlacement(
+            new ProcessCache(), sequence -> metadata.getDeployments((int) sequence - 1));
+    placement.compileMainKey(creation, key, metadata);
+    return placement.createRequest(creation, key, metadata, random);
+  }
+
+  private static Metadata deleteVersion(Metadata metadata, int version) {
+    Metadata.Builder updated = metadata.toBuilder();
+    updated
+        .addDeploymentsBuilder()
+        .getDeletionBuilder()
+        .setDefinition(metadata.getDeployments(version - 1).getResources(0).getProcesses(0));
+    return updated.build();
+  }
+
+  @Test
+  void aDeletionChangesTheLatestVersionButDoesNotMoveAnIdempotentCreation() {
+    Metadata metadata = createMetadata("first", "second");
+    Request before = placeInstance(CREATION, "key", metadata);
+
+    assertThat(placeInstance(CREATION, "key", deleteVersion(metadata, 1))).isEqualTo(before);
+    assertThat(placeInstance(CREATION, "key", deleteVersion(deleteVersion(metadata, 1), 2)))
+        .isEqualTo(before);
+    assertThat(placeInstance(CREATION, null, deleteVersion(metadata, 2)).getSlot())
+        .isEqualTo(Slots.getSlotOfCorrelationKey("42"));
+  }
+
+  @Test
+  void anIdempotentCreationWaitsWhileTheModelIsUnreadable() {
+    Metadata metadata = createMetadata("first");
+    InstancePlacement placement = new InstancePlacement(new ProcessCache(), _ -> null);
+
+    placement.compileMainKey(CREATION, "key", metadata);
+
+    assertThat(placement.createRequest(CREATION, "key", metadata, random)).isNull();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
@@ -16,6 +17,7 @@ import io.tierflow.protocol.schema.SlotMove;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Renders a cluster view as the JSON of {@code tierflow status --json} and of the console. */
@@ -165,6 +167,25 @@ public final class StatusDocument {
     }
   }
 
+  private void renderDeploymentLag(Group group, ObjectNode json) {
+    int deploymentCount = view.getMetadata().getDeploymentCount();
+    json.put("deploymentLag", deploymentCount - group.getDeploymentSequence());
+    if (group.getDeploymentSequence() < deploymentCount) {
+      String failure =
+          view.getControlStatus().getReportsList().stream()
+              .filter(report -> report.getGroupId() == group.getGroupId())
+              .map(GroupReport::getDeploymentFailure)
+              .collect(Collectors.joining());
+      problems.add(
+          "Partition %d has installed %d of %d deployments%s"
+              .formatted(
+                  group.getGroupId(),
+                  group.getDeploymentSequence(),
+                  deploymentCount,
+                  failure.isEmpty() ? "" : ", and the next fails: " + failure));
+    }
+  }
+
   private void renderPartition(Group group, ObjectNode json) {
     json.put("id", group.getGroupId());
     renderReplicas(group, json);
@@ -175,6 +196,7 @@ public final class StatusDocument {
             .mapToInt(owner -> owner.getSlots().getEnd() - owner.getSlots().getStart())
             .sum());
     renderLeaderRecord(group, json, "recordedLeader", "recordedTerm");
+    renderDeploymentLag(group, json);
     json.put("preferredLeader", group.getTarget().getReplicas(0).getNodeId());
     ArrayNode engines = json.putArray("engines");
     for (NodeStatus status : statusByNodeId.values()) {

@@ -6,8 +6,10 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import io.tierflow.control.state.Groups;
 import io.tierflow.gateway.core.GatewayStats;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.util.ArrayList;
@@ -40,6 +42,12 @@ final class SampledMetrics {
     addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
     addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());
     addGauge("resize.moved.bytes", node -> (double) node.metadata().getResize().getMovedBytes());
+    addRows(
+        "deployment.lag",
+        node -> node.metadata().getGroupsList().stream().filter(Groups::isLivePartition).toList(),
+        "partition",
+        Group::getGroupId,
+        group -> (double) (sample.metadata().getDeploymentCount() - group.getDeploymentSequence()));
     addEngineGauge("engine.term", engine -> (double) engine.term());
     addEngineGauge("engine.slots", EngineStatus::slotCount);
     addEngineGauge("engine.queued.commands", EngineStatus::queuedCommandCount);

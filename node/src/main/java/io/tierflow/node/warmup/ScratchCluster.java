@@ -102,7 +102,8 @@ final class ScratchCluster implements AutoCloseable {
             (request, timeoutMillis, callback) ->
                 loop.execute(
                     () -> core.getControlPlane().submitRequest(request, timeoutMillis, callback)),
-            processes);
+            processes,
+            core.getControlPlane().getDeploymentReader());
     return clientServer.getGrpcPort();
   }
 
@@ -143,6 +144,8 @@ final class ScratchCluster implements AutoCloseable {
             new MemoryNetwork(nodeId),
             sharedPool,
             stateWriter,
+            sharedPool,
+            sharedPool,
             sharedPool,
             sharedPool);
     String clusterAddress = MEMBERS.getOrDefault(nodeId, UNUSED_ADDRESS);

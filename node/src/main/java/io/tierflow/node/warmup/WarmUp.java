@@ -6,10 +6,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
+import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.node.NodeCore;
 import io.tierflow.node.ReplicaLoop;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
@@ -200,19 +202,27 @@ public final class WarmUp {
     }
   }
 
-  /** An engine would otherwise compile a model on the event loop, at its first request. */
-  private void compileDeployments(List<Deployment> deployments) throws InvalidModelException {
-    List<Resource> newestResources =
-        deployments.reversed().stream()
-            .flatMap(deployment -> deployment.getResourcesList().stream())
-            .filter(resource -> resource.getProcessesCount() > 0)
-            .limit(MAX_PRECOMPILED_RESOURCES)
-            .toList();
-    for (Resource resource : newestResources) {
-      processes.getOrCompileDeployed(
-          resource.getName(),
-          resource.getContent().toByteArray(),
-          resource.getIndexTables().toByteArray());
+  /** The first request for each of the newest models would otherwise wait for its compilation. */
+  private void compileDeployments(List<Deployment> summaries) throws InvalidModelException {
+    DeploymentReader reader = core.getControlPlane().getDeploymentReader();
+    int remainingCount = MAX_PRECOMPILED_RESOURCES;
+    long remainingBytes = BpmnCompiler.MAX_COMPILED_BYTES;
+    for (Deployment summary : summaries.reversed()) {
+      Deployment deployment =
+          summary.hasDeletion() ? summary : reader.readDeployment(summary.getSequence());
+      for (Resource resource :
+          deployment == null ? List.<Resource>of() : deployment.getResourcesList()) {
+        remainingBytes -=
+            processes
+                .getOrCompileDeployed(
+                    resource.getName(),
+                    resource.getContent().toByteArray(),
+                    resource.getIndexTables().toByteArray())
+                .getSizeBytes();
+        if (--remainingCount == 0 || remainingBytes <= 0) {
+          return;
+        }
+      }
     }
   }
 

@@ -76,6 +76,8 @@ public final class SimulatedProcess {
         createConcurrentExecutor(),
         createSerialExecutor(),
         createConcurrentExecutor(),
+        createConcurrentExecutor(),
+        createConcurrentExecutor(),
         createConcurrentExecutor());
   }
 

@@ -126,7 +126,9 @@ public final class Machine {
               context.readPool(),
               context.stateWriter(),
               context.backgroundPool(),
-              context.storePool()));
+              context.storePool(),
+              context.compilerPool(),
+              context.deploymentPool()));
     }
     NodeCore core =
         new NodeCore(
@@ -155,7 +157,11 @@ public final class Machine {
         });
     node =
         new RunningNode(
-            started, loop, core, new InstancePlacement(PROCESS_CACHE), opened.log().getDiskId());
+            started,
+            loop,
+            core,
+            new InstancePlacement(PROCESS_CACHE, core.getControlPlane().getDeploymentReader()),
+            opened.log().getDiskId());
   }
 
   private void onUncaughtException(SimulatedProcess failed, RuntimeException exception) {

@@ -3,11 +3,14 @@ package io.tierflow.simulation.cluster;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.node.NodeCore;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One process of a node. Mutators of {@code core} must be called on {@code loop}. */
@@ -45,5 +48,14 @@ public record RunningNode(
   /** Runs {@code tierflow node confirm-disk} for this node. */
   public void confirmDisk() {
     loop.execute(core.getReplicaLoops()::confirmDisk);
+  }
+
+  /** Compiles the main key on the caller's thread, where a real gateway waits for its pool. */
+  public @Nullable Request placeCreation(
+      CreateInstance creation, @Nullable String idempotencyKey, RandomGenerator random) {
+    if (placement.needsCompilation(creation, idempotencyKey, core.getMetadata())) {
+      placement.compileMainKey(creation, idempotencyKey, core.getMetadata());
+    }
+    return placement.createRequest(creation, idempotencyKey, core.getMetadata(), random);
   }
 }

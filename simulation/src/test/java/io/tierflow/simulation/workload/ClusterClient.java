@@ -98,7 +98,7 @@ public final class ClusterClient {
         request,
         response -> {
           switch (response.getStatus()) {
-            case OK, REFUSED -> callback.accept(response);
+            case OK, REFUSED, NOT_FOUND -> callback.accept(response);
             default -> retryLater(() -> sendControlUntilAnswered(request, callback));
           }
         });
@@ -138,9 +138,7 @@ public final class ClusterClient {
   private @Nullable Request addressRequest(
       RunningNode node, Request.Builder request, @Nullable String idempotencyKey) {
     return request.hasCreateInstance()
-        ? node.placement()
-            .createRequest(
-                request.getCreateInstance(), idempotencyKey, node.core().getMetadata(), random)
+        ? node.placeCreation(request.getCreateInstance(), idempotencyKey, random)
         : Requests.addressToSlot(request);
   }
 

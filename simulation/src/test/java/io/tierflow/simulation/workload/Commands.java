@@ -126,19 +126,25 @@ public final class Commands {
 
   /** Each {@code revision} of a model that contains the word REVISION is a new version. */
   public static ControlRequest deployModels(List<String> processIds, String revision) {
-    Deployment.Builder deployment = Deployment.newBuilder();
+    ControlRequest.Builder request = ControlRequest.newBuilder();
     for (String processId : processIds) {
-      deployment
-          .addResourcesBuilder()
-          .setName(processId + ".bpmn")
-          .setContent(ByteString.copyFromUtf8(readModel(processId).replace("REVISION", revision)))
-          .addProcessesBuilder()
-          .setProcessId(processId);
+      request.mergeFrom(deployModel(processId, readModel(processId).replace("REVISION", revision)));
     }
+    return request.build();
+  }
+
+  static ControlRequest deployModel(String processId, String model) {
+    Deployment.Builder deployment = Deployment.newBuilder();
+    deployment
+        .addResourcesBuilder()
+        .setName(processId + ".bpmn")
+        .setContent(ByteString.copyFromUtf8(model))
+        .addProcessesBuilder()
+        .setProcessId(processId);
     return ControlRequest.newBuilder().setDeploy(deployment).build();
   }
 
-  private static String readModel(String processId) {
+  static String readModel(String processId) {
     try (InputStream stream = Commands.class.getResourceAsStream(processId + ".bpmn")) {
       return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException exception) {

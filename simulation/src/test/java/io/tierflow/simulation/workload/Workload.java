@@ -33,6 +33,7 @@ public final class Workload {
     JOBS(JobsCase::new),
     TIMER(TimerCase::new),
     REGISTER(RegisterCase::new),
+    DELETION(DeletionCase::new),
     DEPLOYMENT(DeploymentCase::new);
 
     private final BiFunction<Workload, String, WorkloadCase> factory;

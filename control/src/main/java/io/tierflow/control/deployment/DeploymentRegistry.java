@@ -1,0 +1,205 @@
+package io.tierflow.control.deployment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.schema.DefinitionDeletion;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import io.tierflow.protocol.schema.Resource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders deployments and deletions in one sequence, and assigns versions and keys, none of which is
+ * reused. It retains only summaries.
+ */
+public final class DeploymentRegistry {
+  private record Definition(Deployment deployment, Resource resource, ProcessDefinition process) {}
+
+  private final DeploymentQuota quota = new DeploymentQuota();
+  private final Map<Long, Definition> undeletedByKey = new HashMap<>();
+  private final Map<String, NavigableMap<Integer, Definition>> undeletedByProcessId =
+      new HashMap<>();
+  private final Map<String, Integer> lastVersionByProcessId = new HashMap<>();
+  private final List<Deployment> unstoredEntries = new ArrayList<>();
+  private int entryCount;
+  private long lastKey;
+  private long lastDeletionSequence;
+
+  public DeploymentRegistry(List<Deployment> storedSummaries) {
+    storedSummaries.forEach(this::indexEntry);
+  }
+
+  public int getEntryCount() {
+    return entryCount;
+  }
+
+  /** An answer that depends on deletions holds once the partitions have installed this entry. */
+  public long getLastDeletionSequence() {
+    return lastDeletionSequence;
+  }
+
+  /** Returns the entries, with contents, that were added since the last call. */
+  public List<Deployment> takeUnstoredEntries() {
+    List<Deployment> entries = List.copyOf(unstoredEntries);
+    unstoredEntries.clear();
+    return entries;
+  }
+
+  /**
+   * Returns the existing definitions if every resource has the name and the bytes of the latest
+   * version of its processes, and otherwise null.
+   */
+  public @Nullable Deployment findDuplicate(Deployment request) throws RefusalException {
+    checkResources(request);
+    Deployment.Builder result = Deployment.newBuilder().setSequence(lastDeletionSequence);
+    for (Resource resource : Deployments.createSummary(request).getResourcesList()) {
+      Definition latest = findLatest(resource.getProcesses(0).getProcessId());
+      if (latest == null || !isDuplicate(resource, latest.resource())) {
+        return null;
+      }
+      Deployment original = latest.deployment();
+      result
+          .setSequence(Math.max(result.getSequence(), original.getSequence()))
+          .setDeploymentKey(Math.max(result.getDeploymentKey(), original.getDeploymentKey()))
+          .addResources(latest.resource());
+    }
+    return createResponse(result.build());
+  }
+
+  /** Gives every process a new version, and returns the definitions. */
+  public Deployment addDeployment(Deployment request) throws RefusalException {
+    checkResources(request);
+    long key = lastKey + 1;
+    Deployment.Builder builder =
+        request.toBuilder().clearDeletion().setSequence(entryCount + 1L).setDeploymentKey(key);
+    for (Resource.Builder resource : builder.getResourcesBuilderList()) {
+      for (ProcessDefinition.Builder process : resource.getProcessesBuilderList()) {
+        int lastVersion = lastVersionByProcessId.getOrDefault(process.getProcessId(), 0);
+        process.setVersion(lastVersion + 1).setDefinitionKey(++key);
+      }
+    }
+    if (key >= Keys.FIRST_COUNTER) {
+      throw new RefusalException(
+          "deployments have used %d keys; the limit is %d"
+              .formatted(lastKey, Keys.FIRST_COUNTER - 1));
+    }
+    Deployment deployment = builder.build();
+    Deployment summary = Deployments.createSummary(deployment);
+    quota.checkDeployment(summary);
+    indexEntry(summary);
+    unstoredEntries.add(deployment);
+    return createResponse(summary);
+  }
+
+  /** Returns false if no undeleted definition has {@code definitionKey}. */
+  public boolean deleteDefinition(long definitionKey) {
+    Definition deleted = undeletedByKey.get(definitionKey);
+    if (deleted == null) {
+      return false;
+    }
+    DefinitionDeletion.Builder deletion =
+        DefinitionDeletion.newBuilder().setDefinition(deleted.process());
+    NavigableMap<Integer, Definition> versions = getVersions(deleted.process().getProcessId());
+    int version = deleted.process().getVersion();
+    if (versions.lastKey() == version && versions.size() > 1) {
+      Definition restored = versions.lowerEntry(version).getValue();
+      deletion
+          .setRestored(restored.process())
+          .setRestoredSequence(restored.deployment().getSequence());
+    }
+    Deployment entry =
+        Deployment.newBuilder().setSequence(entryCount + 1L).setDeletion(deletion).build();
+    indexEntry(entry);
+    unstoredEntries.add(entry);
+    return true;
+  }
+
+  private static void checkResources(Deployment request) throws RefusalException {
+    if (request.getResourcesCount() == 0) {
+      throw new RefusalException("the deployment has no resource");
+    }
+    Set<String> processIds = new HashSet<>();
+    for (Resource resource : request.getResourcesList()) {
+      if (resource.getProcessesCount() == 0) {
+        throw new RefusalException(
+            "resource '%s' has no executable process".formatted(resource.getName()));
+      }
+      for (ProcessDefinition process : resource.getProcessesList()) {
+        if (!processIds.add(process.getProcessId())) {
+          throw new RefusalException(
+              "the deployment defines the process id '%s' more than once"
+                  .formatted(process.getProcessId()));
+        }
+      }
+    }
+  }
+
+  /** The call log stores each response, so it has only what clients receive. */
+  private static Deployment createResponse(Deployment summary) {
+    Deployment.Builder response = summary.toBuilder();
+    response
+        .getResourcesBuilderList()
+        .forEach(resource -> resource.clearContentDigest().clearStartNames());
+    return response.build();
+  }
+
+  private boolean isDuplicate(Resource resource, Resource stored) {
+    return stored.getName().equals(resource.getName())
+        && stored.getContentDigest().equals(resource.getContentDigest())
+        && stored.getProcessesList().stream()
+            .allMatch(process -> {
+              Definition latest = findLatest(process.getProcessId());
+              return latest != null && latest.process().equals(process);
+            });
+  }
+
+  private @Nullable Definition findLatest(String processId) {
+    NavigableMap<Integer, Definition> versions = undeletedByProcessId.get(processId);
+    return versions == null || versions.isEmpty() ? null : versions.lastEntry().getValue();
+  }
+
+  private NavigableMap<Integer, Definition> getVersions(String processId) {
+    return undeletedByProcessId.computeIfAbsent(processId, _ -> new TreeMap<>());
+  }
+
+  private void indexEntry(Deployment summary) {
+    entryCount++;
+    quota.addDeployment(summary);
+    if (summary.hasDeletion()) {
+      lastDeletionSequence = summary.getSequence();
+      removeDefinition(summary.getDeletion().getDefinition());
+    }
+    lastKey = Math.max(lastKey, summary.getDeploymentKey());
+    for (Resource resource : summary.getResourcesList()) {
+      for (ProcessDefinition process : resource.getProcessesList()) {
+        Definition definition = new Definition(summary, resource, process);
+        undeletedByKey.put(process.getDefinitionKey(), definition);
+        getVersions(process.getProcessId()).put(process.getVersion(), definition);
+        lastVersionByProcessId.put(process.getProcessId(), process.getVersion());
+        lastKey = process.getDefinitionKey();
+      }
+    }
+  }
+
+  private void removeDefinition(ProcessDefinition process) {
+    Resource resource =
+        requireNonNull(undeletedByKey.remove(process.getDefinitionKey())).resource();
+    getVersions(process.getProcessId()).remove(process.getVersion());
+    quota.releaseDefinition(resource, process.getProcessId());
+    if (resource.getProcessesList().stream()
+        .noneMatch(sibling -> undeletedByKey.containsKey(sibling.getDefinitionKey()))) {
+      quota.releaseResource(resource);
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.tierflow.control.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.schema.DefinitionDeletion;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import io.tierflow.protocol.schema.Resource;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DeploymentRegistryTest {
+  private final List<Deployment> storedSummaries = new ArrayList<>();
+  private DeploymentRegistry registry = new DeploymentRegistry(List.of());
+
+  @Test
+  void onlyTheLatestVersionIsADuplicate() throws RefusalException {
+    Deployment original = deployResources(createResource("a", "first"));
+
+    assertThat(deployResources(createResource("a", "first"))).isEqualTo(original);
+    assertThat(deployProcess("a", "second").getVersion()).isEqualTo(2);
+    assertThat(deployProcess("a", "first").getVersion()).isEqualTo(3);
+    assertThat(original.getResources(0).getContent()).isEmpty();
+  }
+
+  @Test
+  void oneChangedResourceGivesAllANewVersion() throws RefusalException {
+    deployProcess("a", "first");
+    deployProcess("b", "first");
+
+    assertThat(getVersions(createResource("a", "first"), createResource("b", "first")))
+        .containsExactly(1, 1);
+    restartLeader();
+    Deployment result =
+        deployResources(createResource("a", "first"), createResource("b", "second"));
+    assertThat(result.getResourcesList())
+        .allMatch(resource -> resource.getProcesses(0).getVersion() == 2);
+    assertThat(result.getDeploymentKey()).isEqualTo(5);
+  }
+
+  @Test
+  void refusesAnEmptyDeploymentAndARepeatedProcessId() {
+    assertThatThrownBy(this::deployResources).hasMessageContaining("no resource");
+    assertThatThrownBy(
+            () -> deployResources(createResource("a", "first"), createResource("a", "second")))
+        .hasMessageContaining("more than once");
+    assertThat(registry.getEntryCount()).isZero();
+  }
+
+  @Test
+  void aDeletionRestoresThePreviousVersionAndFreesNoVersionOrKey() throws RefusalException {
+    ProcessDefinition first = deployProcess("a", "first");
+    ProcessDefinition second = deployProcess("a", "second");
+    ProcessDefinition third = deployProcess("a", "third");
+
+    assertThat(deleteDefinition(second).hasRestored()).isFalse();
+    assertThat(deleteDefinition(third))
+        .returns(first, DefinitionDeletion::getRestored)
+        .returns(1L, DefinitionDeletion::getRestoredSequence);
+    assertThat(registry.deleteDefinition(third.getDefinitionKey())).isFalse();
+    assertThat(deployResources(createResource("a", "first")))
+        .as("a duplicate waits for the deletion that made it the latest")
+        .returns(5L, Deployment::getSequence)
+        .returns(first, duplicate -> duplicate.getResources(0).getProcesses(0));
+    assertThat(deleteDefinition(first).hasRestored()).isFalse();
+    ProcessDefinition fourth = deployProcess("a", "first");
+    assertThat(fourth.getVersion()).isEqualTo(4);
+    assertThat(fourth.getDefinitionKey()).isGreaterThan(third.getDefinitionKey());
+  }
+
+  @Test
+  void aDeletionFreesTheContentLimit() throws RefusalException {
+    ByteString content = ByteString.copyFrom(new byte[4 << 20]);
+    Deployment last = Deployment.getDefaultInstance();
+    for (int index = 0; index < 256; index++) {
+      last =
+          deployResources(
+              createResource("a", "")
+                  .setContent(content)
+                  .setContentDigest(ByteString.copyFromUtf8("digest" + index)));
+    }
+
+    assertThatThrownBy(() -> deployProcess("b", "x")).hasMessageContaining("(1 GiB)");
+    deleteDefinition(last.getResources(0).getProcesses(0));
+    assertThat(deployProcess("b", "x").getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void limitsTheSummariesOnTheHeap() {
+    String processId = "p".repeat(1_000);
+
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 30_000; index++) {
+                deployProcess(processId, "content" + index);
+              }
+            })
+        .hasMessageContaining("the limit is " + DeploymentQuota.MAX_SUMMARY_BYTES);
+  }
+
+  @Test
+  void limitsTheProcessesThatOneNameStarts() throws RefusalException {
+    Resource.StartName name = Resource.StartName.newBuilder().setHash(7).build();
+    Deployment last = Deployment.getDefaultInstance();
+    for (int index = 0; index < DeploymentQuota.MAX_PROCESSES_PER_START_NAME; index++) {
+      last = deployResources(createResource("p" + index, "first").addStartNames(name));
+    }
+    Resource.Builder surplus = createResource("surplus", "first").addStartNames(name);
+
+    assertThatThrownBy(() -> deployResources(surplus)).hasMessageContaining("limit of 2000");
+    assertThat(getVersions(createResource("p0", "second").addStartNames(name))).containsExactly(2);
+    deleteDefinition(last.getResources(0).getProcesses(0));
+    assertThat(getVersions(surplus)).containsExactly(1);
+  }
+
+  @Test
+  void limitsTheStartEventsOfAllProcesses() throws RefusalException {
+    Resource.Builder first = createResource("a".repeat(1_000), "content");
+    Resource.Builder second = createResource("b".repeat(1_000), "content");
+    for (int hash = 0; hash < 3_000; hash++) {
+      first.addStartNamesBuilder().setHash(hash);
+      second.addStartNamesBuilder().setHash(hash);
+    }
+    Deployment deployed = deployResources(first);
+
+    assertThatThrownBy(() -> deployResources(second)).hasMessageContaining("the limit is 4194304");
+    deleteDefinition(deployed.getResources(0).getProcesses(0));
+    assertThat(getVersions(second)).containsExactly(1);
+  }
+
+  private DefinitionDeletion deleteDefinition(ProcessDefinition definition) {
+    assertThat(registry.deleteDefinition(definition.getDefinitionKey())).isTrue();
+    restartLeader();
+    return storedSummaries.getLast().getDeletion();
+  }
+
+  private void restartLeader() {
+    registry.takeUnstoredEntries().stream()
+        .map(Deployments::createSummary)
+        .forEach(storedSummaries::add);
+    registry = new DeploymentRegistry(storedSummaries);
+  }
+
+  private List<Integer> getVersions(Resource.Builder... resources) throws RefusalException {
+    return deployResources(resources).getResourcesList().stream()
+        .map(resource -> resource.getProcesses(0).getVersion())
+        .toList();
+  }
+
+  private ProcessDefinition deployProcess(String processId, String content)
+      throws RefusalException {
+    return deployResources(createResource(processId, content)).getResources(0).getProcesses(0);
+  }
+
+  private Deployment deployResources(Resource.Builder... resources) throws RefusalException {
+    Deployment.Builder request = Deployment.newBuilder();
+    List.of(resources).forEach(request::addResources);
+    Deployment duplicate = registry.findDuplicate(request.build());
+    return duplicate == null ? registry.addDeployment(request.build()) : duplicate;
+  }
+
+  private static Resource.Builder createResource(String processId, String content) {
+    return Resource.newBuilder()
+        .setName(processId + ".bpmn")
+        .setContent(ByteString.copyFromUtf8(content))
+        .addProcesses(ProcessDefinition.newBuilder().setProcessId(processId));
+  }
+}

@@ -1,0 +1,98 @@
+package io.tierflow.engine.deployment;
+
+import io.tierflow.bpmn.CompiledResource;
+import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.Installation;
+import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.schema.DefinitionDeletion;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Resource;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does the reading and compiling of an installation, so that its steps need none. Thread-safe. */
+public final class InstallationPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(InstallationPlanner.class);
+
+  private final ProcessCache processes;
+  private final DeploymentReader reader;
+  private final Consumer<List<String>> onPublished;
+
+  /**
+   * @param onPublished runs after a step has changed latest versions, with the ids of the changed
+   *     processes that have, or once had, a timer start event
+   */
+  public InstallationPlanner(
+      ProcessCache processes, DeploymentReader reader, Consumer<List<String>> onPublished) {
+    this.reader = reader;
+    this.processes = processes;
+    this.onPublished = onPublished;
+  }
+
+  /** Blocks. Returns null if the reader lacks a deployment. */
+  public @Nullable Installation planInstallation(Deployment summary, long nowMillis) {
+    if (summary.hasDeletion()) {
+      return planDeletion(summary.getDeletion(), nowMillis);
+    }
+    Deployment deployment = reader.readDeployment(summary.getSequence());
+    if (deployment == null) {
+      return null;
+    }
+    ResourceInstallation installation = new ResourceInstallation(onPublished);
+    for (Resource resource : deployment.getResourcesList()) {
+      if (resource.getProcessesCount() > 0) {
+        installation.addResource(resource, evaluateStartEvents(resource, nowMillis));
+      }
+    }
+    return installation;
+  }
+
+  private @Nullable Installation planDeletion(DefinitionDeletion deletion, long nowMillis) {
+    StartEvents restoredEvents = StartEvents.NONE;
+    if (deletion.hasRestored()) {
+      Deployment deployment = reader.readDeployment(deletion.getRestoredSequence());
+      if (deployment == null) {
+        return null;
+      }
+      for (Resource resource : deployment.getResourcesList()) {
+        int index = resource.getProcessesList().indexOf(deletion.getRestored());
+        if (index >= 0) {
+          restoredEvents = evaluateStartEvents(resource, nowMillis).get(index);
+        }
+      }
+    }
+    return new DeletionInstallation(deletion, restoredEvents, onPublished);
+  }
+
+  /** A resource that does not compile can run no instance, and must not block later deployments. */
+  private List<StartEvents> evaluateStartEvents(Resource resource, long nowMillis) {
+    try {
+      CompiledResource compiled =
+          processes.getOrCompileDeployed(
+              resource.getName(),
+              resource.getContent().toByteArray(),
+              resource.getIndexTables().toByteArray());
+      Map<String, StartEvents> eventsByProcessId = new HashMap<>();
+      for (ExecutableProcess process : compiled.getProcesses()) {
+        eventsByProcessId.put(process.getId(), StartEvents.evaluateEvents(process, nowMillis));
+      }
+      return resource.getProcessesList().stream()
+          .map(process -> eventsByProcessId.getOrDefault(process.getProcessId(), StartEvents.NONE))
+          .toList();
+    } catch (InvalidModelException e) {
+      LOG.error(
+          "Definition {} does not compile, and is installed without start events",
+          resource.getProcesses(0).getDefinitionKey(),
+          e);
+      return Collections.nCopies(resource.getProcessesCount(), StartEvents.NONE);
+    }
+  }
+}

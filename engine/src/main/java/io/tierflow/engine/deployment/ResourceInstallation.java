@@ -1,0 +1,85 @@
+package io.tierflow.engine.deployment;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.Installation;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.DefinitionRecord;
+import io.tierflow.engine.state.Definitions;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Stores the resources of a deployment, to which nothing refers yet, and then publishes all their
+ * definitions in one step. A position is an index into the resources followed by the definitions.
+ */
+final class ResourceInstallation implements Installation {
+  private record Publication(LatestVersions.Change change, long resourceKey) {}
+
+  private final List<KeyValue> resources = new ArrayList<>();
+  private final List<Publication> publications = new ArrayList<>();
+  private final Consumer<List<String>> onPublished;
+
+  /** {@code onPublished} receives the result of {@link LatestVersions#applyChanges}. */
+  ResourceInstallation(Consumer<List<String>> onPublished) {
+    this.onPublished = onPublished;
+  }
+
+  /** {@code events} has one element for each process of {@code resource}. */
+  void addResource(Resource resource, List<StartEvents> events) {
+    long resourceKey = resource.getProcesses(0).getDefinitionKey();
+    resources.add(
+        new KeyValue(
+            Definitions.createNumberKey(RecordKind.RESOURCE, resourceKey),
+            resource.toByteString()));
+    for (int index = 0; index < events.size(); index++) {
+      ProcessDefinition definition = resource.getProcesses(index);
+      publications.add(
+          new Publication(
+              new LatestVersions.Change(definition.getProcessId(), definition, events.get(index)),
+              resourceKey));
+    }
+  }
+
+  @Override
+  public int executeStep(int position, Transaction transaction) {
+    int next = position;
+    for (long bytes = 0; next < resources.size() && bytes < Limits.BATCH_BYTES; next++) {
+      KeyValue resource = resources.get(next);
+      transaction.put(resource.key(), resource.value());
+      bytes += resource.value().size();
+    }
+    return next > position ? next : publishDefinitions(position - resources.size(), transaction);
+  }
+
+  /** Only a deployment of feature level 1 can have more definitions than one step publishes. */
+  private int publishDefinitions(int start, Transaction transaction) {
+    int end = Math.min(publications.size(), start + Limits.MAX_DEPLOYED_PROCESSES);
+    List<Publication> batch = publications.subList(start, end);
+    List<String> timerProcessIds =
+        LatestVersions.applyChanges(batch.stream().map(Publication::change).toList(), transaction);
+    for (Publication publication : batch) {
+      ProcessDefinition definition = requireNonNull(publication.change().definition());
+      DefinitionRecord record =
+          DefinitionRecord.newBuilder()
+              .setDefinition(definition)
+              .setResourceKey(publication.resourceKey())
+              .build();
+      ByteString key =
+          Definitions.createNumberKey(RecordKind.DEFINITION, definition.getDefinitionKey());
+      transaction.put(key, record.toByteString());
+      transaction.put(
+          Definitions.createVersionKey(definition.getProcessId(), definition.getVersion()),
+          definition.toByteString());
+    }
+    transaction.runAfterSuccess(() -> onPublished.accept(timerProcessIds));
+    return end == publications.size() ? FINISHED : resources.size() + end;
+  }
+}

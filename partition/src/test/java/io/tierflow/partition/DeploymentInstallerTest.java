@@ -1,0 +1,70 @@
+package io.tierflow.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Deployment;
+import java.time.Duration;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class DeploymentInstallerTest {
+  private static final ByteString STEP_LOG_KEY =
+      StorageKeys.getPrefix(StorageKeys.DEFINITION_NAMESPACE);
+
+  @Test
+  void aNewLeaderContinuesAtTheStepThatFailedAndWasReported() {
+    PartitionFixture fixture = new PartitionFixture(1);
+    fixture.publishDeployment(createDeployment(0, "a", "throw", "c"));
+    fixture.scheduler.runFor(Duration.ofSeconds(12));
+    assertThat(fixture.getReport(1).getDeploymentSequence()).isZero();
+    assertThat(fixture.getReport(1).getDeploymentFailure()).contains("planted failure");
+    assertThat(readStepLog(fixture, 1)).isEqualTo("a");
+
+    fixture.startNewTerm(1);
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(readStepLog(fixture, 1)).isEqualTo("athrowc");
+    assertThat(fixture.getReport(1).getDeploymentSequence()).isEqualTo(1);
+    assertThat(fixture.getReport(1).getDeploymentFailure()).isEmpty();
+  }
+
+  @Test
+  void thePartitionsOfALoopHoldOneLargeDeploymentAtATime() {
+    PartitionFixture fixture = new PartitionFixture(1);
+    fixture.sessions.get(1).setHeld(true);
+
+    fixture.publishDeployment(createDeployment(3 << 20, "a"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(readStepLog(fixture, 2)).isEmpty();
+
+    fixture.startNewTerm(1);
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(readStepLog(fixture, 1) + readStepLog(fixture, 2)).isEqualTo("aa");
+  }
+
+  @Test
+  void aRecordThatIsOverwrittenCountsOnceAgainstTheTransactionLimit() {
+    PartitionFixture fixture = new PartitionFixture(1);
+
+    fixture.publishDeployment(createDeployment(13 << 20, "a"));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(readStepLog(fixture, 1)).isEqualTo("a");
+  }
+
+  private static Deployment.Builder createDeployment(int resourceBytes, String... names) {
+    Deployment.Builder deployment = Deployment.newBuilder();
+    for (String name : names) {
+      deployment.addResourcesBuilder().setName(name).setContentBytes(resourceBytes);
+    }
+    return deployment;
+  }
+
+  private static String readStepLog(PartitionFixture fixture, int partitionId) {
+    return Objects.requireNonNullElse(
+            fixture.sessions.get(partitionId).store.get(STEP_LOG_KEY), ByteString.EMPTY)
+        .toStringUtf8();
+  }
+}
