@@ -24,4 +24,13 @@ class TinyBudgetTest {
 
   @Nested
   class Scope extends ScopeTest {}
+
+  @Nested
+  class Message extends MessageTest {}
+
+  @Nested
+  class CompetingInstance extends CompetingInstanceTest {}
+
+  @Nested
+  class HeldEffect extends HeldEffectTest {}
 }

@@ -49,12 +49,32 @@ final class Agenda {
     this.execution = execution;
     this.instance = instance;
     this.attributes = instance.getAttributes();
+    if (attributes.hasAgenda()) {
+      execution.getSubscriptions().restoreDetached(instance);
+    }
   }
 
   /** Returns whether {@code instance} has stored entries, other than those of an endless loop. */
   static boolean hasStoredSteps(Instance instance) {
     AgendaRecord record = instance.getAttributes().getAgenda();
     return record.getFirstPage() < record.getEndPage() && !isEndless(record);
+  }
+
+  /** Returns when the stored steps of {@code instance} were due, or 0 without any or if endless. */
+  static long getStartMillis(Instance instance) {
+    AgendaRecord record = instance.getAttributes().getAgenda();
+    return isEndless(record) ? 0 : record.getStartMillis();
+  }
+
+  /** Returns whether this transaction cannot make {@code instance} count as an endless loop. */
+  static boolean isFarFromEndless(Instance instance, WorkBudget budget) {
+    long spentWork = instance.getAttributes().getAgenda().getSpentWork() + budget.getSpentWork();
+    return spentWork < ENDLESS_LOOP_WORK / 2;
+  }
+
+  /** Notes that the steps which remain follow from a message, and from no earlier input. */
+  static void restartSteps(Instance instance, long startMillis) {
+    instance.getAttributes().getAgendaBuilder().setStartMillis(startMillis).clearSpentWork();
   }
 
   /** Returns whether entries remain, other than those of an endless loop. */
@@ -117,6 +137,9 @@ final class Agenda {
       return;
     }
     AgendaRecord.Builder record = attributes.getAgendaBuilder();
+    if (record.getStartMillis() == 0) {
+      record.setStartMillis(execution.getTimeMillis());
+    }
     long pauseMillis = reservePause(record.getSpentWork());
     List<Element> elements = List.copyOf(appended);
     for (int start = 0; start < elements.size(); start += MAX_PAGE_KEY_COUNT) {

@@ -133,6 +133,7 @@ public final class Execution {
   public void finishExecution() {
     runUntilIdle();
     pendingStarts.countLocalStarts();
+    subscriptions.storeDetached();
     interpreter.saveRemainingWork();
     jobs.dispatchActivatableJobs();
     settlement.finishTransaction();

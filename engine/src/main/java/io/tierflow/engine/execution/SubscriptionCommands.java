@@ -76,12 +76,25 @@ final class SubscriptionCommands {
         break;
       }
     }
-    if (findSubscription(instance) != null) {
-      answerAccepted(subscription);
-    } else {
+    if (findSubscription(instance) == null) {
       execution.runUntilIdle();
       answerEnded(instance);
+    } else if (execution.getInterpreter().hasDeferredSteps(instance)
+        && !listUnapplied(subscription).isEmpty()) {
+      repeatDelivery();
+    } else {
+      answerAccepted(subscription);
     }
+  }
+
+  /** Each repeat advances the deferred steps. An answer would cost a resend timeout per message. */
+  private void repeatDelivery() {
+    EngineServices services = execution.getServices();
+    int slot = execution.getTransaction().getSlot();
+    execution
+        .getTransaction()
+        .runAfterSuccess(
+            () -> services.host().submitTask(slot, SlotCommands.createTask(services, command)));
   }
 
   /** Applies each message to a settled instance, and answers only while it is settled. */

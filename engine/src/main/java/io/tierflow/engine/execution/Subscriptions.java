@@ -3,7 +3,9 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.schema.AgendaRecord;
 import io.tierflow.engine.schema.DeliveredMessage;
+import io.tierflow.engine.schema.DetachedRecord;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.OpenSubscription;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Subscriptions {
   /** Beyond this many held closes, that of a subscription which no client has seen is not held. */
   private static final int MAX_OPTIONAL_HELD_CLOSES = 64;
+
+  /** Per transaction. Any further one is closed, and a later wait opens a new subscription. */
+  private static final int MAX_KEPT_DETACHED = 16;
 
   private final Execution execution;
   private final List<DetachedSubscription> detached = new ArrayList<>();
@@ -105,9 +110,43 @@ public final class Subscriptions {
     }
   }
 
-  /** Ends the subscriptions that no element has taken over. */
-  void closeDetached() {
+  /** Stores the detached subscriptions that {@link #closeDetached} has kept. */
+  void storeDetached() {
     for (DetachedSubscription subscription : detached) {
+      subscription
+          .process()
+          .getInstance()
+          .getAttributes()
+          .getAgendaBuilder()
+          .addDetachedSubscriptionsBuilder()
+          .setSubscriptionKey(subscription.record().getKey())
+          .setProcessKey(subscription.process().getKey());
+    }
+  }
+
+  /** Loads what {@link #storeDetached} stored, before {@code instance} takes its next step. */
+  void restoreDetached(Instance instance) {
+    AgendaRecord.Builder agenda = instance.getAttributes().getAgendaBuilder();
+    for (DetachedRecord stored : agenda.getDetachedSubscriptionsList()) {
+      detached.add(
+          new DetachedSubscription(
+              requireNonNull(instance.findElement(stored.getProcessKey())),
+              requireNonNull(instance.findSubscription(stored.getSubscriptionKey()))));
+    }
+    agenda.clearDetachedSubscriptions();
+  }
+
+  /** Ends the subscriptions that no element has taken over, and that no deferred step can. */
+  void closeDetached() {
+    if (detached.isEmpty()) {
+      return;
+    }
+    List<DetachedSubscription> kept = new ArrayList<>(0);
+    for (DetachedSubscription subscription : detached) {
+      if (kept.size() < MAX_KEPT_DETACHED && mayBeTakenOverLater(subscription)) {
+        kept.add(subscription);
+        continue;
+      }
       Subscription record = subscription.record();
       Instance instance = subscription.process().getInstance();
       instance.removeSubscription(record);
@@ -126,6 +165,7 @@ public final class Subscriptions {
       }
     }
     detached.clear();
+    detached.addAll(kept);
   }
 
   /** Sends the held closes of the instances that are settled. */
@@ -168,6 +208,9 @@ public final class Subscriptions {
     matchTimeMillis = startMillis;
     execution.runSteps();
     matchTimeMillis = 0;
+    if (execution.getInterpreter().hasDeferredSteps(instance)) {
+      Agenda.restartSteps(instance, startMillis);
+    }
     return isLive;
   }
 
@@ -181,6 +224,15 @@ public final class Subscriptions {
         && closes.stream()
             .map(HeldClose::getSubscription)
             .noneMatch(other -> other.toBuilder().setKey(address.getKey()).build().equals(address));
+  }
+
+  /** A kept subscription has no element, which is safe because deferred steps block messages. */
+  private boolean mayBeTakenOverLater(DetachedSubscription subscription) {
+    Instance instance = subscription.process().getInstance();
+    return execution.getInterpreter().hasDeferredSteps(instance)
+        && Agenda.isFarFromEndless(instance, execution.getState().getBudget())
+        && subscription.process().isLive()
+        && !subscription.record().getName().equals(Channel.SIGNAL_NAME);
   }
 
   private void sendClose(HeldClose close) {
@@ -212,7 +264,7 @@ public final class Subscriptions {
     SubscriptionAddress address = createAddress(process, subscription);
     OpenSubscription open =
         OpenSubscription.newBuilder()
-            .setWaitStartMillis(getWaitStartMillis(subscription))
+            .setWaitStartMillis(getWaitStartMillis(process.getInstance(), subscription))
             .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
@@ -236,12 +288,13 @@ public final class Subscriptions {
    * A wait that a delivery causes began when that delivery was matched, however late it arrived. A
    * wait for a signal matches by log position alone, so its time is later than any expiry.
    */
-  private long getWaitStartMillis(Subscription subscription) {
+  private long getWaitStartMillis(Instance instance, Subscription subscription) {
     long nowMillis = execution.getTimeMillis();
     if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
       return Long.MAX_VALUE;
     }
-    return matchTimeMillis == 0 ? nowMillis : Math.min(nowMillis, matchTimeMillis);
+    long startMillis = matchTimeMillis == 0 ? Agenda.getStartMillis(instance) : matchTimeMillis;
+    return startMillis == 0 ? nowMillis : Math.min(nowMillis, startMillis);
   }
 
   private boolean isLocal(Subscription subscription) {
