@@ -115,3 +115,27 @@ minutes has the same effect. It now reports a result timeout, which names the in
 Seed 301607 (with `RESIZE,HANDOFF_FAILURE`) missed its progress timeout with every partition healthy. Three of five nodes
 had no metadata, and held each call that reached them until its deadline, so a client with about 180 sequential messages
 needed 0.7 s for each. Five seconds after its start, a gateway without a slot map now answers `UNAVAILABLE` at once.
+
+## Asking instead of repeating
+
+The rule "repeat after 1 s if something sent later was answered" is always true for a call that waits behind its key. At 20 million instances one
+depot key had 26,000 commands queued, 70% of them the gateways' own repeats, and waits of over 30 s ended on an idle cluster.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat only on a new term or connection | The transport drops messages without a reset when a send queue is full or a dial fails, and the engine drops result waits on purpose |
+| Keep the timer, and merge repeats at the leader | Each repeat still carries its payload, and makes the outcome "unknown" |
+| Sequence numbers per gateway and partition | Needs tail probes in both directions, and says nothing about calls that the engine dropped |
+| **Ask the leader after 1 s** | 8 bytes per call. The leader names the attempts that it does not have, behind the responses that await their commit |
+
+Repeats after a reset are merged as well, and each request carries its remaining time, so the leader skips it once nobody waits. Completions
+carry none: dropping one makes a worker repeat the job.
+
+A key's commands were prefetched once on arrival, when the mailbox was still missing, and up to three more times. Now each miss of the key's
+first command prefetches the next 128. In `RequestQueueTest`, 700 messages with two dependent reads each need fewer than 56 rounds of reads.
+
+Refusing a busy key at the leader was rejected: the gateway would send the whole backlog again after each backoff. The gateways limit the
+calls in flight per slot to 2,048 in all, and searches to 8 per partition, and keep the rest.
+
+Removing the timer changed the seed of the one-way cut test, which then missed its progress timeout. The cause was older: a gateway that can
+reach nobody held every call until its deadline. Keeping the test's clients away from that gateway made it pass, and was reverted. Such a gateway now refuses at once after 5 s of unanswered probes.

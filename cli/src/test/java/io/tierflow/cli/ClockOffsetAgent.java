@@ -5,10 +5,14 @@ import java.io.OutputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.ProtectionDomain;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,14 +22,25 @@ import java.util.jar.Manifest;
 
 /** A Java agent that offsets a node's wall clock, so that the product has no setting for it. */
 public final class ClockOffsetAgent implements ClassFileTransformer {
-  private final long offsetMillis;
+  private static final String OFFSET_FILE_NAME = "clock-offset";
 
-  private ClockOffsetAgent(long offsetMillis) {
-    this.offsetMillis = offsetMillis;
+  private static Path offsetFile;
+
+  public static void premain(String offsetFileName, Instrumentation instrumentation) {
+    offsetFile = Path.of(offsetFileName);
+    instrumentation.addTransformer(new ClockOffsetAgent());
   }
 
-  public static void premain(String offsetMillis, Instrumentation instrumentation) {
-    instrumentation.addTransformer(new ClockOffsetAgent(Long.parseLong(offsetMillis)));
+  /** The node calls this for each reading of its system clock. */
+  public static long readOffsetMillis() throws IOException {
+    return Long.parseLong(Files.readString(offsetFile));
+  }
+
+  /** Steps the clock of the JVM that has the agent of {@code directory}. */
+  static void setClock(Path directory, Instant time) throws IOException {
+    Path staged = directory.resolve(OFFSET_FILE_NAME + ".tmp");
+    Files.writeString(staged, Long.toString(Duration.between(Instant.now(), time).toMillis()));
+    Files.move(staged, directory.resolve(OFFSET_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Returns the option that sets a new JVM's clock to {@code time}. It needs this class path. */
@@ -37,7 +52,8 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
     try (OutputStream output = Files.newOutputStream(jar)) {
       new JarOutputStream(output, manifest).close();
     }
-    return "-javaagent:" + jar + "=" + Duration.between(Instant.now(), time).toMillis();
+    setClock(directory, time);
+    return "-javaagent:" + jar + "=" + directory.resolve(OFFSET_FILE_NAME);
   }
 
   @Override
@@ -53,7 +69,11 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
                 method -> method.methodName().equalsString("getSystemMillis"),
                 (code, element) -> {
                   if (element instanceof ReturnInstruction) {
-                    code.loadConstant(offsetMillis).ladd();
+                    code.invokestatic(
+                            ClassDesc.of(ClockOffsetAgent.class.getName()),
+                            "readOffsetMillis",
+                            MethodTypeDesc.of(ConstantDescs.CD_long))
+                        .ladd();
                   }
                   code.with(element);
                 }));

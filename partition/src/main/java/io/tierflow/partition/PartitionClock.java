@@ -95,7 +95,7 @@ final class PartitionClock {
     long expectedMillis = counters.timeMillis + elapsedMillis;
     OptionalLong agreed = session.getAgreedWallClockMillis();
     long agreedMillis = agreed.orElse(expectedMillis);
-    if (agreedMillis < counters.timeMillis - TOLERANCE_MILLIS) {
+    if (agreedMillis < expectedMillis - TOLERANCE_MILLIS) {
       counters.timeMillis = expectedMillis;
       if (agreesWithOwnClock(agreedMillis) || aheadDurationMillis > SAMPLE_LIFETIME_MILLIS) {
         moveCalendarBack(agreedMillis);

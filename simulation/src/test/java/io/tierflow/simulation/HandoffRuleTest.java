@@ -133,9 +133,11 @@ class HandoffRuleTest {
     move.resizeUntil(CHUNK);
     move.completeMoveAndVerify();
 
+    // SlotTransferInvariant has compared the slot's time at the source and at the target.
     long secondKey = move.createRegister(id).getInstanceKey();
     assertThat(readInstance(secondKey).getStartTimeMillis())
-        .isGreaterThanOrEqualTo(readInstance(firstKey).getStartTimeMillis());
+        .as("timestamps follow the clocks")
+        .isLessThan(readInstance(firstKey).getStartTimeMillis());
   }
 
   @Test

@@ -31,6 +31,11 @@ final class CronSchedule extends TimerSchedule {
   }
 
   @Override
+  public boolean hasDates() {
+    return true;
+  }
+
+  @Override
   public long getFirstDueMillis(long nowMillis) {
     return expressions.stream()
         .mapToLong(expression -> expression.findNextMillis(nowMillis))

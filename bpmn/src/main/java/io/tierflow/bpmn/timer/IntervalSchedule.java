@@ -55,6 +55,11 @@ final class IntervalSchedule extends TimerSchedule {
   }
 
   @Override
+  public boolean hasDates() {
+    return start != null;
+  }
+
+  @Override
   public long getFirstDueMillis(long nowMillis) {
     if (repetitionCount == 0) {
       return NEVER;

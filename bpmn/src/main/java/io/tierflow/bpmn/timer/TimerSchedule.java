@@ -70,6 +70,9 @@ public abstract sealed class TimerSchedule
     return NEVER;
   }
 
+  /** Returns whether the due times are dates, as opposed to durations since the creation. */
+  public abstract boolean hasDates();
+
   /** Returns null if {@code text} is malformed or out of range. */
   static @Nullable TimerSchedule tryParse(TimerDefinition.Kind kind, String text) {
     if (text.length() > MAX_TEXT_LENGTH) {
@@ -132,6 +135,11 @@ public abstract sealed class TimerSchedule
     public long getFirstDueMillis(long nowMillis) {
       return addInterval(nowMillis, interval);
     }
+
+    @Override
+    public boolean hasDates() {
+      return false;
+    }
   }
 
   static final class DateSchedule extends TimerSchedule {
@@ -145,6 +153,11 @@ public abstract sealed class TimerSchedule
     @Override
     public long getFirstDueMillis(long nowMillis) {
       return dueMillis;
+    }
+
+    @Override
+    public boolean hasDates() {
+      return true;
     }
   }
 }

@@ -44,6 +44,6 @@ record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavio
     Expression condition = flow.getCondition();
     return condition == null
         || StepFailure.evaluateOrFail(
-            () -> condition.evaluateBoolean(element.getVariables(), execution.getTimeMillis()));
+            () -> condition.evaluateBoolean(element.getVariables(), execution.getCalendarMillis()));
   }
 }

@@ -24,7 +24,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     Expression collection = body.getLoop().inputCollection();
     List<byte[]> items =
         StepFailure.evaluateOrFail(
-            () -> collection.evaluateList(element.getVariables(), execution.getTimeMillis()));
+            () -> collection.evaluateList(element.getVariables(), execution.getCalendarMillis()));
     element.editDetails().getLoopBuilder().setItemCount(items.size());
     if (body.getLoop().inputElement() != null) {
       new LoopCollection(element, RecordKind.LOOP_INPUT).writeAll(items);
@@ -57,8 +57,8 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     int outputBytes = 0;
     if (outputElement != null) {
       byte[] output =
-          StepFailure.evaluateOrFail(
-              () -> outputElement.evaluateJson(child.getVariables(), execution.getTimeMillis()));
+          StepFailure.evaluateOrFail(() ->
+              outputElement.evaluateJson(child.getVariables(), execution.getCalendarMillis()));
       outputBytes = output.length + 1;
       if (loop.getOutputBytes() + outputBytes > JsonDocuments.MAX_DOCUMENT_BYTES) {
         throw new StepFailure(
@@ -130,7 +130,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
             createCount("numberOfTerminatedInstances", 0));
     VariableLookup lookup = child.getVariables().withOverlay(overlay);
     return StepFailure.evaluateOrFail(
-        () -> condition.evaluateBoolean(lookup, execution.getTimeMillis()));
+        () -> condition.evaluateBoolean(lookup, execution.getCalendarMillis()));
   }
 
   private static JsonVariable createCount(String name, int count) {

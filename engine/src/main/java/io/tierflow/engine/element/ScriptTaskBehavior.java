@@ -14,7 +14,8 @@ record ScriptTaskBehavior(ScriptTask task) implements Behavior {
   public void start(Execution execution, Element element) throws StepFailure {
     byte[] value =
         StepFailure.evaluateOrFail(() ->
-            task.getExpression().evaluateJson(element.getVariables(), execution.getTimeMillis()));
+            task.getExpression()
+                .evaluateJson(element.getVariables(), execution.getCalendarMillis()));
     execution
         .getInterpreter()
         .completeElement(element, List.of(new JsonVariable(task.getResultVariable(), value)));

@@ -12,7 +12,7 @@ import io.tierflow.protocol.schema.UserTaskView;
 record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
   public void start(Execution execution, Element element) throws StepFailure {
-    long nowMillis = execution.getTimeMillis();
+    long nowMillis = execution.getCalendarMillis();
     String headersJson =
         StepFailure.evaluateOrFail(
             () -> task.evaluateHeadersJson(element.getVariables(), nowMillis));

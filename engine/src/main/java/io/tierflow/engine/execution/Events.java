@@ -48,7 +48,7 @@ public final class Events {
   /** Makes {@code owner} wait for {@code definition}, which belongs to {@code event}. */
   public void subscribeEvent(Element owner, FlowNode event, EventDefinition definition)
       throws StepFailure {
-    long nowMillis = execution.getTimeMillis();
+    long nowMillis = execution.getCalendarMillis();
     VariableScope variables = owner.getVariables();
     switch (definition) {
       case EventDefinition.Message message -> {
@@ -67,7 +67,7 @@ public final class Events {
       case EventDefinition.Timer timer -> {
         TimerSchedule schedule =
             StepFailure.evaluateOrFail(() -> timer.timer().evaluateSchedule(variables, nowMillis));
-        startTimer(owner, Timers.createTimer(event, schedule, nowMillis));
+        startTimer(owner, new Timers(execution.getTransaction()).createTimer(event, schedule));
       }
       // Errors and escalations are looked up in the model when they are thrown.
       default -> {}
@@ -80,7 +80,7 @@ public final class Events {
     String name =
         StepFailure.evaluateName(
             description,
-            () -> expression.evaluateString(element.getVariables(), execution.getTimeMillis()));
+            () -> expression.evaluateString(element.getVariables(), execution.getCalendarMillis()));
     if (name.isEmpty()) {
       throw new StepFailure(
           ErrorType.EXTRACT_VALUE_ERROR,
@@ -154,8 +154,12 @@ public final class Events {
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
-        startTimer(owner, Timers.advanceTimer(timer, execution.getTimeMillis()));
-        triggerEvent(owner, owner.getDefinition().getNode(eventIndex), List.of());
+        Timers calculator = new Timers(execution.getTransaction());
+        TimerRecord postponed = calculator.tryPostpone(timer);
+        startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
+        if (postponed == null) {
+          triggerEvent(owner, owner.getDefinition().getNode(eventIndex), List.of());
+        }
         return;
       }
     }

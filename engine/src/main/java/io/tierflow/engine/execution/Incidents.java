@@ -48,7 +48,7 @@ public final class Incidents {
             .setJobKey(element.getDetails().hasJob() ? element.getKey() : 0)
             .setErrorType(type.name())
             .setErrorMessage(UnicodeText.truncateText(text, MAX_MESSAGE_LENGTH))
-            .setCreationTimeMillis(execution.getTimeMillis());
+            .setCreationTimeMillis(execution.getCalendarMillis());
     IncidentRecord record =
         IncidentRecord.newBuilder()
             .setInstance(element.getInstance().getRef())

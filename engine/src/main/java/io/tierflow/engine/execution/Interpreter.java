@@ -262,7 +262,7 @@ public final class Interpreter {
             ErrorType.IO_MAPPING_ERROR,
             () ->
                 mappings.evaluateMappings(
-                    element.getVariables(), destination, execution.getTimeMillis()));
+                    element.getVariables(), destination, execution.getCalendarMillis()));
   }
 
   /** Takes the element out of its scope. Only the removal of its descendants may be left. */

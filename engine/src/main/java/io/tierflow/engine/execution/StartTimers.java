@@ -55,12 +55,12 @@ public final class StartTimers {
     }
     record.clearTimers().setDefinitionKey(latest.getKey());
     record.setOwnerKey(execution.getTransaction().generateKey());
-    long nowMillis = execution.getTimeMillis();
+    long nowMillis = execution.getCalendarMillis();
     for (StartEvent event : latest.process().getStartEvents()) {
       if (event.getDefinition() instanceof EventDefinition.Timer timer) {
         try {
           TimerSchedule schedule = timer.timer().evaluateSchedule(VariableLookup.EMPTY, nowMillis);
-          addTimer(Timers.createTimer(event, schedule, nowMillis));
+          addTimer(new Timers(execution.getTransaction()).createTimer(event, schedule));
         } catch (EvaluationException e) {
           LOG.error("{} of definition {} has no valid timer", event, latest.getKey(), e);
         }
@@ -77,14 +77,21 @@ public final class StartTimers {
     }
     List<TimerRecord> timers = List.copyOf(record.getTimersList());
     record.clearTimers();
+    boolean isPostponed = false;
     for (TimerRecord timer : timers) {
       if (timer.getEventIndex() == eventIndex) {
-        addTimer(Timers.advanceTimer(timer, execution.getTimeMillis()));
+        Timers calculator = new Timers(execution.getTransaction());
+        TimerRecord postponed = calculator.tryPostpone(timer);
+        isPostponed = postponed != null;
+        addTimer(postponed == null ? calculator.advanceTimer(timer) : postponed);
       } else {
         record.addTimers(timer);
       }
     }
     saveTimers();
+    if (isPostponed) {
+      return;
+    }
     Definition definition = execution.getState().getDefinitions().getDefinition(definitionKey);
     execution.getLifecycle().startInstance(definition, eventIndex, "", ByteString.EMPTY);
   }

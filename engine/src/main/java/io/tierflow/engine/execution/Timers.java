@@ -3,42 +3,114 @@ package io.tierflow.engine.execution;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.timer.TimerSchedule;
+import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.protocol.schema.TimeOffset;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Computes timer records. A due time of {@link TimerSchedule#NEVER} means no further firing. */
+/**
+ * Computes timer records. A due time of {@link TimerSchedule#NEVER} means no further firing.
+ * Schedules work in calendar time and the index in slot time; the two differ only after a clock
+ * error. See journal/clock-errors.md.
+ */
 final class Timers {
   private static final Logger LOG = LoggerFactory.getLogger(Timers.class);
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
 
-  private Timers() {}
+  private final long slotMillis;
+  private final long calendarMillis;
+  private final TimeOffset offset;
 
-  static TimerRecord createTimer(FlowNode event, TimerSchedule schedule, long nowMillis) {
-    // A past date fires now, so that no index entry is ever placed behind a scan's cursor.
-    return TimerRecord.newBuilder()
-        .setEventIndex(event.getIndex())
-        .setDueMillis(Math.max(nowMillis, schedule.getFirstDueMillis(nowMillis)))
-        .setCycle(Objects.requireNonNullElse(schedule.getCycleText(nowMillis), ""))
-        .build();
+  Timers(Transaction transaction) {
+    slotMillis = transaction.getTimeMillis();
+    calendarMillis = transaction.getCalendarMillis();
+    offset = transaction.getTimeOffset();
+  }
+
+  TimerRecord createTimer(FlowNode event, TimerSchedule schedule) {
+    TimerRecord.Builder timer =
+        TimerRecord.newBuilder()
+            .setEventIndex(event.getIndex())
+            .setCycle(Objects.requireNonNullElse(schedule.getCycleText(calendarMillis), ""));
+    return startWait(timer, schedule, schedule.getFirstDueMillis(calendarMillis));
+  }
+
+  /**
+   * Returns null if {@code timer}, whose slot time has come, must fire. Otherwise the slot's time
+   * has skipped a part of the wait, and the result replaces the timer.
+   */
+  @Nullable TimerRecord tryPostpone(TimerRecord timer) {
+    long dueMillis = getCalendarDueMillis(timer);
+    if (dueMillis <= calendarMillis || timer.getWaitMillis() == 0) {
+      return null;
+    }
+    long startMillis = dueMillis - timer.getWaitMillis();
+    TimerSchedule cycle = parseCycle(timer);
+    if (timer.getHasDates() && cycle != null && startMillis > calendarMillis) {
+      // This occurrence was chosen while the calendar was ahead.
+      long nextMillis =
+          cycle.getNextDueMillis(calendarMillis, timer.getFiredCount(), calendarMillis);
+      return startWait(timer.toBuilder(), cycle, nextMillis);
+    }
+    boolean beganBeforeError = startMillis <= offset.getCorrectedAtMillis();
+    return timer.getHasDates() || beganBeforeError
+        ? setDueTime(timer.toBuilder(), dueMillis, true)
+        : null;
   }
 
   /** Returns the timer after the firing that was due. */
-  static TimerRecord advanceTimer(TimerRecord timer, long nowMillis) {
-    long firedCount = timer.getFiredCount() + 1;
-    long dueMillis = TimerSchedule.NEVER;
-    if (!timer.getCycle().isEmpty()) {
-      try {
-        TimerSchedule schedule = TimerSchedule.parseCycle(timer.getCycle());
-        dueMillis = schedule.getNextDueMillis(timer.getDueMillis(), firedCount, nowMillis);
-      } catch (EvaluationException e) {
-        // Version 0.1.0 accepted some malformed cron expressions.
-        LOG.error("A stored timer cycle is invalid, and does not repeat", e);
-      }
+  TimerRecord advanceTimer(TimerRecord timer) {
+    TimerRecord.Builder next = timer.toBuilder().setFiredCount(timer.getFiredCount() + 1);
+    TimerSchedule cycle = parseCycle(timer);
+    if (cycle == null) {
+      return next.setDueMillis(TimerSchedule.NEVER).build();
     }
-    return timer.toBuilder()
-        .setFiredCount(firedCount)
-        .setDueMillis(Math.max(nowMillis, dueMillis))
-        .build();
+    // A due time in the future was computed during a clock error, and slot time has replaced it.
+    long previousMillis = Math.min(getCalendarDueMillis(timer), calendarMillis);
+    return startWait(
+        next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
+  }
+
+  private TimerRecord startWait(TimerRecord.Builder timer, TimerSchedule schedule, long dueMillis) {
+    if (dueMillis == TimerSchedule.NEVER) {
+      return timer.setDueMillis(dueMillis).build();
+    }
+    // A past date fires now, so that no index entry is ever placed behind a scan's cursor.
+    long waitMillis = Math.max(0, dueMillis - calendarMillis);
+    timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
+    return setDueTime(timer, calendarMillis + waitMillis, schedule.hasDates());
+  }
+
+  /**
+   * An offset shrinks again when clocks that were behind are corrected. A timer that follows the
+   * calendar is therefore checked after as long as the offset has existed, which bounds its delay.
+   */
+  private TimerRecord setDueTime(
+      TimerRecord.Builder timer, long dueMillis, boolean followsCalendar) {
+    long delayMillis = dueMillis - calendarMillis;
+    if (followsCalendar && offset.getMillis() > 0) {
+      long offsetAgeMillis = calendarMillis - offset.getCorrectedAtMillis();
+      delayMillis = Math.min(delayMillis, Math.max(MIN_CHECK_INTERVAL_MILLIS, offsetAgeMillis));
+    }
+    long checkMillis = slotMillis + delayMillis;
+    return timer.setDueMillis(checkMillis).setCalendarOffsetMillis(checkMillis - dueMillis).build();
+  }
+
+  private static long getCalendarDueMillis(TimerRecord timer) {
+    return timer.getDueMillis() - timer.getCalendarOffsetMillis();
+  }
+
+  /** Returns null unless the timer repeats. */
+  private static @Nullable TimerSchedule parseCycle(TimerRecord timer) {
+    try {
+      return timer.getCycle().isEmpty() ? null : TimerSchedule.parseCycle(timer.getCycle());
+    } catch (EvaluationException e) {
+      // Version 0.1.0 accepted some malformed cron expressions.
+      LOG.error("A stored timer cycle is invalid, and does not repeat", e);
+      return null;
+    }
   }
 }

@@ -253,7 +253,7 @@ public final class Element {
   void initializeProcess(Definition processDefinition) {
     definition = processDefinition;
     stored.definitionKey = processDefinition.getKey();
-    editDetails().setStartTimeMillis(instance.getState().getTransaction().getTimeMillis());
+    editDetails().setStartTimeMillis(instance.getState().getTransaction().getCalendarMillis());
   }
 
   void saveElement(RecordWriter writer) {

@@ -29,6 +29,9 @@ final class PeerClocks {
   /**
    * Returns the lower median of the clocks of {@code nodeIds}, if a second clock agrees with it.
    * One wrong clock can therefore shift the result by at most {@link #AGREEMENT_MILLIS}.
+   *
+   * <p>A sample lacks its transit time, so this node's own clock replaces a slightly lower median.
+   * Otherwise the time would lag during a link delay, and timers would fire early when it ends.
    */
   OptionalLong getAgreedMillis(List<Integer> nodeIds) {
     long nowNanos = context.loop().getMonotonicNanos();
@@ -52,6 +55,11 @@ final class PeerClocks {
         nodeIds.size() == 1
             || (median > 0 && clocks[median] - clocks[median - 1] <= AGREEMENT_MILLIS)
             || (median + 1 < count && clocks[median + 1] - clocks[median] <= AGREEMENT_MILLIS);
-    return agreed ? OptionalLong.of(clocks[median]) : OptionalLong.empty();
+    if (!agreed) {
+      return OptionalLong.empty();
+    }
+    long leadMillis = context.loop().getWallClockMillis() - clocks[median];
+    return OptionalLong.of(
+        clocks[median] + (leadMillis > 0 && leadMillis <= AGREEMENT_MILLIS ? leadMillis : 0));
   }
 }

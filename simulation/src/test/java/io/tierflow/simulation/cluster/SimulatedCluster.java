@@ -40,6 +40,7 @@ public final class SimulatedCluster {
   private static final long MAX_EVENTS_PER_NODE_AND_POLL = 50_000;
 
   private final Scheduler scheduler;
+  private final PartitionTimeInvariant timeInvariant;
   private final ClusterSettings settings;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
@@ -53,6 +54,7 @@ public final class SimulatedCluster {
   /** Creates the initial members, which are not started. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
     this.scheduler = scheduler;
+    timeInvariant = new PartitionTimeInvariant(scheduler);
     this.settings = settings;
     random = scheduler.getRandom().split();
     network = new SimulatedNetwork(scheduler);
@@ -67,7 +69,7 @@ public final class SimulatedCluster {
             new ReplicaAgreementInvariant(),
             new SlotOwnershipInvariant(),
             new SlotTransferInvariant(),
-            new PartitionTimeInvariant(scheduler)));
+            timeInvariant));
     for (int index = 0; index < settings.nodeCount(); index++) {
       addMachine();
     }
@@ -160,6 +162,11 @@ public final class SimulatedCluster {
 
   public boolean hasDuplicatedMessages() {
     return duplicatedMessages;
+  }
+
+  /** Declares that a majority of clocks may be ahead by {@code error}, and be believed. */
+  public void tolerateClockError(Duration error) {
+    timeInvariant.setMajorityErrorMillis(error.toMillis());
   }
 
   public void addObserver(ClusterObserver observer) {

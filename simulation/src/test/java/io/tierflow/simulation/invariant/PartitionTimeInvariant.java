@@ -6,15 +6,23 @@ import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.simulation.cluster.ClusterObserver;
 
-/** With at most one wrong clock, partition time never runs ahead of the true time. */
+/**
+ * With one wrong clock, or brief steps of any number, partition time never runs ahead of the true
+ * time.
+ */
 public final class PartitionTimeInvariant implements ClusterObserver {
   /** Two clocks agree within one second, and the correct ones drift by under half a second. */
   public static final long TOLERANCE_MILLIS = 1_500;
 
   private final Scheduler scheduler;
+  private long majorityErrorMillis;
 
   public PartitionTimeInvariant(Scheduler scheduler) {
     this.scheduler = scheduler;
+  }
+
+  public void setMajorityErrorMillis(long errorMillis) {
+    majorityErrorMillis = errorMillis;
   }
 
   @Override
@@ -24,7 +32,7 @@ public final class PartitionTimeInvariant implements ClusterObserver {
       long aheadMillis =
           batch.getPartitionTimeMillis() - SimulatedClock.getTrueWallClockMillis(scheduler);
       Violation.require(
-          aheadMillis <= TOLERANCE_MILLIS,
+          aheadMillis <= TOLERANCE_MILLIS + majorityErrorMillis,
           "one wrong clock does not advance partition time",
           () ->
               "partition %d on node %d is %d ms ahead"
