@@ -5,6 +5,7 @@ import io.tierflow.runtime.DiskSpace.Purpose;
 import io.tierflow.runtime.DiskSpace.Reservation;
 import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.CompactionPacer;
+import io.tierflow.storage.state.compaction.SpaceBudget;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,22 +74,22 @@ final class CompactionScheduler implements AutoCloseable {
             .map(compactor -> new Candidate(compactor, compactor.tables.getLayout().runs().size()))
             .sorted(Comparator.comparingInt(Candidate::runCount).reversed())
             .toList();
-    database
-        .options()
-        .compactionLimiter
-        .setBytesPerSecond(
-            CompactionPacer.computeBytesPerSecond(
-                candidates.stream().mapToInt(Candidate::runCount)));
+    long bytesPerSecond =
+        CompactionPacer.computeBytesPerSecond(candidates.stream().mapToInt(Candidate::runCount));
+    if (compactors.values().stream().anyMatch(StoreCompactor::isReclaimingUrgently)) {
+      bytesPerSecond = Math.max(bytesPerSecond, CompactionPacer.URGENT_BYTES_PER_SECOND);
+    }
+    database.options().compactionLimiter.setBytesPerSecond(bytesPerSecond);
     double toleratedFraction = computeToleratedFraction();
     candidates.forEach(candidate -> candidate.compactor.checkGarbage(toleratedFraction));
     if (abortIfDiskIsFull()) {
       return;
     }
-    long availableBytes = diskSpace.getAvailableBytes(Purpose.COMPACTION);
+    SpaceBudget budget = computeBudget();
     for (Candidate candidate : candidates) {
       if (runningCount < database.options().compactionThreadCount
-          && startCompaction(candidate.compactor, availableBytes)) {
-        availableBytes = diskSpace.getAvailableBytes(Purpose.COMPACTION);
+          && startCompaction(candidate.compactor, budget)) {
+        budget = computeBudget();
       }
     }
   }
@@ -130,8 +131,15 @@ final class CompactionScheduler implements AutoCloseable {
     return Math.max(0, spareBytes) / 2.0 / Math.max(1, storedBytes);
   }
 
-  private boolean startCompaction(StoreCompactor compactor, long availableBytes) {
-    Compaction compaction = compactor.startCompaction(availableBytes);
+  private SpaceBudget computeBudget() {
+    return SpaceBudget.divideSpace(
+        diskSpace.getAvailableBytes(Purpose.COMPACTION),
+        diskSpace.getAvailableBytes(Purpose.SLOT_MOVE),
+        diskSpace.getMinFreeBytes());
+  }
+
+  private boolean startCompaction(StoreCompactor compactor, SpaceBudget budget) {
+    Compaction compaction = compactor.startCompaction(budget);
     if (compaction == null) {
       return false;
     }

@@ -4,6 +4,7 @@ import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.FullCompaction;
 import io.tierflow.storage.state.compaction.MergePolicy;
 import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.compaction.SpaceBudget;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ final class StoreCompactor {
   private long retryNanos = System.nanoTime();
   private long nextFullCompactionNanos = System.nanoTime();
   private boolean reclaimDue;
+  private boolean shortOfSpace;
   private boolean damageSeen;
 
   StoreCompactor(BufferedStore store, long maxFileBytes) {
@@ -57,16 +59,24 @@ final class StoreCompactor {
         layout.estimateDeletedBytes(buffered.count())
             + buffered.rangeBytes()
             + tables.getRangeDeletedBytes();
+    shortOfSpace =
+        deletedBytes + layout.getUpperBytes() > layout.getSizeBytes() * toleratedFraction;
     reclaimDue =
-        deletedBytes >= Math.max(MIN_DELETED_BYTES, layout.getSizeBytes() / DELETED_SIZE_DIVISOR)
-            || deletedBytes + layout.getUpperBytes() > layout.getSizeBytes() * toleratedFraction;
+        shortOfSpace
+            || deletedBytes
+                >= Math.max(MIN_DELETED_BYTES, layout.getSizeBytes() / DELETED_SIZE_DIVISOR);
     if (reclaimDue && buffered.count() > 0) {
       store.startFlush();
     }
   }
 
-  /** Returns a compaction that needs at most {@code availableBytes}, and marks its files busy. */
-  @Nullable Compaction startCompaction(long availableBytes) {
+  /** Whether a full compaction is running whose space the node needs. */
+  boolean isReclaimingUrgently() {
+    return shortOfSpace && fullCompaction != null;
+  }
+
+  /** Returns a compaction that fits {@code budget}, and marks its files busy. */
+  @Nullable Compaction startCompaction(SpaceBudget budget) {
     if (System.nanoTime() - retryNanos < 0) {
       return null;
     }
@@ -84,10 +94,11 @@ final class StoreCompactor {
       reclaimDue = false;
       fullCompaction = new FullCompaction(maxFileBytes, tables::hasLiveRecords);
     }
-    Compaction compaction = selectStep(layout, availableBytes);
+    Compaction compaction = selectStep(layout, budget);
     if (compaction == null) {
       compaction =
-          MergePolicy.selectMerge(layout, countIdleRuns(layout), availableBytes / 2, maxFileBytes);
+          MergePolicy.selectMerge(
+              layout, countIdleRuns(layout), budget.targetBytes(), maxFileBytes);
     }
     if (compaction != null) {
       busyFiles.addAll(compaction.inputs());
@@ -112,11 +123,11 @@ final class StoreCompactor {
     }
   }
 
-  private @Nullable Compaction selectStep(TableLayout layout, long availableBytes) {
+  private @Nullable Compaction selectStep(TableLayout layout, SpaceBudget budget) {
     if (fullCompaction == null || runningStep != null) {
       return null;
     }
-    runningStep = fullCompaction.selectStep(layout, availableBytes);
+    runningStep = fullCompaction.selectStep(layout, budget);
     if (runningStep == null) {
       fullCompaction = null;
       // It is due again at once if it has skipped what did not fit.

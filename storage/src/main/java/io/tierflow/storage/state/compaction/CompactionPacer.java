@@ -13,6 +13,9 @@ public final class CompactionPacer {
   /** Counts reads and writes. About a tenth of a core. */
   public static final long MIN_BYTES_PER_SECOND = 24 << 20;
 
+  /** The minimum while new work or a resize waits for space. */
+  public static final long URGENT_BYTES_PER_SECOND = 4 * MIN_BYTES_PER_SECOND;
+
   /** The backlog up to which the minimum applies. */
   private static final int TOLERATED_RUN_COUNT = 24;
 

@@ -38,16 +38,15 @@ public final class FullCompaction {
   }
 
   /**
-   * Returns the next step, or null at the end. A step takes half of {@code availableBytes} at most,
-   * unless it cannot be smaller. A key range that needs more than all of them is skipped.
+   * Returns the next step, or null at the end. A key range that exceeds {@code budget} is skipped.
    */
-  public @Nullable Compaction selectStep(TableLayout layout, long availableBytes) {
+  public @Nullable Compaction selectStep(TableLayout layout, SpaceBudget budget) {
     if (finished || layout.runs().isEmpty()) {
       return null;
     }
     if (!started) {
       started = true;
-      Compaction merge = selectFirstMerge(layout, availableBytes);
+      Compaction merge = selectFirstMerge(layout, budget);
       if (merge != null || finished) {
         return merge;
       }
@@ -55,7 +54,7 @@ public final class FullCompaction {
     SortedRun source = layout.getLevel(sourceLevel);
     for (TableFile file : source.files()) {
       if (isPending(file)) {
-        Compaction step = selectRange(layout, file, availableBytes);
+        Compaction step = selectRange(layout, file, budget);
         if (step != null) {
           return step;
         }
@@ -64,10 +63,10 @@ public final class FullCompaction {
     return null;
   }
 
-  private @Nullable Compaction selectFirstMerge(TableLayout layout, long availableBytes) {
-    long maxBytes = availableBytes / 2;
+  private @Nullable Compaction selectFirstMerge(TableLayout layout, SpaceBudget budget) {
+    long targetBytes = budget.targetBytes();
     List<SortedRun> runs = layout.runs();
-    if (layout.getSizeBytes() <= maxBytes) {
+    if (layout.getSizeBytes() <= targetBytes) {
       finished = true;
       return layout.createMerge(0, runs.size(), maxFileBytes);
     }
@@ -77,7 +76,7 @@ public final class FullCompaction {
     }
     int start = end;
     while (start > 0
-        && layout.createMerge(start - 1, end, maxFileBytes).requiredBytes() <= maxBytes) {
+        && layout.createMerge(start - 1, end, maxFileBytes).requiredBytes() <= targetBytes) {
       start--;
     }
     sourceLevel = runs.get(end - 1).level();
@@ -86,7 +85,7 @@ public final class FullCompaction {
     }
     // A file of level 0 cannot be compacted in parts.
     Compaction merge = layout.createMerge(Math.min(start, end - 1), end, maxFileBytes);
-    if (merge.requiredBytes() > availableBytes) {
+    if (merge.requiredBytes() > budget.maxBytes()) {
       finished = true;
       return null;
     }
@@ -101,17 +100,17 @@ public final class FullCompaction {
   }
 
   private @Nullable Compaction selectRange(
-      TableLayout layout, TableFile firstFile, long availableBytes) {
+      TableLayout layout, TableFile firstFile, SpaceBudget budget) {
     SortedRun source = layout.getLevel(sourceLevel);
     List<TableFile> sources = source.findFiles(firstFile.smallestKey(), firstFile.largestKey());
-    long maxBytes = availableBytes / 2;
+    long targetBytes = budget.targetBytes();
     List<TableFile> inputs = addOverlappingFiles(layout, sources);
     long requiredBytes = TableFile.sumSizes(inputs);
-    if (requiredBytes > maxBytes) {
-      if (canSplit(sources, inputs, availableBytes)) {
+    if (requiredBytes > targetBytes) {
+      if (canSplit(sources, inputs, budget.maxBytes())) {
         lastSplitFile = firstFile;
         long sourceBytes = TableFile.sumSizes(sources);
-        long partBytes = (long) ((double) sourceBytes * maxBytes / requiredBytes / 2);
+        long partBytes = (long) ((double) sourceBytes * targetBytes / requiredBytes / 2);
         return new Compaction(sources, sourceLevel, Math.max(1, partBytes), sourceBytes);
       }
       // The deletion of a slot range cannot be split, but what it covers is not written again.
@@ -122,7 +121,7 @@ public final class FullCompaction {
           source.files().subList(source.files().indexOf(firstFile) + 1, source.files().size())) {
         List<TableFile> extended = source.findFiles(firstFile.smallestKey(), next.largestKey());
         List<TableFile> extendedInputs = addOverlappingFiles(layout, extended);
-        if (!isPending(next) || TableFile.sumSizes(extendedInputs) > maxBytes) {
+        if (!isPending(next) || TableFile.sumSizes(extendedInputs) > targetBytes) {
           break;
         }
         sources = extended;
@@ -131,7 +130,7 @@ public final class FullCompaction {
       }
     }
     cursor = sources.getLast().largestKey();
-    return requiredBytes > availableBytes
+    return requiredBytes > budget.maxBytes()
         ? null
         : new Compaction(inputs, LAST_LEVEL, maxFileBytes, requiredBytes);
   }
