@@ -211,6 +211,31 @@ class HeldEffectTest extends EngineFixture {
         .isEqualTo(jobs.getFirst().getInstanceKey());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "remote"})
+  void bufferedMessagesOfOneKeyArriveInPublicationOrderAcrossNames(String key) {
+    String collect = createExtensions(Models.createMappings("output seen=append(seen, value)"));
+    deployProcess(
+        connectItems(
+            START,
+            createCatch("first", collect, createMessage("scan")),
+            createNode("receiveTask", "next messageRef='scan'", collect),
+            "next"),
+        connectItems(
+            createBoundary("other", "next", true, collect, createMessage("stop")), "next"));
+    List<String> names = List.of("scan", "stop", "scan", "scan", "stop", "stop", "scan", "stop");
+    for (int value = 0; value < names.size(); value++) {
+      client.publishMessage(names.get(value), key, 60_000, "{'value':" + value + "}");
+    }
+    cluster.maxDelayMillis = 30;
+    cluster.lossProbability = 0.3;
+    cluster.duplicationProbability = 0.3;
+
+    long instanceKey = client.createInstance(PROCESS, "k", "{'key':'" + key + "','seen':[]}");
+
+    assertThat(client.getVariables(instanceKey)).containsEntry("seen", formatRange(names.size()));
+  }
+
   @Test
   void heldCallsAreBoundedInBytesAndInTime() {
     cluster.missProbability = 0;

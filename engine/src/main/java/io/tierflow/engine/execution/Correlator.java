@@ -353,6 +353,9 @@ public final class Correlator {
 
   private void requestMatch(Channel channel, SubscriptionAddress address) {
     requestMatch(channel, channel.getGroup(address.getProcessId()), address.getKey());
+    if (Keys.getSlot(address.getKey()) != execution.getTransaction().getSlot()) {
+      SiblingOrder.resumeSiblings(this, channel, address.getProcessId());
+    }
   }
 
   private Channel getChannel(SubscriptionAddress address) {

@@ -254,6 +254,13 @@ final class Deliveries {
   }
 
   private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {
+    long siblingMessageKey =
+        isLive(subscriber, first)
+            ? NO_MESSAGE
+            : SiblingOrder.findSiblingMessageKey(channel, group, subscriber);
+    if (first.getKey() > siblingMessageKey) {
+      return Outcome.WAITING;
+    }
     cursor.setPendingSubscriberKey(subscriber.getKey());
     Delivery.Builder batch =
         Delivery.newBuilder()
@@ -264,7 +271,9 @@ final class Deliveries {
     while (batch.getMessagesCount() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES) {
       MessageLog.SearchResult next = cursor.searchNext(subscriber, position);
       BufferedMessage message = next.message();
-      if (message == null || isLive(subscriber, message) != batch.getIsLive()) {
+      if (message == null
+          || isLive(subscriber, message) != batch.getIsLive()
+          || message.getKey() > siblingMessageKey) {
         break;
       }
       batch.addMessages(

@@ -78,9 +78,9 @@ public final class Settlement {
   /** Stores what unsettled instances hold, and wakes what waited for the others. */
   void finishTransaction() {
     localAnswers.forEach(answer -> answer.onUnsettled().run());
-    execution.getSubscriptions().storeLocalOpens();
+    execution.getSubscriptions().storeOpens();
     Holds holds = execution.getServices().holds();
-    for (Instance instance : execution.getState().listLoadedInstances()) {
+    for (Instance instance : execution.getState().getLoadedInstances()) {
       boolean isSettled = isSettled(instance);
       instance.saveRetiredKeys(isSettled);
       if (isSettled) {

@@ -8,8 +8,10 @@ import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Mailbox;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.UnknownFormatException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -81,12 +83,14 @@ public final class SlotCommands {
     SubscriptionAddress address = command.getSubscription();
     OpenSubscription.Builder open = command.getOpen().toBuilder();
     long nowMillis = execution.getTimeMillis();
-    Channel channel =
-        execution.getState().getMailbox(address.getCorrelationKey()).getChannel(address.getName());
-    if (!channel.isSignal()) {
+    List<SubscriptionAddress> addresses = SiblingOrder.listAddresses(command);
+    Mailbox mailbox = execution.getState().getMailbox(address.getCorrelationKey());
+    if (!address.getName().equals(Channel.SIGNAL_NAME)) {
       if (!open.getIsRefreshed()
           && nowMillis - command.getSentAtMillis() >= Outages.MIN_DELAY_MILLIS
-          && channel.getLog().getMaxExpiryMillis() > open.getWaitStartMillis()) {
+          && addresses.stream()
+              .map(opened -> mailbox.getChannel(opened.getName()).getLog())
+              .anyMatch(log -> log.getMaxExpiryMillis() > open.getWaitStartMillis())) {
         execution.sendSlotCommand(
             Keys.getSlot(address.getKey()),
             SlotCommand.newBuilder().setSubscription(address).setRefreshOpen(true));
@@ -96,7 +100,7 @@ public final class SlotCommands {
           Outages.estimateStartMillis(
               open.getWaitStartMillis(), command.getSentAtMillis(), nowMillis));
     }
-    execution.getCorrelator().addSubscriber(address, open.build());
+    addresses.forEach(opened -> execution.getCorrelator().addSubscriber(opened, open.build()));
   }
 
   private void removeOpened(SubscriptionAddress address, LongPredicate matchesRegistration) {

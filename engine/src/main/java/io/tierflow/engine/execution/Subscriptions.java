@@ -48,6 +48,9 @@ public final class Subscriptions {
   /** By subscription key: this transaction's opens in its own slot that are not drained yet. */
   private final Map<Long, SlotCommand.Builder> localOpens = new LinkedHashMap<>(2);
 
+  /** By subscription key: this transaction's opens in other slots. */
+  private final Map<Long, SlotCommand.Builder> remoteOpens = new LinkedHashMap<>(2);
+
   /** While a delivery's steps run, its match time; otherwise 0. */
   private long matchTimeMillis;
 
@@ -74,12 +77,21 @@ public final class Subscriptions {
     Element process = owner.getProcess();
     Subscription subscription =
         name.equals(Channel.SIGNAL_NAME) ? null : takeDetached(process, name, correlationKey);
-    if (subscription == null) {
-      subscription =
-          new Subscription(execution.getTransaction().generateKey(), name, correlationKey);
-      owner.getInstance().addSubscription(subscription);
-      registerSubscription(process, subscription);
-    }
+    assignSubscription(
+        owner,
+        event,
+        subscription == null ? createSubscription(process, name, correlationKey) : subscription);
+  }
+
+  private Subscription createSubscription(Element process, String name, String correlationKey) {
+    Subscription subscription =
+        new Subscription(execution.getTransaction().generateKey(), name, correlationKey);
+    process.getInstance().addSubscription(subscription);
+    registerSubscription(process, subscription);
+    return subscription;
+  }
+
+  private static void assignSubscription(Element owner, FlowNode event, Subscription subscription) {
     subscription.setOwner(owner.getKey(), event.getIndex());
     owner.addSubscriptionKey(subscription.getKey());
   }
@@ -92,9 +104,42 @@ public final class Subscriptions {
     }
   }
 
-  /** An open that its own transaction did not drain continues like one to another slot. */
-  void storeLocalOpens() {
+  /** A local open that its own transaction did not drain continues like one to another slot. */
+  void storeOpens() {
     localOpens.values().forEach(this::putOutboxEntry);
+    if (!remoteOpens.isEmpty()) {
+      SiblingOrder.linkOpens(remoteOpens.values());
+      remoteOpens.values().forEach(this::putOutboxEntry);
+    }
+  }
+
+  /**
+   * Replaces each undrained subscription that has got a new sibling. Its channel may have reserved
+   * messages for it that are later than the sibling's. See {@link SiblingOrder}.
+   */
+  void reopenSiblings() {
+    if (remoteOpens.isEmpty()) {
+      return;
+    }
+    for (Instance instance : execution.getState().getLoadedInstances()) {
+      instance.getLoadedSubscriptions().stream()
+          .filter(older -> !older.isDrained() && !remoteOpens.containsKey(older.getKey()))
+          .filter(older -> SiblingOrder.hasSibling(remoteOpens.values(), instance, older))
+          .toList()
+          .forEach(older -> reopenSubscription(instance, older));
+    }
+  }
+
+  private void reopenSubscription(Instance instance, Subscription older) {
+    Element owner = instance.findElement(older.getElementKey());
+    if (owner != null && owner.isLive() && owner.removeSubscriptionKey(older.getKey())) {
+      FlowNode event = owner.getDefinition().getNode(older.getEventIndex());
+      assignSubscription(
+          owner,
+          event,
+          createSubscription(owner.getProcess(), older.getName(), older.getCorrelationKey()));
+      detached.add(new DetachedSubscription(owner.getProcess(), older));
+    }
   }
 
   void detachSubscriptions(Element owner, Predicate<FlowNode> filter) {
@@ -153,6 +198,9 @@ public final class Subscriptions {
       if (!record.isDrained() && isLocal(record)) {
         withdrawLocalOpen(record.getKey());
       }
+      if (remoteOpens.remove(record.getKey()) != null) {
+        continue;
+      }
       HeldClose close =
           HeldClose.newBuilder()
               .setSubscription(createAddress(subscription.process(), record))
@@ -170,7 +218,7 @@ public final class Subscriptions {
 
   /** Sends the held closes of the instances that are settled. */
   void releaseCloses() {
-    for (Instance instance : execution.getState().listLoadedInstances()) {
+    for (Instance instance : execution.getState().getLoadedInstances()) {
       InstanceAttributes.Builder attributes = instance.getAttributes();
       if (attributes.getHeldClosesCount() > 0 && execution.getSettlement().isSettled(instance)) {
         attributes.getHeldClosesList().forEach(this::sendClose);
@@ -269,7 +317,7 @@ public final class Subscriptions {
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
     if (!isLocal(subscription)) {
-      putOutboxEntry(command);
+      remoteOpens.put(subscription.getKey(), command);
       return;
     }
     execution.getCorrelator().addSubscriber(address, open);

@@ -61,7 +61,7 @@ final class RequestGate {
   List<Condition> listConditions(@Nullable Instance target, Response response) {
     List<Condition> conditions = new ArrayList<>(0);
     Instance shown = request.hasCreateInstance() ? findOwner(response.getKey()) : target;
-    for (Instance instance : execution.getState().listLoadedInstances()) {
+    for (Instance instance : execution.getState().getLoadedInstances()) {
       // The end of an instance can start the next one for its correlation key.
       if ((instance.equals(shown) || instance.isNew())
           && !execution.getSettlement().isSettled(instance)) {

@@ -91,6 +91,10 @@ public final class Channel {
     return groups.computeIfAbsent(processId, SubscriberGroup::new);
   }
 
+  public @Nullable SubscriberGroup findGroup(String processId) {
+    return groups.get(processId);
+  }
+
   public boolean hasSubscribers() {
     return getSubscriberCount() > 0;
   }

@@ -115,6 +115,13 @@ public final class Element {
     stored.subscriptionKeys[stored.subscriptionKeys.length - 1] = key;
   }
 
+  /** Returns false if the element had no such subscription. */
+  public boolean removeSubscriptionKey(long key) {
+    long[] keys = stored.subscriptionKeys;
+    stored.subscriptionKeys = Arrays.stream(keys).filter(other -> other != key).toArray();
+    return stored.subscriptionKeys.length < keys.length;
+  }
+
   /** Removes and returns the keys of the element's subscriptions. */
   public long[] takeSubscriptionKeys() {
     long[] keys = stored.subscriptionKeys;

@@ -10,6 +10,7 @@ import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +70,9 @@ public final class WorkflowState {
     return getMailbox(ref.getCorrelationKey()).getChannel(ref.getName());
   }
 
-  /** Returns the instances that are in memory, including those that this transaction ended. */
-  public List<Instance> listLoadedInstances() {
-    return List.copyOf(instances.values());
+  /** Returns a live view of the instances in memory, with those that this transaction ended. */
+  public Collection<Instance> getLoadedInstances() {
+    return instances.values();
   }
 
   /** Returns the channels that are in memory. */

@@ -193,7 +193,7 @@ final class StateGraphHistory {
         }
         if (!(next.action() instanceof Publish publish)
             || (!publish.isBuffered() && next.endNanos() < stepStartNanos)
-            || buffered.stream().anyMatch(other -> isEarlierInChannel(other, next))) {
+            || buffered.stream().anyMatch(other -> isEarlierForKey(other, next))) {
           return IMPOSSIBLE;
         }
       }
@@ -214,9 +214,10 @@ final class StateGraphHistory {
       return buffered;
     }
 
-    private boolean isEarlierInChannel(Call earlier, Call later) {
+    private boolean isEarlierForKey(Call earlier, Call later) {
       return earlier.endNanos() < later.startNanos()
-          && getTrigger(earlier.label()) == getTrigger(later.label());
+          && RandomStateGraph.getKeyIndex(getTrigger(earlier.label()))
+              == RandomStateGraph.getKeyIndex(getTrigger(later.label()));
     }
 
     private boolean isWaiting(int length, int channel) {
