@@ -44,8 +44,8 @@
 # The off-heap memory for state: caches, indexes and write buffers. (SIZE)
 #state-memory: 1GiB
 
-# How much log is kept for replicas that fall behind. (SIZE)
-#log-retention: 1GiB
+# The most log that is kept for a replica that is down or behind. Otherwise 1 GiB at most is kept. (SIZE)
+#log-retention: 10GiB
 
 # Below this free space, new instances and messages are refused. (SIZE)
 #min-free-disk: 1GiB

@@ -8,6 +8,7 @@ import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.testing.InMemoryLogStorage;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -54,7 +55,15 @@ final class TestNode implements Network.Listener, ReplicaObserver {
     SimulatedNetwork.Endpoint endpoint = cluster.network.attachProcess(process);
     context = process.createLoopContext(endpoint);
     log.attachProcess(process);
-    host = new ReplicaHost(context, RaftSettings.createDefault(), log, stores, this);
+    RaftSettings raft = RaftSettings.createDefault();
+    host =
+        new ReplicaHost(
+            context,
+            raft,
+            log,
+            stores,
+            new SnapshotRateLimiter(raft.snapshotBytesPerSecond()),
+            this);
     control = new ControlPlane(context, settings, files, log.getDiskId(), this::onMetadata);
     endpoint.setListener(this);
     process.runTask(() -> {

@@ -71,8 +71,8 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--downtime",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "How long a failed node stays away. Default: 3s.")
-  Duration downtime = Duration.ofSeconds(3);
+      description = "How long a failed node stays away. Default: 3s; 3m for long-absence.")
+  @Nullable Duration downtime;
 
   @Option(
       names = "--fault-interval",
@@ -107,7 +107,7 @@ public final class ChaosCommand implements Callable<Integer> {
                   faultCount,
                   partitionCount,
                   options.warmUp,
-                  downtime,
+                  downtime != null ? downtime : new Scenarios().getDefaultDowntime(scenario),
                   interval,
                   recoveryTimeout,
                   options.duration,

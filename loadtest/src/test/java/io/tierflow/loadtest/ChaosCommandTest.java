@@ -26,6 +26,7 @@ class ChaosCommandTest {
       value = {
         "kill-leader-and-control | [kill 0, start 0]",
         "pause-leader --downtime 1500ms | [pause 0, resume 0]",
+        "long-absence --faults 0 | [kill 0, start 0, kill 1, start 1]",
         "rolling-restart --faults 0 | [terminate 0, start 0, terminate 1, start 1, terminate 2, start 2]",
         "kill-all | [kill 0, kill 1, kill 2, start 0, start 1, start 2]",
         "wipe-disk | [kill 0, wipe 0, start 0]",

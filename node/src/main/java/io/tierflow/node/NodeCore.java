@@ -9,6 +9,7 @@ import io.tierflow.partition.PartitionObserver;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
@@ -18,6 +19,8 @@ import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.protocol.schema.Traffic;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.NodeLoadState;
+import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import java.util.ArrayList;
@@ -63,6 +66,8 @@ public final class NodeCore implements Network.Listener {
             disk.metadataFiles(),
             disk.log().getDiskId(),
             this::onMetadata);
+    SnapshotRateLimiter snapshotRate =
+        new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
     List<ReplicaLoop> loops = new ArrayList<>();
     for (LoopContext loopContext : contexts) {
       loops.add(
@@ -71,6 +76,7 @@ public final class NodeCore implements Network.Listener {
               context.loop(),
               settings,
               disk,
+              snapshotRate,
               host -> new WorkflowEngine(host, processes, control.getDeploymentReader()),
               observer,
               new ReplicaEvents()));
@@ -277,5 +283,13 @@ public final class NodeCore implements Network.Listener {
     public void withdrawReport(int groupId) {
       control.withdrawReport(groupId);
     }
+  }
+
+  /** Returns the groups in which the metadata gives this node a replica, on any of its disks. */
+  public List<Integer> getAssignedGroupIds() {
+    return getMetadata().getGroupsList().stream()
+        .filter(group -> !group.getRetired() && ReplicaHost.hasReplicaOn(group, context.nodeId()))
+        .map(Group::getGroupId)
+        .toList();
   }
 }

@@ -80,9 +80,7 @@ record NodeSettings(
     long electionTimeoutMillis = config.getDuration(Setting.ELECTION_TIMEOUT, 90).toMillis();
     return RaftSettings.createDefault()
         .withTimeouts(electionTimeoutMillis / 9, electionTimeoutMillis)
-        .withSnapshotBytesPerSecond(
-            config.getBytes(Setting.SNAPSHOT_RATE, 1 << 10)
-                / Math.max(1, getPartitionLoopCount(config)))
+        .withSnapshotBytesPerSecond(config.getBytes(Setting.SNAPSHOT_RATE, 1 << 10))
         .withPlainRestarts(config.getBoolean(Setting.PLAIN_RESTARTS));
   }
 
@@ -109,10 +107,7 @@ record NodeSettings(
   private static StorageSettings createStorageSettings(NodeConfig config) {
     LogSettings log = LogSettings.DEFAULT;
     return new StorageSettings(
-        new LogSettings(
-            log.segmentBytes(),
-            config.getBytes(Setting.LOG_RETENTION, log.segmentBytes()),
-            log.blockBytes()),
+        log.withMaxBytes(config.getBytes(Setting.LOG_RETENTION, log.segmentBytes())),
         new StateSettings(
             config.getBytes(Setting.STATE_MEMORY, 16 << 20),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),

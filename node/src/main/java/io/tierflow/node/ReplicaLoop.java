@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ public final class ReplicaLoop {
       EventLoop mainLoop,
       CoreSettings settings,
       NodeDisk disk,
+      SnapshotRateLimiter snapshotRate,
       Function<EngineHost, Engine> engineFactory,
       PartitionObserver observer,
       Listener listener) {
@@ -48,7 +50,9 @@ public final class ReplicaLoop {
     EventForwarder forwarder = new EventForwarder();
     partitions =
         new PartitionHost(context, settings.partition(), forwarder, observer, engineFactory);
-    replicas = new ReplicaHost(context, settings.raft(), disk.log(), disk.state(), forwarder);
+    replicas =
+        new ReplicaHost(
+            context, settings.raft(), disk.log(), disk.state(), snapshotRate, forwarder);
   }
 
   public EventLoop getEventLoop() {

@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
+import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.LoopContext;
 import java.util.HashMap;
@@ -65,15 +66,25 @@ final class StatusCollector {
   static void addStatuses(
       NodeStatus.Builder status, List<ReplicaStatus> replicas, List<EngineStatus> engines) {
     for (ReplicaStatus replica : replicas) {
-      status
-          .addReplicasBuilder()
-          .setGroupId(replica.groupId())
-          .setRole(replica.role().name())
-          .setTerm(replica.term())
-          .setCommitIndex(replica.commitIndex())
-          .setAppliedIndex(replica.appliedIndex())
-          .setAdmitted(replica.admitted())
-          .addAllAwaitedNodeIds(replica.awaitedNodeIds());
+      NodeStatus.Replica.Builder builder =
+          status
+              .addReplicasBuilder()
+              .setGroupId(replica.groupId())
+              .setRole(replica.role().name())
+              .setTerm(replica.term())
+              .setCommitIndex(replica.commitIndex())
+              .setAppliedIndex(replica.appliedIndex())
+              .setAdmitted(replica.admitted())
+              .addAllAwaitedNodeIds(replica.awaitedNodeIds())
+              .setCaughtUp(replica.catchUp().caughtUp());
+      CatchUpStatus.SnapshotProgress snapshot = replica.catchUp().snapshot();
+      if (snapshot != null) {
+        builder
+            .getSnapshotBuilder()
+            .setReceivedBytes(snapshot.receivedBytes())
+            .setEstimatedBytes(snapshot.estimatedBytes())
+            .setWaitingForDiskSpace(snapshot.waitingForDiskSpace());
+      }
     }
     for (EngineStatus engine : engines) {
       status

@@ -5,6 +5,7 @@ import static io.tierflow.storage.DiskFileStore.runIo;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.DiskOpener.Disk;
@@ -78,7 +79,12 @@ public final class DataDirectory implements AutoCloseable {
               (files, diskId) ->
                   WriteAheadLog.open(
                       files, logWriter, readPool, backgroundPool, settings.log(), diskId));
-      return new DataDirectory(root, lockFile, opener.openDisk(), settings);
+      DataDirectory directory = new DataDirectory(root, lockFile, opener.openDisk(), settings);
+      DiskSpace diskSpace = directory.getStateStorage().getDiskSpace();
+      directory
+          .getLogStorage()
+          .limitToDiskSpace(() -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE));
+      return directory;
     } catch (RuntimeException e) {
       runIo("close", lockPath, lockFile::close);
       throw e;

@@ -1,6 +1,7 @@
 package io.tierflow.loadtest.chaos;
 
 import java.io.IOException;
+import java.time.Duration;
 
 /** One kind of fault. The runner waits for full health before and after each injection. */
 interface Scenario {
@@ -10,5 +11,9 @@ interface Scenario {
   /** Returns the number of faults to inject if the user names none. */
   default int getDefaultFaultCount(ClusterStatus status) {
     return 5;
+  }
+
+  default Duration getDefaultDowntime() {
+    return Duration.ofSeconds(3);
   }
 }

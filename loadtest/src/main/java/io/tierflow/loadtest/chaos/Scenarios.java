@@ -1,5 +1,6 @@
 package io.tierflow.loadtest.chaos;
 
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,6 +14,7 @@ public final class Scenarios implements Iterable<String> {
     scenarios.put("kill-leader-and-control", new KillLeaderAndControl());
     scenarios.put("pause-leader", new PauseLeader());
     scenarios.put("rolling-restart", new RollingRestart());
+    scenarios.put("long-absence", new LongAbsence());
     scenarios.put("kill-all", new KillAll());
     scenarios.put("reconnect-workers", new ReconnectWorkers());
     scenarios.put("wipe-disk", new WipeDisk());
@@ -21,6 +23,10 @@ public final class Scenarios implements Iterable<String> {
     scenarios.put("resize-with-kills", new Resize(true));
     scenarios.put("replace-node", new ReplaceNode());
     scenarios.put("soak", new Soak());
+  }
+
+  public Duration getDefaultDowntime(String name) {
+    return getScenario(name).getDefaultDowntime();
   }
 
   Scenario getScenario(String name) {

@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.raft.host.ReplicaHost;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,12 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders a cluster view as the JSON of {@code tierflow status --json} and of the console. */
 public final class StatusDocument {
-  /** A replica that is further behind its leader is listed as a problem. */
-  private static final long MAX_LAG_ENTRIES = 500;
 
   private final ClusterView view;
   private final ObjectNode root = JsonNodeFactory.instance.objectNode();
   private final ArrayNode problems = root.arrayNode();
+  private final ArrayNode catchUps = root.arrayNode();
   private final Map<Integer, NodeStatus> statusByNodeId = new TreeMap<>();
 
   private StatusDocument(ClusterView view) {
@@ -81,6 +81,7 @@ public final class StatusDocument {
     ClockProblems.findProblems(view.getNodesList()).forEach(problems::add);
     StuckWorkProblems.findProblems(view).forEach(problems::add);
     root.set("operations", renderOperations());
+    root.set("catchUp", catchUps);
     root.set("problems", problems);
     return root;
   }
@@ -227,16 +228,18 @@ public final class StatusDocument {
         group.getCommitted().getEpoch() == 0 ? group.getInitial() : group.getCommitted();
     Map<Integer, NodeStatus.Replica> replicaByNodeId = new TreeMap<>();
     ArrayNode replicas = json.putArray("replicas");
-    for (int nodeId :
-        assignment.getReplicasList().stream().map(ReplicaId::getNodeId).sorted().toList()) {
-      replicas.add(nodeId);
-      statusByNodeId
-          .getOrDefault(nodeId, NodeStatus.getDefaultInstance())
-          .getReplicasList()
-          .stream()
-          .filter(replica -> replica.getGroupId() == group.getGroupId())
-          .forEach(replica -> replicaByNodeId.put(nodeId, replica));
-    }
+    assignment.getReplicasList().stream().map(ReplicaId::getNodeId).sorted().forEach(replicas::add);
+    // Includes the learners. A replica that is still opening has no status, and counts as empty.
+    statusByNodeId.forEach((nodeId, status) -> {
+      if (ReplicaHost.hasReplicaOn(group, nodeId)) {
+        replicaByNodeId.put(
+            nodeId,
+            status.getReplicasList().stream()
+                .filter(replica -> replica.getGroupId() == group.getGroupId())
+                .findAny()
+                .orElse(NodeStatus.Replica.newBuilder().setGroupId(group.getGroupId()).build()));
+      }
+    });
     checkDisks(group, assignment);
     if (group.getTarget().getEpoch() > assignment.getEpoch()) {
       problems.add(formatGroup(group) + " is changing its replicas");
@@ -255,10 +258,33 @@ public final class StatusDocument {
       problems.add(
           "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
               .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
-    } else if (!replica.getAdmitted()
-        || commitIndex - replica.getAppliedIndex() > MAX_LAG_ENTRIES) {
-      problems.add(subject + " is catching up");
+    } else if (!replica.getAdmitted() || !replica.getCaughtUp()) {
+      problems.add(subject + " is catching up: " + renderCatchUp(nodeId, replica, commitIndex));
     }
+  }
+
+  /** Adds the progress of {@code replica} to the document, and returns its description. */
+  private String renderCatchUp(int nodeId, NodeStatus.Replica replica, long commitIndex) {
+    ObjectNode json =
+        catchUps
+            .addObject()
+            .put("group", replica.getGroupId())
+            .put("node", nodeId)
+            .put("appliedIndex", replica.getAppliedIndex())
+            .put("commitIndex", commitIndex);
+    if (!replica.hasSnapshot()) {
+      return "it has applied %d of %d entries".formatted(replica.getAppliedIndex(), commitIndex);
+    }
+    NodeStatus.Snapshot snapshot = replica.getSnapshot();
+    json.putObject("snapshot")
+        .put("receivedBytes", snapshot.getReceivedBytes())
+        .put("estimatedBytes", snapshot.getEstimatedBytes())
+        .put("waitingForDiskSpace", snapshot.getWaitingForDiskSpace());
+    long estimatedMebibytes = Math.ceilDiv(snapshot.getEstimatedBytes(), 1 << 20);
+    return snapshot.getWaitingForDiskSpace()
+        ? "it waits for %d MiB of disk space for a snapshot".formatted(estimatedMebibytes)
+        : "it has received %d of about %d MiB of a snapshot"
+            .formatted(snapshot.getReceivedBytes() >> 20, estimatedMebibytes);
   }
 
   private static String formatGroup(Group group) {

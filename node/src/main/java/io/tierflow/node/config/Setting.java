@@ -28,7 +28,10 @@ public enum Setting {
   PARTITIONS("N", "4", "The partition count of a new cluster. Ignored afterwards."),
   REPLICAS("N", "", "The replication factor of a new cluster. Default: 3, or all of fewer nodes."),
   STATE_MEMORY("SIZE", "1GiB", "The off-heap memory for state: caches, indexes and write buffers."),
-  LOG_RETENTION("SIZE", "1GiB", "How much log is kept for replicas that fall behind."),
+  LOG_RETENTION(
+      "SIZE",
+      "10GiB",
+      "The most log that is kept for a replica that is down or behind. Otherwise 1 GiB at most is kept."),
   MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
   VERIFY_RATE("SIZE", "8MiB", "Bytes per second that the background check of checksums reads."),
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),

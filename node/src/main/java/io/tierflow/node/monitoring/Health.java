@@ -5,13 +5,18 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
 import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives liveness and readiness from the samples of the core. Thread-safe. */
 final class Health {
   private static final Duration MAX_LOOP_STALL = Duration.ofSeconds(30);
-  private static final long MAX_UNAPPLIED_ENTRIES = 500;
+
+  /** Far above the lag of a replica that counts toward the commits of an overloaded leader. */
+  private static final long MAX_LAG_MILLIS = 10_000;
 
   private final HealthStatusManager grpcHealth = new HealthStatusManager();
   private volatile long sampledNanos = System.nanoTime();
@@ -28,9 +33,9 @@ final class Health {
   }
 
   /**
-   * After its start, a node is ready while it can serve any partition. An election, a new learner
-   * or the outage of some partitions is the same on all nodes, so a load balancer would remove them
-   * all and stop the other partitions too.
+   * After its start, a node is ready while it can serve any partition, unless a voter of it has
+   * fallen far behind. An election, a new learner or the outage of some partitions is the same on
+   * all nodes, so a load balancer would remove them all and stop the other partitions too.
    */
   void onSample(NodeSample sample) {
     sampledNanos = sample.sampledNanos();
@@ -38,6 +43,9 @@ final class Health {
     hasStarted = reason == null;
     if (reason == null && !sample.reachesEngine()) {
       reason = "The node reaches no partition with a running engine";
+    }
+    if (reason == null) {
+      reason = findLaggingVoter(sample);
     }
     failureReason = reason;
     setGrpcStatus(reason == null ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
@@ -81,13 +89,32 @@ final class Health {
     if (sample.warmingUp()) {
       return "The node is warming up";
     }
-    for (ReplicaStatus replica : sample.replicas()) {
-      if (!replica.admitted()
-          || replica.leaderNodeId() == ReplicaStatus.NO_LEADER
-          || replica.commitIndex() - replica.appliedIndex() > MAX_UNAPPLIED_ENTRIES) {
-        return "The replica of group " + replica.groupId() + " has not caught up with a leader";
-      }
-    }
-    return null;
+    Set<Integer> caughtUpGroupIds =
+        sample.replicas().stream()
+            .filter(replica -> replica.admitted() && replica.catchUp().caughtUp())
+            .map(ReplicaStatus::groupId)
+            .collect(Collectors.toSet());
+    // A replica that is still opening, or that a new disk lacks, has no status.
+    return sample.assignedGroupIds().stream()
+        .filter(groupId -> !caughtUpGroupIds.contains(groupId))
+        .findFirst()
+        .map(Health::describeLag)
+        .orElse(null);
+  }
+
+  private static @Nullable String findLaggingVoter(NodeSample sample) {
+    return sample.replicas().stream()
+        .filter(replica ->
+            replica.role() == Role.FOLLOWER
+                && replica.leaderNodeId() != ReplicaStatus.NO_LEADER
+                && (replica.catchUp().snapshot() != null
+                    || replica.catchUp().lagMillis() > MAX_LAG_MILLIS))
+        .findFirst()
+        .map(replica -> describeLag(replica.groupId()))
+        .orElse(null);
+  }
+
+  private static String describeLag(int groupId) {
+    return "The replica of group " + groupId + " has not caught up with a leader";
   }
 }

@@ -62,9 +62,7 @@ final class ScratchCluster implements AutoCloseable {
       Map.of(0, "first." + UNUSED_ADDRESS, 1, "second." + UNUSED_ADDRESS);
   private static final StorageSettings STORAGE =
       new StorageSettings(
-          LogSettings.DEFAULT.withRetentionBytes(32 << 20),
-          new StateSettings(32 << 20, 1, 0),
-          1 << 20);
+          LogSettings.DEFAULT.withMaxBytes(32 << 20), new StateSettings(32 << 20, 1, 0), 1 << 20);
 
   private final String secret = UUID.randomUUID().toString();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();

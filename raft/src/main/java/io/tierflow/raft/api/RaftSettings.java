@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * @param applyIntervalMillis the minimum interval between two hand-offs to the state writer
  * @param preferredLeaderDelayMillis how long the preferred replica must be continuously healthy
  *     before it receives the leadership
- * @param snapshotBytesPerSecond the rate limit of all snapshots that one host sends
+ * @param snapshotBytesPerSecond the rate limit of all snapshots that one node sends
  * @param entryCacheBytes the size of each replica's cache of applied entries
  * @param plainRestarts whether a restarted replica trusts its disk and skips admission
  */

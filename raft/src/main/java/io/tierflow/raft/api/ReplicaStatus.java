@@ -23,6 +23,7 @@ public record ReplicaStatus(
     List<ReplicaId> voters,
     boolean admitted,
     List<Integer> awaitedNodeIds,
-    long electionCount) {
+    long electionCount,
+    CatchUpStatus catchUp) {
   public static final int NO_LEADER = -1;
 }

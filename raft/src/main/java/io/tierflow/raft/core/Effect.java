@@ -42,7 +42,10 @@ public sealed interface Effect {
     RUN_CONFIRMATIONS,
     /** See {@link io.tierflow.raft.api.LeaderSession.Listener#onProgress}. */
     REPORT_PROGRESS,
-    /** The term has changed, so a partly received snapshot will not be completed. */
+    /**
+     * The term has changed or the replica has closed, so a partly received snapshot will not be
+     * completed.
+     */
     DISCARD_SNAPSHOT
   }
 }

@@ -71,11 +71,15 @@ final class Leader implements RoleState, Leadership {
     return sessionStarted && log.getConfigurations().isLatestCommitted();
   }
 
-  long getRetainedIndex() {
-    return peers.getAll().stream()
-        .mapToLong(PeerReplicator::getRetainedIndex)
-        .min()
-        .orElse(Long.MAX_VALUE);
+  private long computeRetainedIndex() {
+    long index = log.getCommitIndex();
+    for (PeerReplicator peer : peers.getAll()) {
+      // A peer that the log no longer reaches needs a snapshot in any case.
+      if (peer.getRetainedIndex() >= log.getBaseIndex()) {
+        index = Math.min(index, peer.getRetainedIndex());
+      }
+    }
+    return index;
   }
 
   @Override
@@ -171,6 +175,7 @@ final class Leader implements RoleState, Leadership {
       return Optional.of(
           "the local storage has stalled, and the transfer of the leadership timed out");
     }
+    replica.retainedIndex = computeRetainedIndex();
     for (PeerReplicator peer : peers.getAll()) {
       peer.onTick(isConfigurationSettled());
     }

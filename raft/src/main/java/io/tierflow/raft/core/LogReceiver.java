@@ -75,6 +75,7 @@ final class LogReceiver {
 
   void onHeartbeat(ReplicaId leader, Heartbeat heartbeat) {
     round = Math.max(round, heartbeat.getRound());
+    replica.retainedIndex = heartbeat.getRetainedIndex();
     updateCommitIndex(heartbeat.getCommitIndex());
     if (heartbeat.getPeriodic()) {
       replica.output.addEffect(

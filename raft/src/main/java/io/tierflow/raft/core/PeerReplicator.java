@@ -21,9 +21,6 @@ final class PeerReplicator {
   private static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
   private static final int RETRANSMISSION_TICKS = 3;
 
-  /** The most that the log may grow by while it is retained for a peer that is catching up. */
-  private static final long MAX_RETAINED_BYTES = 4L << 30;
-
   final ReplicaId id;
   final PeerHealth health;
   private final ReplicaState replica;
@@ -48,7 +45,11 @@ final class PeerReplicator {
   private Effect.@Nullable ReadEntries pendingRead;
   private long sentRound;
   private long ticksWithoutProgress;
-  private long retentionStartBytes;
+
+  /**
+   * The peer's last known position: it outlasts a restart, and starts as the last leader's guess.
+   */
+  private long retainedIndex;
 
   /** 0 until the first message. The fields below describe this incarnation only. */
   private long incarnation;
@@ -71,7 +72,7 @@ final class PeerReplicator {
     health = new PeerHealth(replica.settings.getElectionTicks(), log.getCommitIndex());
     nextIndex = log.getLastIndex() + 1;
     attempt = counters.createAttempt();
-    retentionStartBytes = log.getAppendedBytes();
+    retainedIndex = replica.retainedIndex;
   }
 
   void close() {
@@ -96,21 +97,15 @@ final class PeerReplicator {
     return admitted ? acknowledgedRound : 0;
   }
 
-  /** Without retention, the log would be compacted past a long snapshot before it is installed. */
   long getRetainedIndex() {
-    boolean isAlive = incarnation != 0 && !health.isPresumedDead();
-    return isAlive && log.getAppendedBytes() - retentionStartBytes < MAX_RETAINED_BYTES
-        ? nextIndex - 1
-        : Long.MAX_VALUE;
+    return retainedIndex;
   }
 
   void onTick(boolean isConfigurationSettled) {
     health.onTick(log.getCommitIndex());
     replica.output.addEffect(
         new Effect.QueueHeartbeat(createHeartbeat(true, isConfigurationSettled)));
-    if (health.isCaughtUp()) {
-      retentionStartBytes = log.getAppendedBytes();
-    }
+
     if (sendingSnapshot) {
       return;
     }
@@ -147,6 +142,7 @@ final class PeerReplicator {
         Heartbeat.newBuilder()
             .setCommitIndex(log.getCommitIndex())
             .setRound(sentRound)
+            .setRetainedIndex(replica.retainedIndex)
             .setPeriodic(periodic);
     if (!health.isResponsive() && isConfigurationSettled) {
       heartbeat.setSettled(replica.getConfiguration());
@@ -248,7 +244,7 @@ final class PeerReplicator {
     windowBytes = 0;
     attempt = counters.createAttempt();
     nextIndex = log.getAppliedIndex() + 1;
-    retentionStartBytes = log.getAppendedBytes();
+
     sendingSnapshot = true;
     replica.output.addEffect(new Effect.SendSnapshot(id, attempt));
   }
@@ -336,6 +332,9 @@ final class PeerReplicator {
     }
     admitted |= status.getAdmitted();
     durableIndex = Math.max(durableIndex, status.getDurableIndex());
+    if (!probing) {
+      retainedIndex = durableIndex;
+    }
     acknowledgedRound = Math.max(acknowledgedRound, status.getRound());
     while (!window.isEmpty() && window.getFirst().lastIndex() <= durableIndex) {
       windowBytes -= window.removeFirst().sizeBytes();

@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
@@ -31,6 +32,7 @@ public final class RaftCore {
   private final RoleMachine roles;
   private final VoterRecovery recovery;
   private final Election election;
+  private final CatchUpTracker catchUp;
 
   /** Belongs to the newest term in which a leader's message arrived. */
   private LogReceiver logReceiver;
@@ -58,6 +60,7 @@ public final class RaftCore {
     replica = new ReplicaState(groupId, random.nextLong() | 1, settings, conditions, log);
     output = replica.output;
     roles = new RoleMachine(replica);
+    catchUp = new CatchUpTracker(replica);
     recovery = new VoterRecovery(replica, roles, admitted);
     election = new Election(replica, roles, recovery, random);
     logReceiver = new LogReceiver(replica, recovery, election);
@@ -82,6 +85,7 @@ public final class RaftCore {
   public void close(String reason) {
     roles.transitionTo(new Closed(), reason);
     election.restartTimeout();
+    output.addEffect(Effect.Signal.DISCARD_SNAPSHOT);
   }
 
   public boolean isClosed() {
@@ -128,12 +132,13 @@ public final class RaftCore {
         && election.canCampaign();
   }
 
-  /** Returns the index above which some peer that is catching up still needs the log. */
+  /** Returns the index above which a replica that is down or behind still needs the log. */
   public long getRetainedIndex() {
-    return roles.getRole() instanceof Leader leader ? leader.getRetainedIndex() : Long.MAX_VALUE;
+    return replica.retainedIndex;
   }
 
-  public ReplicaStatus getStatus() {
+  /** {@code snapshot} describes the one that the driver is receiving, if any. */
+  public ReplicaStatus getStatus(CatchUpStatus.@Nullable SnapshotProgress snapshot) {
     Role role =
         switch (roles.getRole()) {
           case Follower _, Closed _ -> Role.FOLLOWER;
@@ -153,7 +158,11 @@ public final class RaftCore {
         Configurations.getAllVoters(getConfiguration()),
         recovery.isAdmitted(),
         recovery.getAwaitedNodeIds(),
-        election.getElectionCount());
+        election.getElectionCount(),
+        new CatchUpStatus(
+            snapshot == null && leaderId != null && catchUp.isCaughtUp(),
+            catchUp.getLagMillis(),
+            snapshot));
   }
 
   public void onGroupChanged(Group group) {
@@ -167,6 +176,9 @@ public final class RaftCore {
     replica.tickCount++;
     advanceRecovery(recovery::onTick);
     if (roles.getRole() instanceof Leader leader) {
+      if (leader.hasSession()) {
+        catchUp.onSessionActive();
+      }
       leader.onTick().ifPresent(reason -> resignLeadership(leader, reason));
     } else {
       election.onTick();
@@ -334,6 +346,7 @@ public final class RaftCore {
     if (message.hasAppend()) {
       logReceiver.onAppend(sender, message.getAppend());
     } else if (message.hasHeartbeat()) {
+      catchUp.onHeartbeat(message.getHeartbeat().getCommitIndex());
       logReceiver.onHeartbeat(sender, message.getHeartbeat());
     } else if (message.hasTimeoutNow() && election.canCampaign()) {
       logReceiver.updateCommitIndex(message.getTimeoutNow().getCommitIndex());

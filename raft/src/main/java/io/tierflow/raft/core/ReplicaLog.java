@@ -24,7 +24,7 @@ public final class ReplicaLog {
   private long commitIndex;
   private long durableIndex;
   private long appliedIndex;
-  private long appendedBytes;
+
   private boolean syncRequired;
 
   /** A sync that began before a truncation does not cover the entries that replaced it. */
@@ -140,11 +140,6 @@ public final class ReplicaLog {
     return configurations.getCommitted();
   }
 
-  /** Returns the size of all entries that were appended since this log was opened. */
-  long getAppendedBytes() {
-    return appendedBytes;
-  }
-
   /** Replaces any entries from {@code entry.index} on. */
   void appendEntry(LogEntry entry) {
     if (entry.getIndex() <= commitIndex) {
@@ -159,7 +154,7 @@ public final class ReplicaLog {
     log.appendEntry(entry);
     cache.appendEntry(entry);
     configurations.onAppended(entry);
-    appendedBytes += EntryCache.getSizeBytes(entry);
+
     syncRequired = true;
   }
 

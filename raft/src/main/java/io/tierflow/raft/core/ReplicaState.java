@@ -27,6 +27,12 @@ final class ReplicaState {
   /** An applied entry that is corrupt on disk, or 0. A peer that lacks it needs a snapshot. */
   long corruptIndex;
 
+  /**
+   * The leader computes it, and its followers keep their logs above it too, for the case that they
+   * take over. Until a leader reports it, the whole log may be needed.
+   */
+  long retainedIndex;
+
   Assignment target = Assignment.getDefaultInstance();
 
   /** The node is shutting down, so a local leader transfers its leadership. */
@@ -44,6 +50,7 @@ final class ReplicaState {
     this.settings = settings;
     this.conditions = conditions;
     this.log = log;
+    retainedIndex = log.getBaseIndex();
   }
 
   long getTerm() {

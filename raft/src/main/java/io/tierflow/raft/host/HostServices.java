@@ -36,6 +36,7 @@ final class HostServices {
       RaftSettings settings,
       LogStorage logStorage,
       StateStorage stateStorage,
+      SnapshotRateLimiter rateLimiter,
       ReplicaObserver observer) {
     this.context = context;
     this.settings = settings;
@@ -48,12 +49,7 @@ final class HostServices {
     applyBatcher = new ApplyBatcher(context, settings, ticker);
     heartbeatOutbox = new HeartbeatOutbox(context);
     peerClocks = new PeerClocks(context);
-    snapshotServices =
-        new SnapshotServices(
-            context,
-            settings,
-            stateStorage,
-            new SnapshotRateLimiter(settings.snapshotBytesPerSecond()));
+    snapshotServices = new SnapshotServices(context, settings, stateStorage, rateLimiter);
   }
 
   void sendMessage(RaftMessage.Builder message) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.Effect;
 import io.tierflow.raft.core.Leadership;
@@ -82,6 +84,10 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     return log;
   }
 
+  ReplicaStatus getStatus() {
+    return core.getStatus(snapshotReceiver.getProgress());
+  }
+
   /** Gives {@code input} to the core, and executes the effects. */
   void deliverInput(Consumer<RaftCore> input) {
     input.accept(core);
@@ -101,7 +107,11 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     }
     executeEffects();
     stopIfIrreparable();
-    applier.onTick(core.getRetainedIndex());
+    applier.onTick();
+    groupLog.setRetainedIndex(
+        snapshotSendersByTransferId.values().stream()
+            .mapToLong(SnapshotSender::getRetainedIndex)
+            .reduce(core.getRetainedIndex(), Math::min));
   }
 
   /** {@code message} is addressed to this replica, and is not an admission query. */
@@ -226,7 +236,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       case APPLY_ENTRIES -> applier.requestApply();
       case RUN_CONFIRMATIONS -> requireNonNull(session).runConfirmations();
       case REPORT_PROGRESS -> requireNonNull(session).notifyProgress();
-      case DISCARD_SNAPSHOT -> snapshotReceiver.onTermChanged();
+      case DISCARD_SNAPSHOT -> snapshotReceiver.discardTransfers();
     }
   }
 
@@ -259,6 +269,11 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   @Override
+  public void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    groupLog.readEntries(fromIndex, maxBytes, callback);
+  }
+
+  @Override
   public void sendMessage(RaftMessage.Builder message) {
     host.sendMessage(message);
   }
@@ -273,6 +288,11 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     applier.replaceStore(store, state);
     watchStore(store);
     deliverInput(_ -> core.onSnapshotInstalled(state));
+  }
+
+  @Override
+  public void abandonStore(String reason) {
+    onStoreDamaged(new StoreDamage(reason, true));
   }
 
   @Override

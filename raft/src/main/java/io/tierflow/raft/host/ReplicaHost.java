@@ -9,6 +9,7 @@ import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.RaftCore;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
@@ -46,8 +47,10 @@ public final class ReplicaHost {
       RaftSettings settings,
       LogStorage logStorage,
       StateStorage stateStorage,
+      SnapshotRateLimiter rateLimiter,
       ReplicaObserver observer) {
-    this.host = new HostServices(context, settings, logStorage, stateStorage, observer);
+    this.host =
+        new HostServices(context, settings, logStorage, stateStorage, rateLimiter, observer);
     this.logStorage = logStorage;
   }
 
@@ -124,7 +127,7 @@ public final class ReplicaHost {
 
   /** Returns the open replicas in the order of their group ids. */
   public List<ReplicaStatus> getStatuses() {
-    return getReplicas().stream().map(replica -> replica.getCore().getStatus()).toList();
+    return getReplicas().stream().map(Replica::getStatus).toList();
   }
 
   /**
@@ -172,13 +175,13 @@ public final class ReplicaHost {
   }
 
   private static boolean needsHandover(Replica replica) {
-    ReplicaStatus status = replica.getCore().getStatus();
+    ReplicaStatus status = replica.getStatus();
     return (status.role() == Role.LEADER || status.role() == Role.CANDIDATE)
         && status.voters().size() > 1;
   }
 
   private static boolean hasHandedOver(Replica replica) {
-    ReplicaStatus status = replica.getCore().getStatus();
+    ReplicaStatus status = replica.getStatus();
     return replica.getCore().isClosed()
         || (status.role() != Role.LEADER && status.leaderNodeId() != ReplicaStatus.NO_LEADER);
   }

@@ -38,7 +38,7 @@ final class ReplicaLifecycle {
   private final HostServices host;
   private final int groupId;
   private final StoreQueue storeQueue;
-  private GroupLog log;
+  private final GroupLog log;
   private @Nullable Replica replica;
   private @Nullable Group group;
 
@@ -198,8 +198,8 @@ final class ReplicaLifecycle {
     storeQueue.run(
         () -> host.stateStorage.deleteStores(groupId),
         () -> {
-          log.deleteLog();
-          log = host.logSession.openLog(groupId, this::onFlushRequested);
+          // This keeps the old hard state, which may be a tombstone, until the new one replaces it.
+          log.resetLog(0, 0);
           if (firstEntry != null) {
             log.appendEntry(firstEntry);
           }

@@ -201,20 +201,18 @@ final class StateApplier implements ApplyBatcher.Participant {
         });
   }
 
-  /** The log keeps the entries above {@code retainedIndex} for followers that are catching up. */
-  void onTick(long retainedIndex) {
+  void onTick() {
     requestApply();
     long index = getAppliedIndex();
-    // While the log is retained for a follower, another flush would free nothing.
+
     if (!flushing
         && !suspended
-        && flushedIndex <= retainedIndex
         && flushedIndex < Math.min(index, requestedFlushIndex)
         && index >= Math.min(requestedFlushIndex, log.getCommitIndex())) {
       advanceFlushedIndex();
     }
-    if (Math.min(flushedIndex, retainedIndex) > compactableIndex) {
-      compactableIndex = Math.min(flushedIndex, retainedIndex);
+    if (flushedIndex > compactableIndex) {
+      compactableIndex = flushedIndex;
       groupLog.setFlushedIndex(compactableIndex);
     }
   }

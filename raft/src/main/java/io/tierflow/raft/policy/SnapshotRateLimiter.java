@@ -2,7 +2,7 @@ package io.tierflow.raft.policy;
 
 import java.util.concurrent.TimeUnit;
 
-/** Paces the chunks of all snapshots that share it. */
+/** Paces all snapshots that one node sends, from any event loop. Thread-safe. */
 public final class SnapshotRateLimiter {
   private final long bytesPerSecond;
   private long nextChunkNanos;
@@ -12,7 +12,7 @@ public final class SnapshotRateLimiter {
   }
 
   /** Charges {@code byteCount} to the limit, and returns the delay of the caller's next chunk. */
-  public long reserveBytes(int byteCount, long nowNanos) {
+  public synchronized long reserveBytes(int byteCount, long nowNanos) {
     nextChunkNanos =
         Math.max(nextChunkNanos, nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
     return nextChunkNanos - nowNanos;

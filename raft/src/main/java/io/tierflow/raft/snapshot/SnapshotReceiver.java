@@ -6,9 +6,11 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.core.StoreHealth;
 import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.raft.store.StoreRecords;
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  /** The first failure may precede the deletion of the store that another snapshot has replaced. */
+  private static final int FAILURES_BEFORE_DISCARD = 2;
 
   private final SnapshotServices services;
   private final SnapshotEndpoint replica;
@@ -37,20 +42,39 @@ public final class SnapshotReceiver {
    */
   private boolean installing;
 
+  private boolean storeDiscarded;
+
+  /** Not 0 after a transfer has outgrown the leader's estimate and the disk. */
+  private long minReservationBytes;
+
   private static final class Transfer {
+    private final ReplicaId leader;
+    private final long estimatedBytes;
+
+    /** Null until the offer is accepted. */
+    private @Nullable StagingSpace space;
+
     /** Set by the first operation in the store queue. */
     private @Nullable KeyValueStore stagingStore;
+
+    /** Consecutive failed reservations while no other one could release space. */
+    private int reservationFailureCount;
 
     private long receivedChunkCount;
     private long writtenChunkCount;
     private long idleTicks;
+
+    private Transfer(ReplicaId leader, long estimatedBytes) {
+      this.leader = leader;
+      this.estimatedBytes = estimatedBytes;
+    }
   }
 
   public SnapshotReceiver(
       SnapshotServices services, SnapshotEndpoint replica, int groupId, StoreQueue storeQueue) {
     this.services = services;
-    this.groupId = groupId;
     this.replica = replica;
+    this.groupId = groupId;
     this.storeQueue = storeQueue;
   }
 
@@ -58,7 +82,18 @@ public final class SnapshotReceiver {
     return installing;
   }
 
-  public void onTermChanged() {
+  public CatchUpStatus.@Nullable SnapshotProgress getProgress() {
+    if (transfer == null) {
+      return null;
+    }
+    StagingSpace space = transfer.space;
+    long receivedBytes = space == null ? 0 : space.getPeakBytes();
+    return new CatchUpStatus.SnapshotProgress(
+        receivedBytes, Math.max(receivedBytes, transfer.estimatedBytes), space == null);
+  }
+
+  /** Call when the term changes or the replica closes. */
+  public void discardTransfers() {
     lastTransferId = 0;
     cancelTransfer();
   }
@@ -71,10 +106,14 @@ public final class SnapshotReceiver {
   }
 
   private void cancelTransfer() {
-    if (transfer != null) {
-      transfer = null;
+    if (transfer == null || installing) {
+      return;
+    }
+    StagingSpace space = transfer.space;
+    transfer = null;
+    if (space != null) {
       // An empty staging store replaces the partial one and frees its disk space.
-      storeQueue.submitWork(this::createStagingStore, _ -> {});
+      storeQueue.submitWork(this::createStagingStore, _ -> space.release());
     }
   }
 
@@ -83,37 +122,29 @@ public final class SnapshotReceiver {
   }
 
   public void onChunk(ReplicaId leader, SnapshotChunk chunk) {
-    if (installing || !isNeeded(chunk.getState(), replica.getLog().getCommitIndex())) {
-      return;
-    }
-    if (chunk.getTransferId() > lastTransferId && chunk.getSequence() == 0) {
+    if (chunk.getTransferId() > lastTransferId) {
+      if (installing
+          || chunk.getSequence() != 0
+          || !isNeeded(chunk.getState(), replica.getLog().getCommitIndex())) {
+        return;
+      }
+      cancelTransfer();
       lastTransferId = chunk.getTransferId();
-      Transfer newTransfer = new Transfer();
-      storeQueue.submitWork(this::createStagingStore, store -> newTransfer.stagingStore = store);
-      transfer = newTransfer;
+      transfer = new Transfer(leader, Math.max(minReservationBytes, chunk.getEstimatedBytes()));
     }
     Transfer current = transfer;
     if (current == null || chunk.getTransferId() != lastTransferId) {
+      sendAck(
+          leader, SnapshotAck.newBuilder().setTransferId(chunk.getTransferId()).setAborted(true));
       return;
     }
     current.idleTicks = 0;
-    if (chunk.getSequence() != current.receivedChunkCount) {
-      sendAck(leader, current);
-    } else if (chunk.getRecords().isEmpty()) {
-      transfer = null;
-      installing = true;
-      // The term must be durable before the store holds entries that were committed in it.
-      replica.suspendWrites(() -> promoteStagingStore(chunk.getState()));
+    if (installing || chunk.getSequence() != current.receivedChunkCount) {
+      acknowledgeChunks(current);
+    } else if (current.space == null) {
+      acceptOffer(current);
     } else {
-      current.receivedChunkCount++;
-      storeQueue.run(
-          () ->
-              requireNonNull(current.stagingStore)
-                  .write(List.of(StoreRecords.parseBatch(chunk.getRecords()))),
-          () -> {
-            current.writtenChunkCount++;
-            sendAck(leader, current);
-          });
+      writeChunk(current, current.space, chunk);
     }
   }
 
@@ -124,37 +155,122 @@ public final class SnapshotReceiver {
         : snapshot.getIndex() >= replica.getLog().getAppliedIndex();
   }
 
-  private void sendAck(ReplicaId leader, Transfer acknowledged) {
-    if (acknowledged.equals(transfer) && !replica.getCore().isClosed()) {
-      replica.sendMessage(
-          replica
-              .getCore()
-              .createMessage(leader)
-              .setSnapshotAck(
-                  SnapshotAck.newBuilder()
-                      .setTransferId(lastTransferId)
-                      .setWrittenChunkCount(acknowledged.writtenChunkCount)));
-    }
-  }
-
-  private void promoteStagingStore(RaftAppliedState state) {
-    if (replica.getCore().isClosed() || !isNeeded(state, replica.getLog().getAppliedIndex())) {
-      finishInstallation();
+  /** Without disk space it only responds, and the leader repeats the offer. */
+  private void acceptOffer(Transfer current) {
+    current.space = reserveSpace(current);
+    if (current.space == null) {
+      acknowledgeChunks(current);
       return;
     }
+    current.receivedChunkCount++;
     storeQueue.submitWork(
-        () -> services.stateStorage().promoteStagingStore(groupId),
+        this::createStagingStore,
         store -> {
-          if (!replica.getCore().isClosed()) {
-            LOG.info("{} installed a snapshot at index {}", replica.getCore(), state.getIndex());
-            replica.replaceStore(store, state);
-          }
-          finishInstallation();
+          current.stagingStore = store;
+          current.writtenChunkCount++;
+          acknowledgeChunks(current);
         });
   }
 
-  private void finishInstallation() {
+  /**
+   * Tries, in this order: the space that a slot move may take, waiting for other reservations,
+   * deleting the outdated store, and a part of the free space that the node needs for new requests.
+   */
+  private @Nullable StagingSpace reserveSpace(Transfer current) {
+    DiskSpace diskSpace = services.stateStorage().getDiskSpace();
+    StagingSpace space =
+        StagingSpace.tryReserve(
+            diskSpace, DiskSpace.Purpose.SLOT_MOVE, StagingSpace.addGrowth(current.estimatedBytes));
+    if (space != null || diskSpace.getReservedBytes() > 0) {
+      current.reservationFailureCount = 0;
+      return space;
+    }
+    if (++current.reservationFailureCount < FAILURES_BEFORE_DISCARD) {
+      return null;
+    }
+    if (storeDiscarded) {
+      return StagingSpace.tryReserve(diskSpace, DiskSpace.Purpose.SNAPSHOT, current.estimatedBytes);
+    }
+    storeDiscarded = true;
+    current.reservationFailureCount = 0;
+    LOG.warn(
+        "{} deletes its outdated store: a snapshot of {} bytes does not fit beside it",
+        replica.getCore(),
+        current.estimatedBytes);
+    replica.abandonStore("its store was deleted to free disk space for a snapshot");
+    storeQueue.run(() -> services.stateStorage().deleteStores(groupId), () -> {});
+    return null;
+  }
+
+  private void writeChunk(Transfer current, StagingSpace space, SnapshotChunk chunk) {
+    current.receivedChunkCount++;
+    storeQueue.submitWork(
+        () -> {
+          KeyValueStore store = requireNonNull(current.stagingStore);
+          store.write(List.of(StoreRecords.parseBatch(chunk.getMutations())));
+          return store.estimateSizeBytes();
+        },
+        sizeBytes -> {
+          if (!current.equals(transfer)) {
+            return;
+          }
+          if (chunk.getLast()) {
+            // It is not acknowledged, so that the leader repeats it and learns of any failure.
+            installing = true;
+            // The term must be durable before the store holds entries that were committed in it.
+            replica.suspendWrites(() -> promoteStagingStore(chunk.getState(), space));
+          } else if (space.recordStoreSize(sizeBytes)) {
+            current.writtenChunkCount++;
+            acknowledgeChunks(current);
+          } else {
+            LOG.warn(
+                "{} has no disk space for a snapshot of over {} bytes",
+                replica.getCore(),
+                sizeBytes);
+            minReservationBytes = space.getRequiredBytes();
+            cancelTransfer();
+          }
+        });
+  }
+
+  private void acknowledgeChunks(Transfer current) {
+    if (current.equals(transfer)) {
+      sendAck(
+          current.leader,
+          SnapshotAck.newBuilder()
+              .setTransferId(lastTransferId)
+              .setWrittenChunkCount(current.writtenChunkCount));
+    }
+  }
+
+  private void sendAck(ReplicaId leader, SnapshotAck.Builder ack) {
+    replica.sendMessage(replica.getCore().createMessage(leader).setSnapshotAck(ack));
+  }
+
+  private void promoteStagingStore(RaftAppliedState state, StagingSpace space) {
+    if (replica.getCore().isClosed()) {
+      finishInstallation(space);
+    } else if (!isNeeded(state, replica.getLog().getAppliedIndex())) {
+      storeQueue.submitWork(this::createStagingStore, _ -> finishInstallation(space));
+    } else {
+      storeQueue.submitWork(
+          () -> services.stateStorage().promoteStagingStore(groupId),
+          store -> {
+            if (!replica.getCore().isClosed()) {
+              LOG.info("{} installed a snapshot at index {}", replica.getCore(), state.getIndex());
+              storeDiscarded = false;
+              minReservationBytes = 0;
+              replica.replaceStore(store, state);
+            }
+            finishInstallation(space);
+          });
+    }
+  }
+
+  private void finishInstallation(StagingSpace space) {
+    space.release();
     installing = false;
+    transfer = null;
     replica.resumeWrites();
   }
 }

@@ -1,59 +1,47 @@
 package io.tierflow.raft.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.protocol.schema.ReplicaId;
-import io.tierflow.raft.store.StoreRecords;
-import io.tierflow.runtime.BlockingExecutor;
-import io.tierflow.runtime.KeyRange;
-import io.tierflow.runtime.KeyValue;
+import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Streams a snapshot of the leader's store to one peer, in key order. A window bounds the chunks in
- * memory, and the host's rate limit delays each read.
- */
+/** Sends a {@link SnapshotSource} to one peer. A window bounds the chunks in memory. */
 public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
-  private static final int CHUNK_BYTES = 256 << 10;
-  private static final int CHUNK_RECORDS = 8_192;
   private static final int WINDOW_CHUNKS = 8;
   private static final long RETRANSMISSION_MILLIS = 500;
+
+  /** Applies to silence only: a receiver that waits for disk space or installs still responds. */
   static final long TIMEOUT_MILLIS = 30_000;
 
-  private final SnapshotEndpoint replica;
   private final SnapshotServices services;
+  private final SnapshotEndpoint replica;
+  private final KeyValueStore store;
+  private final SnapshotSource source;
   private final ReplicaId receiver;
-  private final long transferId;
-  private final KeyValueStore.Snapshot snapshot;
-  private final BlockingExecutor reader;
   private final Deque<SnapshotChunk> window = new ArrayDeque<>();
 
-  /** The position of the snapshot. Null until it has been read. */
-  private @Nullable RaftAppliedState state;
+  /** The fields that all chunks of this transfer share. */
+  private final SnapshotChunk.Builder header = SnapshotChunk.newBuilder();
 
-  /** Null after the last chunk. */
-  private @Nullable KeyRange remainingKeys = StoreRecords.ALL_KEYS;
-
+  private EventLoop.@Nullable Timer scanTimer;
   private long nextSequence;
   private long ticksWithoutProgress;
-
-  /** A read or its rate-limit delay is in progress. */
+  private long ticksSinceAck;
+  private boolean offerAccepted;
   private boolean reading;
-
+  private boolean complete;
+  private boolean failed;
   private boolean closed;
-
-  private record Scan(ByteString records, @Nullable KeyRange remainingKeys) {}
 
   public SnapshotSender(
       SnapshotServices services,
@@ -61,90 +49,118 @@ public final class SnapshotSender {
       KeyValueStore store,
       ReplicaId receiver,
       long transferId) {
-    this.replica = replica;
-    this.receiver = receiver;
-    this.transferId = transferId;
     this.services = services;
-    snapshot = store.createSnapshot();
-    reader = services.context().bindExecutor(services.context().backgroundPool());
+    this.replica = replica;
+    this.store = store;
+    this.receiver = receiver;
+    source = new SnapshotSource(services, replica, store);
+    header.setTransferId(transferId);
   }
 
   public void start() {
     LOG.info("{} sends a snapshot to node {}", replica.getCore(), receiver.getNodeId());
-    reader.submit(
-        () -> StoreRecords.readAppliedState(snapshot),
-        appliedState -> {
-          state = appliedState;
-          readNextChunk();
-        });
+    header.getStateBuilder().setIndex(replica.getLog().getAppliedIndex());
+    LoopContext context = services.context();
+    context
+        .bindExecutor(context.storePool())
+        .submit(
+            store::estimateSizeBytes,
+            sizeBytes -> {
+              if (!closed) {
+                addChunk(header.setEstimatedBytes(sizeBytes).clone());
+              }
+            });
   }
 
   public void close() {
     closed = true;
-    snapshot.close();
   }
 
-  /** Returns false if the transfer has timed out. */
+  /** Returns the index above which this transfer, or the peer after it, needs the log. */
+  public long getRetainedIndex() {
+    return source.getRetainedIndex();
+  }
+
+  /** Returns false if the transfer has failed. */
   public boolean onTick() {
-    if (window.isEmpty() && remainingKeys != null) {
-      return true;
-    }
-    if (++ticksWithoutProgress % services.settings().toTicks(RETRANSMISSION_MILLIS) == 0) {
+    RaftSettings settings = services.settings();
+    ticksWithoutProgress++;
+    if (!window.isEmpty() && ticksWithoutProgress % settings.toTicks(RETRANSMISSION_MILLIS) == 0) {
       window.forEach(this::sendChunk);
+    } else if (window.isEmpty()
+        && offerAccepted
+        && ticksSinceAck >= settings.toTicks(TIMEOUT_MILLIS / 3)) {
+      // The rate limit may delay the next records for longer than either side's timeout.
+      addChunk(header.clone());
     }
-    return ticksWithoutProgress < services.settings().toTicks(TIMEOUT_MILLIS);
+    readNextPart();
+    return !failed && ++ticksSinceAck < settings.toTicks(TIMEOUT_MILLIS);
   }
 
   public void onAck(SnapshotAck ack) {
-    while (ack.getTransferId() == transferId
-        && !window.isEmpty()
-        && window.getFirst().getSequence() < ack.getWrittenChunkCount()) {
+    ticksSinceAck = 0;
+    failed |= ack.getAborted();
+    while (!window.isEmpty() && window.getFirst().getSequence() < ack.getWrittenChunkCount()) {
       window.removeFirst();
       ticksWithoutProgress = 0;
+      offerAccepted = true;
     }
-    readNextChunk();
+    readNextPart();
   }
 
-  private void readNextChunk() {
-    KeyRange keys = remainingKeys;
-    if (!closed && !reading && state != null && keys != null && window.size() < WINDOW_CHUNKS) {
-      reading = true;
-      reader.submit(() -> scanKeys(keys), this::onScanned);
+  private void readNextPart() {
+    if (closed
+        || failed
+        || complete
+        || reading
+        || !offerAccepted
+        || window.size() >= WINDOW_CHUNKS) {
+      return;
+    }
+    reading = source.readNextPart(this::onPartRead);
+    if (!reading && scanTimer == null) {
+      scanTimer =
+          services
+              .context()
+              .loop()
+              .schedule(
+                  source.getScanDelayNanos(),
+                  () -> {
+                    scanTimer = null;
+                    readNextPart();
+                  });
     }
   }
 
-  private Scan scanKeys(KeyRange keys) {
-    List<KeyValue> records = snapshot.scan(List.of(keys), CHUNK_RECORDS, CHUNK_BYTES).getFirst();
-    return new Scan(
-        StoreRecords.createPutBatch(records).toByteString(),
-        records.isEmpty() ? null : keys.getRangeAfter(records.getLast().key()));
-  }
-
-  private void onScanned(Scan scan) {
-    // A closed snapshot appears empty, which must not be sent as its end.
+  private void onPartRead(SnapshotSource.@Nullable Part part) {
+    reading = false;
+    // A deleted store appears empty, which must not be sent as its end.
     if (closed) {
       return;
     }
-    remainingKeys = scan.remainingKeys();
-    window.addLast(
-        SnapshotChunk.newBuilder()
-            .setTransferId(transferId)
-            .setSequence(nextSequence++)
-            .setState(requireNonNull(state))
-            .setRecords(scan.records())
-            .build());
+    if (part == null) {
+      LOG.warn(
+          "{} restarts the snapshot for node {}: its log no longer holds entry {}",
+          replica.getCore(),
+          receiver.getNodeId(),
+          source.getRetainedIndex() + 1);
+      failed = true;
+      return;
+    }
+    SnapshotChunk.Builder chunk = header.clone().setMutations(part.mutations());
+    RaftAppliedState finalState = part.finalState();
+    if (finalState != null) {
+      complete = true;
+      addChunk(chunk.setState(finalState).setLast(true));
+    } else if (!part.mutations().isEmpty()) {
+      addChunk(chunk);
+    }
+    readNextPart();
+  }
+
+  private void addChunk(SnapshotChunk.Builder chunk) {
+    window.addLast(chunk.setSequence(nextSequence++).build());
     sendChunk(window.getLast());
-    services
-        .context()
-        .loop()
-        .schedule(
-            services
-                .rateLimiter()
-                .reserveBytes(scan.records().size(), services.context().loop().getMonotonicNanos()),
-            () -> {
-              reading = false;
-              readNextChunk();
-            });
   }
 
   private void sendChunk(SnapshotChunk chunk) {

@@ -56,6 +56,12 @@ public interface GroupLog {
    */
   void setFlushedIndex(long index);
 
+  /**
+   * Asks the log to keep the entries above {@code index} for longer than usual, as far as its
+   * limits allow. Until the first call after a recovery, that applies to all entries.
+   */
+  void setRetainedIndex(long index);
+
   /** Removes the entries and the hard state. The group can be opened again, as an empty log. */
   void deleteLog();
 }

@@ -58,8 +58,12 @@ public final class StoreRecords {
         batches.add(parseBatch(entry.getMutations()));
       }
     }
-    batches.add(createPutBatch(List.of(new KeyValue(APPLIED_STATE_KEY, state.toByteString()))));
+    batches.add(createStateBatch(state));
     store.write(batches);
+  }
+
+  public static MutationBatch createStateBatch(RaftAppliedState state) {
+    return createPutBatch(List.of(new KeyValue(APPLIED_STATE_KEY, state.toByteString())));
   }
 
   public static MutationBatch createPutBatch(List<KeyValue> records) {

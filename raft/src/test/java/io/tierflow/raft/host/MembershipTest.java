@@ -154,4 +154,20 @@ class MembershipTest {
       newCluster.verifyStores();
     }
   }
+
+  @Test
+  void tombstoneSurvivesCrashAtEveryStepOfARestart() {
+    TestNode node = cluster.getNode(2);
+    cluster.setTarget(0, 1, 3);
+    cluster.waitForConvergence();
+    cluster.runForMillis(100);
+    node.setReceivingMetadata(false);
+    for (int attempt = 0; attempt < 300; attempt++) {
+      node.restartProcess();
+      cluster.runForEvents(attempt % 15);
+    }
+    node.executeTask(() -> node.host.reconcileGroup(cluster.getGroup().versions.getFirst()));
+    cluster.runForMillis(1_000);
+    assertThat(node.findStatus(0)).isNull();
+  }
 }

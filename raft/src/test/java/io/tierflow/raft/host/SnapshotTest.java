@@ -42,9 +42,10 @@ class SnapshotTest {
             1, TestCluster.SETTINGS.withSnapshotBytesPerSecond(bytesPerSecond));
     List<SnapshotChunk> chunks = recordChunks(cluster);
     long startNanos = cluster.scheduler.getNowNanos();
+    // The limit applies to the records, and not to their changes during the transfer.
+    long byteCount = cluster.getNode(0).stateStorage.getUsedBytes();
     cluster.getNode(2).start();
     cluster.waitForConvergence();
-    long byteCount = chunks.stream().mapToLong(chunk -> chunk.getRecords().size()).sum();
     assertThat(byteCount).isGreaterThan(1_000_000);
     assertThat(cluster.scheduler.getNowNanos() - startNanos)
         .isGreaterThan(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);

@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.raft.testing.InMemoryLogStorage;
 import io.tierflow.runtime.EventLoop;
@@ -70,7 +71,14 @@ final class TestNode implements ReplicaObserver, Network.Listener {
     LoopContext context = process.createLoopContext(endpoint);
     loop = context.loop();
     logStorage.attachProcess(process);
-    host = new ReplicaHost(context, cluster.settings, logStorage, stateStorage, this);
+    host =
+        new ReplicaHost(
+            context,
+            cluster.settings,
+            logStorage,
+            stateStorage,
+            new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()),
+            this);
     endpoint.setListener(this);
     // A node's persisted metadata may be arbitrarily old.
     cluster.groups.forEach(group ->

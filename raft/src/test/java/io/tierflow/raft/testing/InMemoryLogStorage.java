@@ -42,7 +42,7 @@ public final class InMemoryLogStorage implements LogStorage {
     disk = process.createSerialExecutor();
   }
 
-  /** A log with more entries requests a flush, and deletes all entries that are flushed. */
+  /** A log with more entries requests a flush, and deletes the excess once it is flushed. */
   public void setRetainedEntryCount(int retainedEntryCount) {
     this.retainedEntryCount = retainedEntryCount;
   }
@@ -210,7 +210,7 @@ public final class InMemoryLogStorage implements LogStorage {
     }
 
     void compactIfLarge() {
-      long index = flushedIndex;
+      long index = Math.min(flushedIndex, getLastIndex() - retainedEntryCount);
       if (state.entries.size() > retainedEntryCount && index > state.baseIndex) {
         executeOperation(target -> target.compactLog(index));
       } else if (state.entries.size() > retainedEntryCount) {
@@ -286,6 +286,9 @@ public final class InMemoryLogStorage implements LogStorage {
     public void setCorruptionListener(LongConsumer listener) {
       corruptionListener = listener;
     }
+
+    @Override
+    public void setRetainedIndex(long index) {}
 
     @Override
     public void deleteLog() {

@@ -82,10 +82,12 @@ public record ClusterSettings(
             defaults.maxWorkers(),
             pickValue(random, 8, 200_000, 200_000));
     int segmentBytes = pickValue(random, 4 << 10, 16 << 10, 64 << 10);
+    long retentionBytes = (long) segmentBytes * random.nextInt(1, 6);
     LogSettings log =
         new LogSettings(
             segmentBytes,
-            (long) segmentBytes * random.nextInt(1, 6),
+            retentionBytes,
+            retentionBytes * pickValue(random, 1, 2, 20),
             pickValue(random, 64, 64, 512));
     return new ClusterSettings(
         nodeCount,
@@ -103,6 +105,25 @@ public record ClusterSettings(
             pickValue(random, 20_000, 48 << 20),
             pickValue(random, 2_000, 60_000),
             2));
+  }
+
+  public ClusterSettings withCatchUpLimits(LogSettings log, long snapshotBytesPerSecond) {
+    return new ClusterSettings(
+        nodeCount,
+        partitionCount,
+        replicationFactor,
+        zoneCount,
+        networkLatency,
+        diskLatency,
+        new Tuning(
+            tuning.raft.withSnapshotBytesPerSecond(snapshotBytesPerSecond),
+            tuning.partition,
+            tuning.gateway,
+            log,
+            tuning.replacementDelayMillis,
+            tuning.moveBytesPerSecond,
+            tuning.hotPartitionDelayMillis,
+            tuning.maxPartitionLoopCount));
   }
 
   public static String getClusterAddress(int nodeId) {

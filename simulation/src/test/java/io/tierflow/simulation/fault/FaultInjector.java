@@ -128,7 +128,11 @@ public final class FaultInjector {
   }
 
   void scheduleUndo(String description, Runnable undo) {
-    long durationNanos = DURATIONS.get(random.nextInt(durationClassCount)).sampleNanos(random);
+    scheduleUndo(description, DURATIONS.get(random.nextInt(durationClassCount)), undo);
+  }
+
+  void scheduleUndo(String description, Latency duration, Runnable undo) {
+    long durationNanos = duration.sampleNanos(random);
     LOG.info("  {} for {} ms", description, durationNanos / 1_000_000);
     Runnable pending = undo::run;
     pendingUndos.add(pending);

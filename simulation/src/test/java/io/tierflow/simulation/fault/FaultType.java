@@ -19,6 +19,7 @@ public enum FaultType {
   LINK_DELAY(NetworkFaults::delayIncomingLinks),
   KILL(ProcessFaults::killProcess),
   POWER_LOSS(ProcessFaults::cutPower),
+  LONG_ABSENCE(ProcessFaults::stopForLong),
   POWER_LOSS_IN_WRITE(ProcessFaults::cutPowerInWrite),
   CLUSTER_POWER_LOSS(ProcessFaults::cutClusterPower),
   GRACEFUL_RESTART(ProcessFaults::restartGracefully),

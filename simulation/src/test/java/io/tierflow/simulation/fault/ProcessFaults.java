@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 final class ProcessFaults {
   private static final List<Long> MAX_SKEWS_MILLIS =
       List.of(900L, 10_000L, 7_200_000L, 400 * 86_400_000L);
+  private static final Latency LONG_DOWNTIME = Latency.ofMillis(8_000, 20_000);
   private static final Latency TRIGGER_DELAY = Latency.ofMicros(0, 5_000);
 
   /** Below the TTL of the workload's buffered messages. */
@@ -30,6 +31,13 @@ final class ProcessFaults {
 
   static void cutPower(FaultInjector injector) {
     stopMachine(injector, injector.pickMachine(), Termination.POWER_LOSS);
+  }
+
+  /** Outlasts the log, and the time after which a leader presumes a peer to be dead. */
+  static void stopForLong(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    machine.stop(injector.pickElement(List.of(Termination.values())));
+    injector.scheduleUndo("node " + machine.getNodeId() + " down", LONG_DOWNTIME, machine::start);
   }
 
   static void cutClusterPower(FaultInjector injector) {

@@ -13,12 +13,19 @@ final class CommitQueue {
   private final LogIndex index;
   private final BatchWriter batchWriter;
   private final LogCompactor compactor;
+  private final LogRetention retention;
 
   // Guarded by this.
   private List<LogRecord> queuedRecords = new ArrayList<>();
   private List<Runnable> queuedCallbacks = new ArrayList<>();
 
-  CommitQueue(Executor writer, LogIndex index, BatchWriter batchWriter, LogCompactor compactor) {
+  CommitQueue(
+      Executor writer,
+      LogIndex index,
+      BatchWriter batchWriter,
+      LogCompactor compactor,
+      LogRetention retention) {
+    this.retention = retention;
     this.writer = writer;
     this.index = index;
     this.batchWriter = batchWriter;
@@ -35,6 +42,13 @@ final class CommitQueue {
     }
     if (wasEmpty) {
       writer.execute(this::commitQueuedRecords);
+    }
+  }
+
+  /** Thread-safe. See {@link io.tierflow.raft.spi.GroupLog#setRetainedIndex}. */
+  void setRetainedIndex(int groupId, long retainedIndex) {
+    if (retention.setRetainedIndex(groupId, retainedIndex)) {
+      writer.execute(compactor::requestCompaction);
     }
   }
 

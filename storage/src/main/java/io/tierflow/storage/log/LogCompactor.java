@@ -26,7 +26,7 @@ final class LogCompactor {
   private final BatchWriter batchWriter;
   private final SegmentPool pool;
   private final LogExecutors executors;
-  private final long retentionBytes;
+  private final LogRetention retention;
   private final Listener listener;
   private boolean stepPending;
   private long damagedSequence;
@@ -45,19 +45,19 @@ final class LogCompactor {
       BatchWriter batchWriter,
       SegmentPool pool,
       LogExecutors executors,
-      long retentionBytes,
+      LogRetention retention,
       Listener listener) {
     this.index = index;
     this.batchWriter = batchWriter;
     this.pool = pool;
     this.executors = executors;
-    this.retentionBytes = retentionBytes;
+    this.retention = retention;
     this.listener = listener;
   }
 
   /** Call when the log has a new segment, or when a group may have released entries. */
   void requestCompaction() {
-    stepBudgetBytes = retentionBytes;
+    stepBudgetBytes = retention.getUsualBytes();
     requestStep();
   }
 
@@ -78,7 +78,8 @@ final class LogCompactor {
 
   private void runStep() {
     stepPending = false;
-    List<Segment> excess = findExcessSegments();
+    long limitBytes = retention.computeLimitBytes();
+    List<Segment> excess = findExcessSegments(limitBytes);
     if (excess.isEmpty() || stepBudgetBytes <= 0) {
       return;
     }
@@ -92,7 +93,7 @@ final class LogCompactor {
               .max()
               .orElse(group.state.getBaseIndex());
       if (baseIndex > group.state.getFlushedIndex()) {
-        releaseSegments(excess, entry.getKey());
+        releaseSegments(excess, entry.getKey(), Math.min(limitBytes, retention.getUsualBytes()));
         return;
       }
       baseIndexes.put(entry.getKey(), baseIndex);
@@ -100,13 +101,13 @@ final class LogCompactor {
     deleteSegment(oldest, baseIndexes);
   }
 
-  /** Returns the oldest segments, without which the log would be within its retention. */
-  private List<Segment> findExcessSegments() {
+  /** Returns the oldest segments, without which the log would be within {@code limitBytes}. */
+  private List<Segment> findExcessSegments(long limitBytes) {
     List<Segment> segments = index.getSegments();
     long remainingBytes = sumWrittenBytes(segments);
     int excessCount = 0;
     while (excessCount < segments.size() - 1
-        && (remainingBytes > retentionBytes
+        && (remainingBytes > limitBytes
             || segments.get(excessCount).getSequence() <= damagedSequence)) {
       remainingBytes -= segments.get(excessCount++).endOffset;
     }
@@ -121,7 +122,7 @@ final class LogCompactor {
    * Asks the groups with unflushed entries in {@code excess} to flush. They have half a retention
    * period for that. Then their entries are moved, provided that it reclaims more than it writes.
    */
-  private void releaseSegments(List<Segment> excess, int blockingGroupId) {
+  private void releaseSegments(List<Segment> excess, int blockingGroupId, long retentionBytes) {
     boolean requestDue = flushRequestSequence != index.getLastSegment().getSequence();
     flushRequestSequence = index.getLastSegment().getSequence();
     long unflushedBytes = 0;

@@ -75,6 +75,10 @@ final class LogSession implements LogStorage.Session {
     bufferedRecords.clear();
   }
 
+  void setRetainedIndex(int groupId, long retainedIndex) {
+    commitQueue.setRetainedIndex(groupId, retainedIndex);
+  }
+
   void bufferRecord(LogRecord record) {
     bufferedRecords.add(record);
   }

@@ -136,6 +136,11 @@ final class SessionGroupLog implements GroupLog {
   }
 
   @Override
+  public void setRetainedIndex(long retainedIndex) {
+    session.setRetainedIndex(groupId, retainedIndex);
+  }
+
+  @Override
   public void deleteLog() {
     if (!deleted) {
       bufferRecord(LogRecord.ofPosition(RecordType.DELETE, groupId, 0, 0));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private final BatchWriter batchWriter;
   private final CommitQueue commitQueue;
   private final LogVerifier verifier;
+  private final LogRetention retention;
   private final Executor readPool;
   private final GroupOwners owners = new GroupOwners();
   private final List<Integer> recoveredGroupIds;
@@ -44,10 +46,10 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
             index.getLastSegment().getSequence() + 1,
             recovered.unusedSegment());
     batchWriter = new BatchWriter(index, pool);
+    retention = new LogRetention(files.settings(), index);
     LogCompactor compactor =
-        new LogCompactor(
-            index, batchWriter, pool, executors, files.settings().retentionBytes(), owners);
-    commitQueue = new CommitQueue(executors.writer(), index, batchWriter, compactor);
+        new LogCompactor(index, batchWriter, pool, executors, retention, owners);
+    commitQueue = new CommitQueue(executors.writer(), index, batchWriter, compactor, retention);
     verifier =
         new LogVerifier(
             index,
@@ -84,6 +86,13 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
     if (recovered.unusedSegment() != null) {
       recovered.unusedSegment().file.close();
     }
+  }
+
+  /**
+   * {@code availableBytes} returns the disk space that nothing else needs. It runs on the writer.
+   */
+  public void limitToDiskSpace(LongSupplier availableBytes) {
+    retention.availableBytes = availableBytes;
   }
 
   /** For metrics: {@code listener} gets the nanoseconds of each write and fsync, on the writer. */

@@ -27,7 +27,14 @@ final class LogFixture {
   WriteAheadLog log;
   LogStorage.Session session;
 
+  private final LogSettings settings;
+
   LogFixture(long seed) {
+    this(seed, SETTINGS);
+  }
+
+  LogFixture(long seed, LogSettings settings) {
+    this.settings = settings;
     scheduler = new Scheduler(seed);
     files = new SimulatedFileStore(scheduler.getRandom());
     restartProcess();
@@ -48,7 +55,7 @@ final class LogFixture {
             process.createSerialExecutor(),
             process.createConcurrentExecutor(),
             backgroundPoolFactory.apply(process),
-            SETTINGS,
+            settings,
             DISK_ID);
     session = log.openSession(process.createEventLoop());
   }
