@@ -1,19 +1,23 @@
 package io.tierflow.engine;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Counts the work of one attempt at a transaction, also if it misses or fails. The host counts the
- * bytes that it reads, and the engine everything else. Both yield by this count, which is the same
+ * bytes that it reads and writes, and the engine everything else. Both yield by this count, which is the same
  * on every machine.
  */
 public final class WorkMeter {
   /** The approximate time of one unit, which is also the unit of an expression's cost. */
   public static final int NANOS_PER_UNIT = 25;
 
+  private static final int MUTATION_COST = 16;
   private static final int COPIED_BYTES_PER_UNIT = 64;
 
   private long work;
   private long backgroundWork;
   private long readBytes;
+  private BooleanSupplier deadline = () -> false;
 
   public long getWork() {
     return work;
@@ -31,6 +35,21 @@ public final class WorkMeter {
 
   public long getReadBytes() {
     return readBytes;
+  }
+
+  /** {@code deadline} returns true once the transaction has taken too long by the host's clock. */
+  public void setDeadline(BooleanSupplier deadline) {
+    this.deadline = deadline;
+  }
+
+  public boolean isOverdue() {
+    return deadline.getAsBoolean();
+  }
+
+  /** Counts a write or a delete. The engine has charged for large values before it writes them. */
+  public void addMutation(int byteCount) {
+    work += MUTATION_COST;
+    addCopy(byteCount);
   }
 
   public void addWork(long units) {

@@ -68,6 +68,7 @@ final class MemoryCluster {
   /** Receives the key of each write, and may throw to imitate a defect. */
   Consumer<ByteString> writeInterceptor = _ -> {};
 
+  boolean isEveryTransactionOverdue;
   double missProbability = 0.2;
   double lossProbability;
   double duplicationProbability;

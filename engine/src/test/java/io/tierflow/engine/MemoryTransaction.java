@@ -36,6 +36,7 @@ final class MemoryTransaction implements Transaction {
     this.cluster = cluster;
     this.slot = slot;
     this.loadedKeys = loadedKeys;
+    workMeter.setDeadline(() -> cluster.isEveryTransactionOverdue);
     this.nextCounter = cluster.nextCounter;
   }
 
@@ -112,6 +113,7 @@ final class MemoryTransaction implements Transaction {
   public void put(ByteString key, ByteString value) {
     checkSlot(key);
     cluster.writeInterceptor.accept(key);
+    workMeter.addMutation(value == null ? 0 : value.size());
     writtenBytes += key.size() + (value == null ? 0 : value.size());
     if (writtenBytes > cluster.maxTransactionBytes) {
       throw new IllegalStateException(

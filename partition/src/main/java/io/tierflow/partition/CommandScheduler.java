@@ -1,5 +1,7 @@
 package io.tierflow.partition;
 
+import java.util.function.BooleanSupplier;
+
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -48,6 +50,7 @@ final class CommandScheduler {
 
   private final Map<Command, CommandResources> resourcesByCommand = new LinkedHashMap<>();
 
+  private final BooleanSupplier transactionDeadline = this::isTransactionOverdue;
   private long runWork;
   private String backgroundFailure = "";
   private long backgroundFailureNanos;
@@ -254,6 +257,11 @@ final class CommandScheduler {
         command, _ -> new CommandResources(environment, () -> resumeCommand(command)));
   }
 
+  /** A transaction that starts at the end of a run still has the time of a whole run. */
+  private boolean isTransactionOverdue() {
+    return loop.getMonotonicNanos() - runStartNanos > 2 * MAX_RUN_NANOS;
+  }
+
   private void resumeCommand(Command command) {
     resumedCommands.add(command);
     runTrigger.requestRun();
@@ -265,6 +273,7 @@ final class CommandScheduler {
   }
 
   private @Nullable RuntimeException executeCatching(Command command, Transaction transaction) {
+    transaction.getWorkMeter().setDeadline(transactionDeadline);
     try {
       command.executeCommand(transaction);
       return null;

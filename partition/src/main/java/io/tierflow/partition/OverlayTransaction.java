@@ -243,6 +243,7 @@ final class OverlayTransaction implements Transaction {
       throw new IllegalStateException(
           "The step writes more than " + Limits.MAX_TRANSACTION_BYTES + " bytes");
     }
+    workMeter.addMutation(mutation.getSerializedSize());
     lastMutationByKey.put(mapKey, mutation);
   }
 

@@ -1,5 +1,9 @@
 package io.tierflow.engine.element;
 
+import io.tierflow.engine.state.VariableSelection;
+
+import io.tierflow.engine.state.RecordKind;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.engine.execution.Behavior;
@@ -18,9 +22,10 @@ record SignalThrowBehavior(EventDefinition.Signal signal) implements Behavior {
   @Override
   public void start(Execution execution, Element element) throws StepFailure {
     String name = execution.getEvents().evaluateName(element, "signal name", signal.name());
-    ByteString variables =
-        Records.joinVariables(
-            element.getVariables().selectLocal().loadAll(Limits.MAX_PAYLOAD_BYTES));
+    // One transaction copies the variables to all started instances. It has no element for an incident.
+    int startCount = execution.getState().getDefinitions().readStartSubscriptions(RecordKind.SIGNAL_START, name).size();
+    int maxBytes = Math.min(Limits.MAX_PAYLOAD_BYTES, VariableSelection.MAX_PASSED_BYTES / Math.max(1, startCount));
+    ByteString variables = Records.joinVariables(element.getVariables().selectLocal().loadAll(maxBytes));
     new Signals(execution).throwSignal(element, name, variables);
   }
 }

@@ -76,6 +76,7 @@ public final class Jobs {
         .setType(type)
         .setRetries(retries)
         .setHeadersJson(headersJson);
+    execution.getState().getBudget().chargeBytes(headersJson.length());
     activatable.add(element);
   }
 

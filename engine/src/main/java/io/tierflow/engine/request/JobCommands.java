@@ -1,5 +1,7 @@
 package io.tierflow.engine.request;
 
+import io.tierflow.bpmn.expression.LimitExceededException;
+
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
@@ -39,7 +41,11 @@ final class JobCommands {
 
   Response failJob(FailJob command) throws Rejection {
     Element element = getActiveJob("fail", command.getJobKey());
-    element.getVariables().setLocal(Records.splitVariables(command.getVariables()));
+    try {
+      element.getVariables().setLocal(Records.splitVariables(command.getVariables()));
+    } catch (LimitExceededException e) {
+      throw new Rejection(Response.Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+    }
     element.editDetails().getJobBuilder().setRetries(command.getRetries());
     if (command.getRetries() <= 0) {
       String message =

@@ -59,6 +59,10 @@ public final class VariableScope implements VariableLookup {
     if (scope == null) {
       return null;
     }
+    byte[] inlineValue = scope.element.isProcess() ? scope.values.get(name) : null;
+    if (isSmall(inlineValue)) {
+      return inlineValue;
+    }
     int size = scope.peekSize(name);
     if (size == LargeVariables.UNKNOWN_SIZE) {
       size = scope.loadLocal(name).length;

@@ -98,7 +98,19 @@ public final class VariableSelection {
     return variables;
   }
 
+  /** Returns an upper bound for the name as JSON, which is exact for printable ASCII. */
   private static int getOverheadBytes(String name) {
-    return name.length() + PUNCTUATION_BYTES;
+    int byteCount = PUNCTUATION_BYTES;
+    for (int index = 0; index < name.length(); index++) {
+      char unit = name.charAt(index);
+      if (unit < ' ') {
+        byteCount += "\\u0000".length();
+      } else if (unit > '~') {
+        byteCount += 3;
+      } else {
+        byteCount += unit == '"' || unit == '\\' ? 2 : 1;
+      }
+    }
+    return byteCount;
   }
 }

@@ -28,6 +28,12 @@ public final class WorkBudget {
   /** A written byte is copied, sent to each follower and stored twice. */
   private static final int WRITTEN_BYTES_PER_UNIT = 16;
 
+  /**
+   * Counted work understates time in cold code or on a busy machine, so the clock can end a long
+   * transaction too. An ordinary one has fewer steps than this.
+   */
+  private static final int STEPS_PER_CLOCK_READ = 64;
+
   private record VariableId(long scopeKey, String name) {}
 
   private final WorkMeter meter;
@@ -35,6 +41,7 @@ public final class WorkBudget {
   private final int limit;
   private boolean hasStepped;
   private boolean isClosed;
+  private int stepCount;
 
   /** The work of reads and writes, without the size of what was read. */
   private long chargedWork;
@@ -70,6 +77,9 @@ public final class WorkBudget {
   public void chargeStep() {
     meter.addWork(UNITS_PER_STEP);
     hasStepped = true;
+    if (++stepCount % STEPS_PER_CLOCK_READ == 0 && meter.isOverdue()) {
+      close();
+    }
   }
 
   public void chargeRead() {
