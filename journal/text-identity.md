@@ -23,11 +23,14 @@ Following each API down to the key gave more of the kind:
 
 - gRPC decodes every non-ASCII byte of a header as U+FFFD, so two idempotency keys could share a result. They must now be ASCII.
 - The JVM does the same with command-line arguments in the C locale. The launcher sets a UTF-8 locale, and U+FFFD is refused.
-- Variable names come from JSON escapes, and large variables have their name in their key.
+
 - The direct FEEL evaluator and dotted mappings wrote such strings with `?`, while the interpreter kept them.
 - A job type or message name from an expression could have 32,768 characters, although no client can send more than 1,024 bytes.
 
-## Wrong guess
+## Wrong guesses
 
 The property test first created instances with the Java client, and found no incident. That client parses and rewrites
 a JSON string of variables, and replaces the surrogate itself. The test now uses plain HTTP for them.
+
+Variable names seemed to need a check too, since a large variable has its name in its key. A planted defect in that check
+failed no test: Jackson already refuses an unpaired surrogate in a property's name. The check was removed.

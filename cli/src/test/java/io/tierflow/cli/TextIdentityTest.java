@@ -253,6 +253,29 @@ class TextIdentityTest extends ClusterTest {
   }
 
   @Test
+  void showsAComputedPropertyNameWithAnUnpairedSurrogate() {
+    deployModel(
+        startModel()
+            .scriptTask(
+                "script",
+                task ->
+                    task.zeebeExpression("context put({}, substring(text, 1, 1), 1)")
+                        .zeebeResultVariable("object"))
+            .serviceTask("work", setJobType("work"))
+            .done());
+    long instanceKey = createInstance("{'text':'\uD83D\uDE00'}");
+
+    String job =
+        assertStatus(
+            200,
+            "/jobs/activation",
+            "{'type':'%s','timeout':60000,'maxJobsToActivate':1}".formatted(qualifyName("work")));
+
+    assertThat(List.of(job, sendRest("GET", "/process-instances/" + instanceKey, "").body()))
+        .allSatisfy(body -> assertThat(body).containsIgnoringCase("{\"\\uD83D\":1}"));
+  }
+
+  @Test
   void refusesAStartEventWhoseNameSplitsASurrogatePair() {
     var model =
         startModel()

@@ -4,8 +4,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Counts the work of one attempt at a transaction, also if it misses or fails. The host counts the
- * bytes that it reads and writes, and the engine everything else. Both yield by this count, which is the same
- * on every machine.
+ * bytes that it reads and writes, and the engine everything else. Both yield by this count, which
+ * is the same on every machine.
  */
 public final class WorkMeter {
   /** The approximate time of one unit, which is also the unit of an expression's cost. */

@@ -64,20 +64,34 @@ class CostlyStepTest extends EngineFixture {
   @Test
   void yieldsWhenTheHostsClockSaysSo() {
     cluster.isEveryTransactionOverdue = true;
-    String script = createScript("copy", "copy", "=item", createLoop(false, "outputCollection='copies' outputElement='=copy'", ""));
+    String script =
+        createScript(
+            "copy",
+            "copy",
+            "=item",
+            createLoop(false, "outputCollection='copies' outputElement='=copy'", ""));
 
     long key = deployAndStart("{'items':" + formatRange(300) + "}", connectItems(START, script));
 
     assertThat(client.awaitResult(key)).containsEntry("copies", formatRange(300));
-    assertThat(cluster.statistics.maxWork).isLessThan(WorkBudget.DEFAULT_LIMIT * WorkBudget.UNITS_PER_STEP / 2);
+    assertThat(cluster.statistics.maxWork)
+        .isLessThan(WorkBudget.DEFAULT_LIMIT * WorkBudget.UNITS_PER_STEP / 2);
   }
 
   @Test
   void raisesAnIncidentAtASignalWhoseStartedInstancesWouldNotFitIntoATransaction() {
     for (int index = 0; index < 9; index++) {
-      client.deployResource(createProcess("started" + index, connectItems(createNode("startEvent", "start", Models.SIGNAL), END)));
+      client.deployResource(
+          createProcess(
+              "started" + index,
+              connectItems(createNode("startEvent", "start", Models.SIGNAL), END)));
     }
-    String thrower = createNode("intermediateThrowEvent", "throw", createExtensions(createMappings("input copy=document0")), Models.SIGNAL);
+    String thrower =
+        createNode(
+            "intermediateThrowEvent",
+            "throw",
+            createExtensions(createMappings("input copy=document0")),
+            Models.SIGNAL);
     long key = deployAndStart("{}", connectItems(START, DELAY, thrower));
     addDocuments(key, 1);
 

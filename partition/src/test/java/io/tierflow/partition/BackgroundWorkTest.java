@@ -1,6 +1,7 @@
 package io.tierflow.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.protocol.StorageKeys;
@@ -17,16 +18,20 @@ class BackgroundWorkTest {
   private static final int SLOT = 7;
 
   private final PartitionFixture fixture = new PartitionFixture(1);
-  private final EngineHost host = fixture.engineHosts.stream().filter(each -> each.ownsSlot(SLOT)).findFirst().orElseThrow();
+  private final EngineHost host =
+      fixture.engineHosts.stream().filter(each -> each.ownsSlot(SLOT)).findFirst().orElseThrow();
 
   @Test
   void reportsAFailedTaskUntilItsRepetitionsWouldHaveFailedToo() {
-    host.submitTask(SLOT, _ -> {
-      throw new IllegalStateException("planted failure");
-    });
+    host.submitTask(
+        SLOT,
+        _ -> {
+          throw new IllegalStateException("planted failure");
+        });
 
     fixture.scheduler.runFor(Duration.ofSeconds(20));
-    assertThat(fixture.host.getEngineStatuses().getFirst().recentFailure()).contains("slot 7", "planted failure");
+    assertThat(fixture.host.getEngineStatuses().getFirst().recentFailure())
+        .contains("slot 7", "planted failure");
     fixture.scheduler.runFor(Duration.ofSeconds(20));
     assertThat(fixture.host.getEngineStatuses().getFirst().recentFailure()).isEmpty();
   }
@@ -37,13 +42,16 @@ class BackgroundWorkTest {
     List<Integer> concurrencies = new ArrayList<>();
     for (int index = 0; index < 20; index++) {
       int taskIndex = index;
-      host.submitTask(SLOT, transaction -> {
-        transaction.reserveMemory(LoadBudget.MAX_BYTES / 3);
-        loadingIndexes.add(taskIndex);
-        transaction.get(StorageKeys.getPrefix(SLOT).concat(ByteString.copyFromUtf8("key" + taskIndex)));
-        concurrencies.add(loadingIndexes.size());
-        loadingIndexes.remove(taskIndex);
-      });
+      host.submitTask(
+          SLOT,
+          transaction -> {
+            transaction.reserveMemory(LoadBudget.MAX_BYTES / 3);
+            loadingIndexes.add(taskIndex);
+            transaction.get(
+                StorageKeys.getPrefix(SLOT).concat(ByteString.copyFromUtf8("key" + taskIndex)));
+            concurrencies.add(loadingIndexes.size());
+            loadingIndexes.remove(taskIndex);
+          });
     }
 
     fixture.scheduler.runFor(Duration.ofSeconds(5));
@@ -55,10 +63,14 @@ class BackgroundWorkTest {
   void finishesATaskWhoseComputationIsOutdatedAtEachAttempt() {
     AtomicInteger input = new AtomicInteger();
     List<Boolean> matches = new ArrayList<>();
-    host.submitTask(SLOT, transaction -> {
-      Integer current = input.incrementAndGet();
-      matches.add(current.equals(transaction.computeInBackground(current, Integer.class, _ -> current)));
-    });
+    host.submitTask(
+        SLOT,
+        transaction -> {
+          Integer current = input.incrementAndGet();
+          matches.add(
+              current.equals(
+                  transaction.computeInBackground(current, Integer.class, _ -> current)));
+        });
 
     fixture.scheduler.runFor(Duration.ofSeconds(5));
 

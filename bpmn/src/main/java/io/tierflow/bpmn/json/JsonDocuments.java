@@ -70,8 +70,8 @@ public final class JsonDocuments {
 
   /**
    * Checks a variable document without copying values. It accepts what {@link #splitObject}
-   * accepts, unless there are too many variables or a name has an unpaired surrogate. A value may
-   * have one.
+   * accepts, unless there are too many variables. Jackson refuses an unpaired surrogate in a
+   * property's name.
    */
   public static void validateObject(byte[] document) throws InvalidJsonException {
     if (!FlatObjectScanner.scanObject(document, null)) {
@@ -224,9 +224,7 @@ public final class JsonDocuments {
           throw new InvalidJsonException(
               "The number of variables exceeds the limit of " + MAX_VARIABLE_COUNT);
         }
-        if (!UnicodeText.isWellFormed(name)) {
-          throw new InvalidJsonException("A variable name " + UnicodeText.ILL_FORMED);
-        }
+
         parser.skipChildren();
       } else {
         variables.add(new JsonVariable(name, sliceValue(parser, document)));

@@ -1,9 +1,5 @@
 package io.tierflow.engine.element;
 
-import io.tierflow.engine.state.VariableSelection;
-
-import io.tierflow.engine.state.RecordKind;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.engine.execution.Behavior;
@@ -11,7 +7,9 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Signals;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.VariableSelection;
 import io.tierflow.protocol.Limits;
 
 /**
@@ -22,10 +20,19 @@ record SignalThrowBehavior(EventDefinition.Signal signal) implements Behavior {
   @Override
   public void start(Execution execution, Element element) throws StepFailure {
     String name = execution.getEvents().evaluateName(element, "signal name", signal.name());
-    // One transaction copies the variables to all started instances. It has no element for an incident.
-    int startCount = execution.getState().getDefinitions().readStartSubscriptions(RecordKind.SIGNAL_START, name).size();
-    int maxBytes = Math.min(Limits.MAX_PAYLOAD_BYTES, VariableSelection.MAX_PASSED_BYTES / Math.max(1, startCount));
-    ByteString variables = Records.joinVariables(element.getVariables().selectLocal().loadAll(maxBytes));
+    // One transaction copies the variables to all started instances. It has no element for an
+    // incident.
+    int startCount =
+        execution
+            .getState()
+            .getDefinitions()
+            .readStartSubscriptions(RecordKind.SIGNAL_START, name)
+            .size();
+    int maxBytes =
+        Math.min(
+            Limits.MAX_PAYLOAD_BYTES, VariableSelection.MAX_PASSED_BYTES / Math.max(1, startCount));
+    ByteString variables =
+        Records.joinVariables(element.getVariables().selectLocal().loadAll(maxBytes));
     new Signals(execution).throwSignal(element, name, variables);
   }
 }

@@ -1,7 +1,6 @@
 package io.tierflow.engine.request;
 
 import io.tierflow.bpmn.expression.LimitExceededException;
-
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;

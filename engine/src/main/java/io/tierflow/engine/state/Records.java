@@ -7,7 +7,6 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
-import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.engine.Transaction;
 import java.util.Collection;
 import java.util.List;
@@ -38,24 +37,9 @@ public final class Records {
     return bytes == null ? null : parseRecord(parser, bytes);
   }
 
-  /**
-   * Splits a variable document that the gateway has validated. The first release accepted names
-   * with unpaired surrogates, which its buffered messages may still have.
-   */
+  /** Splits a variable document that the gateway has validated. */
   public static List<JsonVariable> splitVariables(ByteString document) {
-    if (document.isEmpty()) {
-      return List.of();
-    }
-    List<JsonVariable> variables = JsonDocuments.splitValidObject(document.toByteArray());
-    variables.replaceAll(Records::repairName);
-    return variables;
-  }
-
-  private static JsonVariable repairName(JsonVariable variable) {
-    return UnicodeText.isWellFormed(variable.name())
-        ? variable
-        : new JsonVariable(
-            UnicodeText.replaceUnpairedSurrogates(variable.name()), variable.value());
+    return document.isEmpty() ? List.of() : JsonDocuments.splitValidObject(document.toByteArray());
   }
 
   public static ByteString joinVariables(Collection<JsonVariable> variables) {
