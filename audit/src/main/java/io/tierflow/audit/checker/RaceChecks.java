@@ -39,6 +39,20 @@ record RaceChecks(CaseHistory history, Report report, long clockToleranceMillis)
         Promise.INSTANCE_ENDS, hasEnded, "its last read or its cancellation failed", creation);
     if (hasEnded) {
       checkCalls(creation, reads.getLast());
+      checkCallsAfterCancellation();
+    }
+  }
+
+  private void checkCallsAfterCancellation() {
+    for (Event call :
+        filterEvents(
+            history.getEvents(),
+            event ->
+                event.getKind() == Kind.CORRELATE || event.getKind() == Kind.SEARCH_INSTANCES)) {
+      if (CaseHistory.isAcknowledgedBefore(history.getEvents(Kind.CANCEL), call.getStartMicros())) {
+        report.addCheck(
+            getPromise(call.getKind()), call.getKey() == 0, "the instance was cancelled", call);
+      }
     }
   }
 
@@ -53,7 +67,11 @@ record RaceChecks(CaseHistory history, Report report, long clockToleranceMillis)
             event.getKey() == 0 && !finalTokens.contains(event.getToken()),
             "it matched the instance",
             event);
-      } else {
+      } else if (event.getKind() == Kind.CREATE_RACE && event.getInstanceKey() == 0) {
+        Event withKey = event.toBuilder().setInstanceKey(lastRead.getInstanceKey()).build();
+        calls.add(new RaceCall(withKey, call.startMicros(), call.endMicros()));
+      } else if (event.getKind() != Kind.BROADCAST || finalTokens.contains(event.getToken())) {
+        // A signal may miss a wait that begins while it is in flight. SignalChecks finds lost ones.
         calls.add(call);
       }
     }

@@ -39,6 +39,7 @@ record RaceState(
                   instanceKey, tokens, appendItem(bufferedMessages, call), taskKey, enteredMicros)
               .takeBufferedMessages(micros);
       case PUBLISH_UNBUFFERED -> isWaiting ? endStage(call.getToken(), micros) : List.of(this);
+      case BROADCAST -> applyCommand(call, getStage() == Step.RACE_USER_TASK, micros);
       case CORRELATE ->
           applyCommand(call, isWaiting, micros).stream()
               .filter(_ -> call.getOutcome() != Outcome.OK || call.getKey() == instanceKey)

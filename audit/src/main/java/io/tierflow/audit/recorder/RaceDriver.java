@@ -2,9 +2,10 @@ package io.tierflow.audit.recorder;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CompleteJobRequest;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
 import io.tierflow.audit.history.Deduplication;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.Kind;
@@ -24,46 +25,104 @@ final class RaceDriver {
   static final List<Step> STAGES = List.of(Step.RACE_JOB, Step.RACE_USER_TASK, Step.RACE_GATEWAY);
   private static final int ACTION_COUNT = 15;
   private static final long MESSAGE_TTL_MILLIS = 600_000;
+  private static final int LONG_TIMER_MILLIS = 3_600_000;
+  private static final int PREDECESSOR_ID_OFFSET = 50_000_000;
   private static final int MAX_JOB_WAIT_MILLIS = 100;
 
   private final Session session;
   private final Caller caller;
   private final RestCalls restCalls;
   private final int caseId;
-  private final RaceKeys keys;
   private final boolean hasShortDeadlines = Session.drawPercent(25);
   private final Random random = new Random();
+  private volatile RaceKeys keys;
   private volatile long instanceKey;
   private volatile long userTaskKey;
 
   RaceDriver(Session session, Caller caller, RestCalls restCalls, int caseId) {
+    this(session, caller, restCalls, caseId, RaceKeys.drawKeys(session.runId + "-" + caseId));
+  }
+
+  private RaceDriver(
+      Session session, Caller caller, RestCalls restCalls, int caseId, RaceKeys keys) {
     this.session = session;
     this.caller = caller;
     this.restCalls = restCalls;
     this.caseId = caseId;
-    keys = RaceKeys.drawKeys(session.runId + "-" + caseId);
+    this.keys = keys;
   }
 
   void runCase() {
     session.raceJobKeys.put(caseId, 0L);
-    // Such a key cannot be sent, so the instance only has to exist, and to harm no other.
-    boolean hasUnpairedSurrogate = Session.drawPercent(1);
-    if (!hasUnpairedSurrogate && Session.drawPercent(20)) {
-      publishMessage(drawKey(), true);
-    }
-    Event creation = createInstance(hasUnpairedSurrogate);
-    if (creation.getOutcome() == Outcome.OK) {
-      instanceKey = creation.getInstanceKey();
-      if (!hasUnpairedSurrogate) {
-        runClients(random.nextBoolean() ? 1 : random.nextInt(2, 4));
-      }
-      while (caller.readInstance(caseId, instanceKey).getOutcome() == Outcome.UNKNOWN
-          && !session.isStopped) {
-        Session.sleepMillis(200);
-      }
-      caller.executeOperation(caller.createCancellation(caseId, instanceKey));
+    if (Session.drawPercent(1)) {
+      // Such a key cannot be sent, so the instance only has to exist, and to harm no other.
+      instanceKey = startInstance(RaceStart.CREATION, LONG_TIMER_MILLIS, true).getInstanceKey();
+      endInstance(instanceKey);
+    } else {
+      runRace();
     }
     session.raceJobKeys.remove(caseId);
+  }
+
+  private void runRace() {
+    RaceStart start = Session.drawPercent(50) ? RaceStart.CREATION : RaceStart.drawStart();
+    if (!start.isPlacedByMainKey()) {
+      keys = keys.withMainKey(session.runId + "-" + caseId);
+    }
+    Runnable endPredecessor = () -> {};
+    if (Session.drawPercent(20)) {
+      publishMessage(drawKey(), true);
+    } else if (Session.drawPercent(25)) {
+      endPredecessor = startPredecessor();
+    }
+    Event creation =
+        startInstance(
+            start, random.nextBoolean() ? LONG_TIMER_MILLIS : random.nextInt(10, 800), false);
+    endPredecessor.run();
+    if (creation.getOutcome() != Outcome.OK) {
+      return;
+    }
+    instanceKey = creation.getInstanceKey();
+    if (instanceKey == 0) {
+      publishMessage(Step.FIRST_KEY, false);
+    }
+    while (instanceKey == 0 && !session.isStopped) {
+      instanceKey = searchInstances(random.nextBoolean() ? Step.FIRST_KEY : Step.SECOND_KEY);
+      Session.sleepMillis(instanceKey == 0 ? 50 : 0);
+    }
+    runClients(random.nextBoolean() ? 1 : random.nextInt(2, 4));
+    endInstance(creation.getKey() == 0 ? instanceKey : creation.getKey());
+    if (random.nextBoolean()) {
+      correlateMessage(drawKey());
+    } else {
+      searchInstances(drawKey());
+    }
+  }
+
+  /**
+   * Starts an older instance that waits for the same key, as a case of its own, and returns its
+   * cancellation. Messages that are still routed to it afterwards must reach this case's instance.
+   */
+  private Runnable startPredecessor() {
+    int predecessorId = caseId + PREDECESSOR_ID_OFFSET;
+    var predecessor =
+        new RaceDriver(
+            session,
+            caller,
+            restCalls,
+            predecessorId,
+            keys.withMainKey(session.runId + "-" + predecessorId));
+    predecessor.instanceKey =
+        predecessor.startInstance(RaceStart.CREATION, LONG_TIMER_MILLIS, false).getInstanceKey();
+    return () -> predecessor.endInstance(predecessor.instanceKey);
+  }
+
+  private void endInstance(long rootKey) {
+    while (!session.isStopped
+        && caller.readInstance(caseId, instanceKey).getOutcome() == Outcome.UNKNOWN) {
+      Session.sleepMillis(200);
+    }
+    caller.executeOperation(caller.createCancellation(caseId, rootKey));
   }
 
   private void runClients(int clientCount) {
@@ -98,7 +157,9 @@ final class RaceDriver {
       }
       default -> {
         searchUserTasks();
-        if (random.nextBoolean()) {
+        if (Session.drawPercent(10)) {
+          broadcastSignal();
+        } else if (random.nextBoolean()) {
           publishMessage(Step.SECOND_KEY, random.nextBoolean());
         }
         completeUserTask();
@@ -113,34 +174,29 @@ final class RaceDriver {
     return random.nextBoolean() ? Step.FIRST_KEY : Step.SECOND_KEY;
   }
 
-  private Event createInstance(boolean hasUnpairedSurrogate) {
-    int timerMillis = random.nextBoolean() ? 3_600_000 : random.nextInt(10, 800);
+  private Event startInstance(RaceStart start, int timerMillis, boolean hasUnpairedSurrogate) {
     return executeOperation(
         Event.newBuilder()
             .setKind(Kind.CREATE_RACE)
             .setTimerMillis(timerMillis)
+            .setDetail(start.name())
             .setDeduplication(Deduplication.IDEMPOTENCY_KEY),
         (stub, attempt) -> {
+          String json =
+              Variables.formatStartVariables(session.runId, caseId, attempt.getToken(), 0);
           String variables =
-              ((ObjectNode)
-                      Variables.parseJson(
-                          Variables.formatStartVariables(
-                              session.runId, caseId, attempt.getToken(), 0)))
+              ((ObjectNode) Variables.parseJson(json))
                   .put("firstKey", keys.first())
                   .put("secondKey", keys.second())
                   .put("mainKey", keys.main())
                   .put("timerDuration", Duration.ofMillis(timerMillis).toString())
                   .toString();
-          var request =
-              CreateProcessInstanceRequest.newBuilder()
-                  .setBpmnProcessId("race-" + session.runId)
-                  .setVersion(-1)
-                  .setVariables(
-                      hasUnpairedSurrogate
-                          ? variables.replace("-first-", "-first-\\ud83d")
-                          : variables);
-          attempt.setInstanceKey(
-              stub.createProcessInstance(request.build()).getProcessInstanceKey());
+          start.sendAttempt(
+              stub,
+              attempt,
+              session.runId,
+              keys.main(),
+              hasUnpairedSurrogate ? variables.replace("-first-", "-first-\\ud83d") : variables);
         });
   }
 
@@ -185,6 +241,17 @@ final class RaceDriver {
                         .build()));
   }
 
+  private void broadcastSignal() {
+    executeOperation(
+        Event.newBuilder().setKind(Kind.BROADCAST).setDeduplication(drawDeduplication()),
+        (stub, attempt) ->
+            stub.broadcastSignal(
+                BroadcastSignalRequest.newBuilder()
+                    .setSignalName(keys.second())
+                    .setVariables(createItem(attempt).toString())
+                    .build()));
+  }
+
   private void correlateMessage(Step key) {
     executeOperation(
         Event.newBuilder()
@@ -204,16 +271,17 @@ final class RaceDriver {
             response -> response.required("processInstanceKey").asLong()));
   }
 
-  private void searchInstances(Step key) {
-    executeOperation(
-        Event.newBuilder()
-            .setKind(Kind.SEARCH_INSTANCES)
-            .setStep(key)
-            .setIsMainKey(keys.getKey(key).equals(keys.main())),
-        restCalls.createSender(
-            "/process-instances/search",
-            _ -> Map.of("filter", Map.of("correlationKey", keys.getKey(key))),
-            response -> parseOnlyKey(response, "processInstanceKey")));
+  private long searchInstances(Step key) {
+    return executeOperation(
+            Event.newBuilder()
+                .setKind(Kind.SEARCH_INSTANCES)
+                .setStep(key)
+                .setIsMainKey(keys.getKey(key).equals(keys.main())),
+            restCalls.createSender(
+                "/process-instances/search",
+                _ -> Map.of("filter", Map.of("correlationKey", keys.getKey(key))),
+                response -> parseOnlyKey(response, "processInstanceKey")))
+        .getKey();
   }
 
   private void searchUserTasks() {
@@ -270,12 +338,20 @@ final class RaceDriver {
               .setKind(Kind.COMPLETE)
               .setKey(jobKey)
               .setDeduplication(drawDeduplication()),
-          (stub, attempt) ->
-              stub.completeJob(
-                  CompleteJobRequest.newBuilder()
-                      .setJobKey(jobKey)
-                      .setVariables(createItem(attempt).toString())
-                      .build()));
+          Session.drawPercent(20)
+              ? (stub, attempt) ->
+                  stub.throwError(
+                      ThrowErrorRequest.newBuilder()
+                          .setJobKey(jobKey)
+                          .setErrorCode("race")
+                          .setVariables(createItem(attempt).toString())
+                          .build())
+              : (stub, attempt) ->
+                  stub.completeJob(
+                      CompleteJobRequest.newBuilder()
+                          .setJobKey(jobKey)
+                          .setVariables(createItem(attempt).toString())
+                          .build()));
       session.raceJobKeys.replace(caseId, jobKey, 0L);
     }
   }

@@ -47,6 +47,10 @@ record RaceKeys(String first, String second, String similar, String main) {
     return random.nextBoolean() ? suffixes : suffixes.reversed();
   }
 
+  RaceKeys withMainKey(String mainKey) {
+    return new RaceKeys(first, second, similar, mainKey);
+  }
+
   String getKey(Step step) {
     return switch (step) {
       case FIRST_KEY -> first;

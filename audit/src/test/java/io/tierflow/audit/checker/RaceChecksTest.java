@@ -173,6 +173,35 @@ class RaceChecksTest {
   }
 
   @Test
+  void reportsStartBySignalThatIsAcknowledgedBeforeItsInstanceWaits() {
+    addCall(Kind.CREATE_RACE, 1).setTimerMillis(TIMER_MILLIS);
+    addCall(Kind.PUBLISH_UNBUFFERED, 2).setStep(FIRST_KEY);
+    assertThat(findViolations(2)).isEmpty();
+    assertThat(findViolations()).containsExactly(Promise.UNBUFFERED_MESSAGE);
+  }
+
+  @Test
+  void reportsSignalThatTakesEffectAfterItsAcknowledgement() {
+    addCreationAndJob();
+    addCall(Kind.COMPLETE, 2).setKey(JOB_KEY);
+    addCall(Kind.BROADCAST, 3);
+    assertThat(findViolations(2, 3)).isEmpty();
+    addObservation(Kind.READ, 2);
+    assertThat(findViolations(2, 3)).containsExactly(Promise.STEP_ORDER);
+  }
+
+  @Test
+  void reportsSearchThatFindsACancelledInstance() {
+    addCreation();
+    addObservation(Kind.READ);
+    addCall(Kind.CANCEL, 2);
+    Event.Builder search = addCall(Kind.SEARCH_INSTANCES, 3).setStep(FIRST_KEY);
+    assertThat(checkEvents()).isEmpty();
+    search.setKey(INSTANCE_KEY);
+    assertThat(checkEvents()).containsExactly(Promise.FRESH_SEARCH);
+  }
+
+  @Test
   void reportsEmptyPageForAnOpenUserTask() {
     addCreationAndJob();
     addCall(Kind.COMPLETE, 2).setKey(JOB_KEY);
