@@ -196,3 +196,49 @@ The default of 10 ms suits only one machine.
 
 The forward clock jump was skipped: its victim led the control group in term 15, and 3 s later the term was 16. So this run had only a backward jump, and forward jumps of this commit were checked only on 48 machines.
 In both runs the omitted fault was the one 5 s after the end of the slow disk, when a leadership returns to its preferred node. A later timetable should leave more time there.
+
+## Why the audit missed lost and overtaken messages
+
+The runs above found nothing in a build in which a targeted test lost 100 of 100 acknowledged messages. The volume was irrelevant, for three reasons.
+
+| Reason | Detail |
+| --- | --- |
+| No answer depended on a wait in another slot | Every message that had to arrive had a TTL of 10 minutes, and its loop waited again later. Nothing competed with it: no boundary event, no timer, no correlation and no search. A late subscription only delayed the result |
+| The checker encoded the design, not the promise | "A read sees every acknowledged command" was checked for completions and variables, and left out messages, whose delivery the design made asynchronous. The final variables cannot show *when* a message took effect |
+| Clients were never faster than the cluster | No fault delayed a link between nodes alone, and clients paused between calls |
+
+### Race cases
+
+| Option | Why not, or why |
+| --- | --- |
+| One script per known defect | Finds those defects, and none of their neighbors. Not built |
+| Random calls on one small model, and a search for a linearization | Chosen. It was rejected above for its cost with unknown outcomes. But the tokens name the path that the instance took, so the search only has to place about 25 calls on a known path. An unconfirmed command without a token is left out. Checking 640,000 events takes a few seconds |
+
+The specification is one record of about 100 lines. Timers are steps that may happen at any time from their due time on.
+
+Against `3867a14`, 90 s with link delays, a slow node and resizes gave violations in 510 of 1,591 race cases, and none in any older check:
+
+| First call that no order explains | Cases |
+| --- | --- |
+| A publication with TTL 0, typically lost | 74 |
+| A buffered publication, typically overtaken | 34 |
+| A correlation | 88 |
+| A search | 85 |
+| A read, job or completion | 228 |
+| An acknowledged instance with an unpaired surrogate in its key did not exist | 1 |
+
+### Links
+
+Nodes dial each other at their recorded addresses, so a proxy in front of a node cannot tell who is calling. Network namespaces can, but need root.
+Instead each JVM has a hosts file that resolves a peer's name to an address of the proxy that only this pair uses.
+
+The first run lost a paused node to SIGHUP, which the kernel sends to an orphaned process group with a stopped member. Nodes now start with `setsid`.
+
+### What it found in the held effects
+
+| Report | Cases | Verdict |
+| --- | --- | --- |
+| A timer of 8 s fired 17 ms early with exact clocks, after a link delay of 54 ms ended | 1 of 282 | A defect. Clock samples were old by their transit time, so the partition's time lagged and then jumped. Fixed in `45c7df4` |
+| A search by key found an instance that did not wait for that key | 71 of 5,494 searches | Intended for the main key, and contrary to "affects only speed". The documents now state it, and the check requires that hit |
+| A job showed more steps than the last read, with which it overlapped | 2 of about 7,000 | A defect of the checker, which took the last read as the end. It now checks every job, also those after that read |
+| A user task with a timer of 414 ms was visible for less than that | 1 of about 7,000 | Its step was held, and the timer counts from the commit. No shown step was missed, and the timer was not early for the command. The check had assumed more than is promised, and now counts from the sending of the call |

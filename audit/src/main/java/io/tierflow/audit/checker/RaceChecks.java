@@ -7,6 +7,7 @@ import io.tierflow.audit.history.Kind;
 import io.tierflow.audit.history.Outcome;
 import io.tierflow.audit.history.Step;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -57,9 +58,14 @@ record RaceChecks(CaseHistory history, Report report, long clockToleranceMillis)
   }
 
   private void checkCalls(Event creation, Event lastRead) {
-    List<Integer> finalTokens = lastRead.getState().getCompletionsList();
+    // The instance continues between the last read and the cancellation, which a job can show.
+    List<Integer> finalTokens =
+        history.getObservations().stream()
+            .map(observation -> observation.getState().getCompletionsList())
+            .max(Comparator.comparingInt(List::size))
+            .orElseThrow();
     List<RaceCall> calls = new ArrayList<>();
-    for (RaceCall call : collectCalls(lastRead.getEndMicros(), finalTokens)) {
+    for (RaceCall call : collectCalls(lastRead.getStartMicros(), finalTokens)) {
       Event event = call.event();
       if (event.getStep() == Step.SIMILAR_KEY) {
         report.addCheck(
@@ -96,7 +102,10 @@ record RaceChecks(CaseHistory history, Report report, long clockToleranceMillis)
         finalTokens.stream().filter(token -> token == RaceState.TIMER_TOKEN).count());
   }
 
-  /** Answers after {@code lastReadMicros} may reflect the cancellation, and count as unknown. */
+  /**
+   * Only a concurrent repeat is answered after {@code lastReadMicros}. Its answer may reflect steps
+   * that no read or job shows, so it counts as unknown.
+   */
   private List<RaceCall> collectCalls(long lastReadMicros, List<Integer> finalTokens) {
     List<RaceCall> calls = new ArrayList<>();
     List<Event> commands = new ArrayList<>();
@@ -104,15 +113,12 @@ record RaceChecks(CaseHistory history, Report report, long clockToleranceMillis)
       boolean isLate = event.getEndMicros() > lastReadMicros;
       switch (event.getKind()) {
         case CANCEL -> {}
-        case READ, DELIVERY, SEARCH_INSTANCES, SEARCH_USER_TASKS -> {
-          if (!isLate
+        // A job may have been leased before its poll was sent.
+        case DELIVERY -> calls.add(new RaceCall(event, 0, event.getEndMicros()));
+        case READ, SEARCH_INSTANCES, SEARCH_USER_TASKS -> {
+          if ((!isLate || event.getKind() == Kind.READ)
               && (event.getOutcome() == Outcome.OK || event.getOutcome() == Outcome.NOT_FOUND)) {
-            // A job may have been leased before its poll was sent.
-            calls.add(
-                new RaceCall(
-                    event,
-                    event.getKind() == Kind.DELIVERY ? 0 : event.getStartMicros(),
-                    event.getEndMicros()));
+            calls.add(new RaceCall(event, event.getStartMicros(), event.getEndMicros()));
           }
         }
         default ->

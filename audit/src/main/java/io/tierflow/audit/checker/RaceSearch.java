@@ -21,7 +21,8 @@ final class RaceSearch {
   private int explainedCount;
 
   /**
-   * @param finalTokens the tokens that the last read showed. Every state must have a prefix of them
+   * @param finalTokens the most tokens that a read or job showed. Every state must have a prefix of
+   *     them
    * @param timerMicros the shortest time after which a timer may fire
    */
   RaceSearch(List<RaceCall> calls, List<Integer> finalTokens, long timerMicros) {
@@ -62,18 +63,21 @@ final class RaceSearch {
       if (!position.appliedCalls().get(index) && micros <= latestMicros) {
         BitSet appliedCalls = (BitSet) position.appliedCalls().clone();
         appliedCalls.set(index);
-        if (visitStates(appliedCalls, position.state().applyCall(call.event(), micros), micros)) {
+        // A step's timers count from its commit, which can precede the time at which it is visible.
+        long commitMicros = Math.max(position.state().enteredMicros(), call.startMicros());
+        if (visitStates(
+            appliedCalls, position.state().applyCall(call.event(), commitMicros), micros)) {
           return true;
         }
       }
     }
-    long dueMicros = Math.max(position.micros(), position.state().enteredMicros() + timerMicros);
+    long dueMicros = position.state().enteredMicros() + timerMicros;
     return position.state().hasTimer()
         && dueMicros <= latestMicros
         && visitStates(
             position.appliedCalls(),
             position.state().endStage(RaceState.TIMER_TOKEN, dueMicros),
-            dueMicros);
+            Math.max(position.micros(), dueMicros));
   }
 
   private boolean visitStates(BitSet appliedCalls, List<RaceState> states, long micros) {

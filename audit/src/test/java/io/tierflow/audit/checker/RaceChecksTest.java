@@ -12,6 +12,7 @@ import io.tierflow.audit.history.State;
 import io.tierflow.audit.history.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -199,6 +200,32 @@ class RaceChecksTest {
     assertThat(checkEvents()).isEmpty();
     search.setKey(INSTANCE_KEY);
     assertThat(checkEvents()).containsExactly(Promise.FRESH_SEARCH);
+  }
+
+  @Test
+  void countsATimerFromTheSendingOfTheCallThatStartedIt() {
+    addCreation();
+    Event.Builder publication = addCall(Kind.PUBLISH, 2).setStep(FIRST_KEY);
+    nowMicros += 1000L * TIMER_MILLIS;
+    addCall(Kind.SEARCH_INSTANCES, 3).setStep(SECOND_KEY);
+    publication.setEndMicros(nowMicros);
+    assertThat(findViolations(2, TIMER)).isEmpty();
+    publication.setStartMicros(nowMicros - 500L * TIMER_MILLIS);
+    assertThat(findViolations(2, TIMER)).containsExactly(Promise.STEP_ORDER);
+  }
+
+  @Test
+  void acceptsJobThatIsAheadOfTheLastReadOnlyIfTheyOverlap() {
+    addCreation();
+    IntStream.range(2, 5)
+        .forEach(token ->
+            addCall(Kind.PUBLISH_UNBUFFERED, token)
+                .setStep(token == 3 ? SECOND_KEY : FIRST_KEY)
+                .setOutcome(Outcome.UNKNOWN));
+    Event.Builder job = addObservation(Kind.DELIVERY, 2, 3, 4).setKey(JOB_KEY);
+    assertThat(findViolations(2)).isNotEmpty();
+    job.setEndMicros(nowMicros + 5000);
+    assertThat(findViolations(2)).isEmpty();
   }
 
   @Test
