@@ -139,6 +139,18 @@ class HttpServerTest {
   }
 
   @Test
+  void namesTheLimitOnTheResourcesOfADeployment() throws IOException {
+    String part =
+        "--b\r\nContent-Disposition: form-data; name=\"resources\"; filename=\"r.bpmn\"\r\n\r\nx\r\n";
+    assertThat(
+            sendRequest(
+                "POST /v2/deployments",
+                HOST + "Content-Type: multipart/form-data; boundary=b\r\n",
+                part.repeat(2_000) + "--b--\r\n"))
+        .contains("1 to 1000 resources");
+  }
+
+  @Test
   void keepsTheTextOfVariablesAndHonoursTheIdempotencyKey() throws IOException {
     String variables = "{\"n\":123456789012345678901234567890.10}";
     for (int attempt = 0; attempt < 2; attempt++) {

@@ -19,10 +19,10 @@ final class DeploymentQuota {
   /** Every node holds the summaries on its heap, also those of deleted definitions. */
   static final long MAX_SUMMARY_BYTES = 96 << 20;
 
-  /** A partition stores the start events of one name in one record. */
-  static final int MAX_PROCESSES_PER_START_NAME = 2_000;
+  /** One transaction starts them all. */
+  static final int MAX_PROCESSES_PER_START_NAME = 1_000;
 
-  /** All those records together, so that any installation step can rewrite them. */
+  /** Of all names together, so that any installation step can rewrite their records. */
   static final long MAX_SUBSCRIPTION_BYTES = 4 << 20;
 
   private static final int SUBSCRIPTION_OVERHEAD_BYTES = 16;

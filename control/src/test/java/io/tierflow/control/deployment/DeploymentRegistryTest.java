@@ -112,7 +112,7 @@ class DeploymentRegistryTest {
     }
     Resource.Builder surplus = createResource("surplus", "first").addStartNames(name);
 
-    assertThatThrownBy(() -> deployResources(surplus)).hasMessageContaining("limit of 2000");
+    assertThatThrownBy(() -> deployResources(surplus)).hasMessageContaining("limit of 1000");
     assertThat(getVersions(createResource("p0", "second").addStartNames(name))).containsExactly(2);
     deleteDefinition(last.getResources(0).getProcesses(0));
     assertThat(getVersions(surplus)).containsExactly(1);

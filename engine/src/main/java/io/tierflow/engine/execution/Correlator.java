@@ -57,7 +57,11 @@ public final class Correlator {
 
     long position = channel.getLog().getEndPosition();
     List<String> startProcessIds = new ArrayList<>();
-    for (StartSubscription start : readStartSubscriptions(channel)) {
+    List<StartSubscription> starts = readStartSubscriptions(channel);
+    if (starts.size() > 1) {
+      execution.getState().getDefinitions().loadDefinitions(starts);
+    }
+    for (StartSubscription start : starts) {
       if (channel.isSignal()) {
         startInstance(start, channel, publishedKey, message.getVariables());
       } else {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * of it. A definition never changes; start subscriptions change when a deployment is installed.
  */
 public final class DefinitionCache {
-  private static final int MAX_ENTRY_COUNT = 512;
+  /** Holds all definitions that one message can start. */
+  private static final int MAX_ENTRY_COUNT = 1_024;
 
   /** The reference is weak, because the node's {@link ProcessCache} owns the memory budget. */
   private record CachedDefinition(

@@ -79,6 +79,19 @@ public final class Definitions {
         name, _ -> readStartSubscriptions(RecordKind.MESSAGE_START, name));
   }
 
+  /**
+   * Loads the definitions of {@code starts}. Each missing one restarts the transaction, which is
+   * cheap only before the first instance has started.
+   */
+  public void loadDefinitions(List<StartSubscription> starts) {
+    for (StartSubscription start : starts) {
+      if (cache.findDefinition(start.getDefinitionKey()) == null) {
+        transaction.prefetchKey(createNumberKey(RecordKind.DEFINITION, start.getDefinitionKey()));
+      }
+    }
+    starts.forEach(start -> getDefinition(start.getDefinitionKey()));
+  }
+
   public static ByteString createNameKey(RecordKind kind, String name) {
     return kind.startDefinitionKey().addString(name).build();
   }

@@ -30,6 +30,9 @@ public final class Deployer {
   private static final int DEPLOYMENT_OVERHEAD_BYTES = 32 << 10;
   private static final int MAX_RESOURCES = 1000;
 
+  public static final String RESOURCE_COUNT_LIMIT =
+      "A deployment must have 1 to " + MAX_RESOURCES + " resources";
+
   /** Submits a request to the control tier, and calls back once on any thread. */
   public interface Submitter {
     void submitDeployment(
@@ -64,7 +67,7 @@ public final class Deployer {
     Checks.checkTenant(request.getTenantId());
     Checks.requireCondition(
         request.getResourcesCount() > 0 && request.getResourcesCount() <= MAX_RESOURCES,
-        "A deployment must have 1 to " + MAX_RESOURCES + " resources");
+        RESOURCE_COUNT_LIMIT);
     int contentBytes = 0;
     for (GatewayOuterClass.Resource resource : request.getResourcesList()) {
       Checks.requireName("A resource's name", resource.getName());

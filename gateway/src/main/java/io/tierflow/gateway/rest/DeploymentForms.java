@@ -15,8 +15,10 @@ import io.netty.handler.codec.http.multipart.Attribute;
 import io.netty.handler.codec.http.multipart.DefaultHttpDataFactory;
 import io.netty.handler.codec.http.multipart.FileUpload;
 import io.netty.handler.codec.http.multipart.HttpPostMultipartRequestDecoder;
+import io.netty.handler.codec.http.multipart.HttpPostRequestDecoder;
 import io.netty.handler.codec.http.multipart.InterfaceHttpData;
 import io.tierflow.gateway.api.Checks;
+import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.api.InvalidRequestException;
 import io.tierflow.gateway.http.HttpCall;
 import java.io.IOException;
@@ -48,6 +50,8 @@ final class DeploymentForms {
       } finally {
         decoder.destroy();
       }
+    } catch (HttpPostRequestDecoder.TooManyFormFieldsException e) {
+      throw new InvalidRequestException(Deployer.RESOURCE_COUNT_LIMIT);
     } catch (DecoderException | IOException e) {
       throw new InvalidRequestException("The multipart body is malformed");
     } finally {

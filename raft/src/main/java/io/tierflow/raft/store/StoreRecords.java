@@ -3,6 +3,7 @@ package io.tierflow.raft.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.Mutation;
@@ -54,6 +55,7 @@ public final class StoreRecords {
       KeyValueStore store, List<LogEntry> entries, RaftAppliedState state) {
     List<MutationBatch> batches = new ArrayList<>(entries.size() + 1);
     for (LogEntry entry : entries) {
+      Mutations.checkKnownFields(entry);
       if (entry.hasMutations()) {
         batches.add(parseBatch(entry.getMutations()));
       }
@@ -79,7 +81,9 @@ public final class StoreRecords {
     CodedInputStream input = bytes.newCodedInput();
     input.enableAliasing(true);
     try {
-      return MutationBatch.parseFrom(input);
+      MutationBatch batch = MutationBatch.parseFrom(input);
+      Mutations.checkKnownFields(batch);
+      return batch;
     } catch (IOException e) {
       throw new UncheckedIOException("A replicated MutationBatch is malformed", e);
     }
