@@ -74,6 +74,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Partition {{ $labels.partition }} has lacked a deployment for 5 minutes"
+      - alert: TierflowBackgroundWorkFailing
+        expr: increase(tierflow_engine_failures_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Work on {{ $labels.instance }} keeps failing without an incident. Run 'tierflow status'"
+      - alert: TierflowPurgeWatermarkStuck
+        expr: time() - max by (job) (tierflow_purge_watermark_timestamp_seconds > 0) > 120
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Expired messages are not being deleted. Run 'tierflow status'
       - alert: TierflowConnectionsNearLimit
         expr: tierflow_client_connections > 0.9 * tierflow_client_connections_limit
         for: 2m

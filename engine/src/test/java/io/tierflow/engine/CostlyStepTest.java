@@ -136,6 +136,24 @@ class CostlyStepTest extends EngineFixture {
   }
 
   @Test
+  void fitsTheDocumentedWorkIntoOneStep() {
+    String[] paths =
+        IntStream.range(0, 11)
+            .mapToObj(index -> "input a" + index + "=order.id")
+            .toArray(String[]::new);
+    deployAndStart(
+        "{'order':{'id':7,'text':'" + "x".repeat(4 * MIB - 8_192) + "'}}",
+        connectItems(START, createTask("work", createMappings(paths))));
+    cluster.runFor(1_000);
+    assertThat(client.completeJob("work", "{}")).containsEntry("a10", "7");
+
+    String loop = createScript("script", "copy", "=item", createLoop(true, "", "=true"));
+    long key =
+        deployAndStart("{'items':[" + "0,".repeat(799_999) + "0]}", connectItems(START, loop));
+    assertThat(client.awaitResult(key)).containsKey("items");
+  }
+
+  @Test
   void limitsTheVariablesThatTheExpressionsOfAStepLoad() {
     String names =
         IntStream.range(0, 20)

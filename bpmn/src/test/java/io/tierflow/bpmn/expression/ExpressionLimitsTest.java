@@ -97,6 +97,7 @@ class ExpressionLimitsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "for i in 1..50000 return i",
         "count(items)",
         "items[1].id",
         "count(items[quantity > 0])",
