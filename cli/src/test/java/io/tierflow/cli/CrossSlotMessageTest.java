@@ -1,5 +1,6 @@
 package io.tierflow.cli;
 
+import java.util.UUID;
 import static io.tierflow.cli.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,17 +116,17 @@ class CrossSlotMessageTest {
   @Order(1)
   void messageWithoutTimeToLiveReachesAnInstanceWhoseCreationWasAcknowledged() throws Exception {
     slowLink.setDelay(LINK_DELAY);
-    assertThat(
-            runCases(index ->
-                () -> {
-                  String instanceKey = createInstance("review", "short-" + index);
-                  sendJson(
-                      SLOW_NODE_ID, "/messages/publication", formatMessage("short-" + index, 0));
-                  return sendRequest(0, "GET", "/process-instances/" + instanceKey, "")
-                      .statusCode();
-                }))
-        .as("the status of each instance, which its message ends")
-        .containsOnly(404);
+    // In the later rounds the slow node's samples of the other clocks are late too.
+    for (int round = 0; round < 3; round++) {
+      String keyPrefix = "short-" + round + "-";
+      List<Integer> statusCodes =
+          runCases(index -> () -> {
+            String instanceKey = createInstance("review", keyPrefix + index);
+            sendJson(SLOW_NODE_ID, "/messages/publication", formatMessage(keyPrefix + index, 0));
+            return sendRequest(0, "GET", "/process-instances/" + instanceKey, "").statusCode();
+          });
+      assertThat(statusCodes).as("each instance, which its message ends").containsOnly(404);
+    }
   }
 
   @Test
@@ -176,22 +177,28 @@ class CrossSlotMessageTest {
   @Test
   @Order(4)
   void searchesAndCorrelationsFindEveryInstanceDuringAResize() throws Exception {
+    List<String> instanceKeys = new ArrayList<>();
+    for (int round = 0; round < 15; round++) {
+      instanceKeys.addAll(runCases(_ -> () -> createInstance("review", "" + UUID.randomUUID())));
+    }
     CompletableFuture<CommandResult> resize =
-        CompletableFuture.supplyAsync(() -> runCli("resize", "--partitions=4", "--wait"));
-    runCases(index ->
-        () -> {
-          int round = 0;
-          for (; index < 8 && !resize.isDone(); round++) {
-            String key = "moving-" + index + "-" + round;
-            String instanceKey = createInstance("review", key);
-            for (int repeat = 0; repeat < 5; repeat++) {
-              String search = "{'filter':{'processInstanceKey':'" + instanceKey + "'}}";
-              assertThat(sendJson(1, "/user-tasks/search", search).path("items")).hasSize(1);
-            }
-            assertCorrelation(key, instanceKey);
-          }
-          return round;
-        });
+        CompletableFuture.supplyAsync(() -> runCli("resize", "--partitions=6", "--wait"));
+    runCases(index -> () -> {
+      int round = 0;
+      for (; !resize.isDone(); round++) {
+        if (index < 4) {
+          String key = "moving-" + index + "-" + round;
+          assertCorrelation(key, createInstance("review", key));
+        } else {
+          String instanceKey = instanceKeys.get((index + 37 * round) % instanceKeys.size());
+          String search = "{'filter':{'processInstanceKey':'" + instanceKey + "'}}";
+          assertThat(sendJson(index % NODE_COUNT, "/user-tasks/search", search).path("items"))
+              .as("the user tasks of instance " + instanceKey)
+              .hasSize(1);
+        }
+      }
+      return round;
+    });
     assertThat(resize.get().exitCode()).as(resize.get().errorOutput()).isZero();
   }
 

@@ -236,6 +236,34 @@ class HeldEffectTest extends EngineFixture {
     assertThat(client.getVariables(instanceKey)).containsEntry("seen", formatRange(names.size()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100})
+  void searchByInstanceKeyReadsOneSlotAndIsRepeatedIfThatMoves(int taskCount) {
+    String task =
+        createNode(
+            "userTask",
+            "review",
+            createExtensions("<zeebe:userTask/>"),
+            Models.createLoop(false, "", ""));
+    String variables = "{'items':" + formatRange(taskCount) + "}";
+    long key = deployAndStart(variables, connectItems(START, task));
+    client.createInstance(PROCESS, "k", variables);
+    Request.Builder search = client.startRequestForKey(key).clearRequestId();
+    search.getListUserTasksBuilder().setInstanceKey(key).setStartKey(key).setLimit(1_000);
+    cluster.statistics.resetCounters();
+    assertThat(client.sendAndExpectOk(search).getPage().getUserTasksList()).hasSize(taskCount);
+    assertThat(cluster.statistics.scannedRangeCount).isLessThanOrEqualTo(1);
+
+    long callId = client.submitRequest(search, 0);
+    cluster.runNextEvent();
+    cluster.moveSlots(search.getSlot() / MemoryCluster.HALF);
+
+    Response response = client.waitForResponse(callId);
+    if (response.getStatus() != Status.SLOT_NOT_OWNED) {
+      assertThat(response.getPage().getUserTasksList()).hasSize(taskCount);
+    }
+  }
+
   @Test
   void heldCallsAreBoundedInBytesAndInTime() {
     cluster.missProbability = 0;

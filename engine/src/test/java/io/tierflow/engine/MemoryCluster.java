@@ -165,8 +165,12 @@ final class MemoryCluster {
   /** Runs the events that are due, without advancing time. */
   void runPending() {
     while (!events.isEmpty() && events.peek().timeMillis() <= nowMillis) {
-      events.remove().action().run();
+      runNextEvent();
     }
+  }
+
+  void runNextEvent() {
+    events.remove().action().run();
   }
 
   /** Jumps ahead by {@code millis} and ticks once. */

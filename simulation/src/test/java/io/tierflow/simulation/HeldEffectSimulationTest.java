@@ -1,5 +1,13 @@
 package io.tierflow.simulation;
 
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.gateway.core.GatewayStats;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.protocol.Slots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.CallResult;
@@ -18,11 +26,7 @@ import org.junit.jupiter.api.Test;
 class HeldEffectSimulationTest {
   private static final List<FaultType> FAULT_TYPES =
       List.of(
-          FaultType.LINK_DELAY,
-          FaultType.SLOT_COMMAND_DELAY,
-          FaultType.PAUSE,
-          FaultType.CLOCK_SKEW,
-          FaultType.RESIZE);
+          FaultType.LINK_DELAY, FaultType.SLOT_COMMAND_DELAY, FaultType.PAUSE, FaultType.RESIZE);
 
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
@@ -38,10 +42,12 @@ class HeldEffectSimulationTest {
   void loopOverTwoBusyKeysSettles() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.submitOperation(Commands.deployModels(List.of("alternating"), "").toBuilder());
+    scenario.network.addFilter((_, _, envelope) ->
+        envelope.hasSlotCommands() ? 20_000_000 : SimulatedNetwork.Filter.PASS);
     Machine gateway = scenario.cluster.getMachine(0);
     List<CallResult> created = new ArrayList<>();
 
-    for (int elapsedMillis = 0; elapsedMillis < 4_000 && created.isEmpty(); elapsedMillis += 2) {
+    for (int elapsedMillis = 0; elapsedMillis < 10_000 && created.isEmpty(); elapsedMillis += 10) {
       for (String key : List.of("left", "right")) {
         scenario.startCall(
             gateway, Commands.publishMessage("event", key, 60_000, Commands.createVariables("")));
@@ -51,15 +57,88 @@ class HeldEffectSimulationTest {
             Commands.createInstance("alternating", Commands.createVariables(""));
         scenario.workload.getClient().sendUntilAnswered(creation, "creation", created::add);
       }
-      scenario.runForMillis(2);
+      scenario.runForMillis(10);
     }
 
     assertThat(created).extracting(CallResult::outcome).containsExactly(Outcome.OK);
   }
 
+  @Test
+  void heldCallsAreNeitherRepeatedNorTakenForOverload() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.submitOperation(Commands.deployModels(List.of("alternating"), "").toBuilder());
+    List<CallResult> created = new ArrayList<>();
+    Request.Builder creation = Commands.createInstance("alternating", Commands.createVariables(""));
+    scenario.workload.getClient().sendUntilAnswered(creation, "creation", created::add);
+    scenario.waitForResult(created);
+    Machine gateway = scenario.cluster.getMachine(0);
+    GatewayStats before = gateway.getNode().core().getGateway().getStats();
+    SimulatedNetwork.Filter loss = scenario.dropMessages(Envelope::hasSlotCommands);
+    List<List<CallResult>> heldCalls = new ArrayList<>();
+
+    // More calls than a gateway sends to one leader at a time.
+    for (int step = 0; step < 100; step++) {
+      for (int count = 0; count < 60; count++) {
+        heldCalls.add(
+            scenario.startCall(
+                gateway, Commands.publishMessage("event", "left", 0, Commands.createVariables(""))));
+      }
+      scenario.runForMillis(100);
+    }
+    assertThat(heldCalls).allMatch(List::isEmpty);
+    Request.Builder unrelated =
+        Commands.publishMessage("other", "left", 0, Commands.createVariables(""));
+    assertThat(scenario.callGateway(gateway, unrelated).outcome()).isEqualTo(Outcome.OK);
+    scenario.network.removeFilter(loss);
+
+    assertThat(heldCalls).allMatch(results -> scenario.waitForResult(results).isOk());
+    GatewayStats after = gateway.getNode().core().getGateway().getStats();
+    assertThat(after.resentCallCount()).isEqualTo(before.resentCallCount());
+    assertThat(after.refusedCallCount()).isEqualTo(before.refusedCallCount());
+  }
+
+  /** With one replica, each partition has its own node's time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void expiryIgnoresADifferenceBetweenTwoPartitionsClocks(int fastNodeId) {
+    ClusterSettings defaults = ClusterSettings.createDefault(2, 2);
+    Scenario scenario =
+        new Scenario(
+            1,
+            new ClusterSettings(
+                2, 2, 1, 0, defaults.networkLatency(), defaults.diskLatency(), defaults.tuning()));
+    scenario.cluster.getMachine(fastNodeId).getClock().setSkewMillis(900);
+    scenario.runForMillis(5_000);
+
+    assertThat(isConsumedByALaterWait(scenario, "expired", 0)).isFalse();
+    assertThat(isConsumedByALaterWait(scenario, "buffered", 300)).isTrue();
+  }
+
+  private static boolean isConsumedByALaterWait(Scenario scenario, String key, long ttlMillis) {
+    Machine gateway = scenario.cluster.getMachine(0);
+    scenario.callGateway(
+        gateway, Commands.publishMessage("event", key, ttlMillis, Commands.createVariables("")));
+    // The instance is in the other half of the slots, and so in the other partition.
+    Request creation =
+        Commands.createInstance("child", Commands.createVariables("").put("key", key))
+            .setSlot((Slots.getSlotOfCorrelationKey(key) + Slots.COUNT / 2) % Slots.COUNT)
+            .build();
+    List<CallResult> created = new ArrayList<>();
+    RunningNode node = gateway.getNode();
+    node.loop()
+        .execute(() -> node.core().getGateway().submitRequest(creation, 5_000, null, created::add));
+    Request.Builder query = Commands.getInstance(scenario.waitForResult(created).response().getKey());
+    return scenario.callGateway(gateway, query).outcome() == Outcome.NOT_FOUND;
+  }
+
   private static RandomSimulation.Summary runSeed(long seed) {
     StateGraphCaseType caseType = new StateGraphCaseType(seed);
+    List<FaultType> faultTypes = new ArrayList<>(FAULT_TYPES);
+    // Correct clocks permit a stricter check of expiry.
+    if (seed % 4 != 0) {
+      faultTypes.add(FaultType.CLOCK_SKEW);
+    }
     return RandomSimulation.runSeed(
-        seed, FAULT_TYPES, new CaseFactory[] {caseType}, caseType.createDeployment());
+        seed, faultTypes, new CaseFactory[] {caseType}, caseType.createDeployment());
   }
 }

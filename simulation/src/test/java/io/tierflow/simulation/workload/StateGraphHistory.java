@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateGraphHistory {
   private static final long UNFINISHED = Long.MAX_VALUE;
+  private static final long MIN_OUTAGE_NANOS = 500_000_000;
+
+  /** One wrong clock can move the time of each of two partitions by a second. */
+  private static final long MAX_CLOCK_ERROR_NANOS = 2_000_000_000;
+
   private static final int NOT_STARTED = -1;
   private static final int IMPOSSIBLE = -2;
 
@@ -48,10 +53,12 @@ final class StateGraphHistory {
   private record SearchState(long appliedCalls, int traceLength) {}
 
   private final RandomStateGraph graph;
+  private final boolean areClocksCorrect;
   private final List<Call> calls = new ArrayList<>();
 
-  StateGraphHistory(RandomStateGraph graph) {
+  StateGraphHistory(RandomStateGraph graph, boolean areClocksCorrect) {
     this.graph = graph;
+    this.areClocksCorrect = areClocksCorrect;
   }
 
   /** {@code label} is what the call appends to the trace, or 0. */
@@ -143,7 +150,7 @@ final class StateGraphHistory {
     /** Returns the length of the trace after the call, or {@link #IMPOSSIBLE}. */
     private int applyCall(Call call, long applied, int length) {
       return switch (call.action()) {
-        case Start _ -> enterState(applied, 0, call.startNanos());
+        case Start _ -> enterState(applied, 0, getEarliestStartNanos(call));
         case Publish publish ->
             isWaiting(length, publish.channel()) ? takeEdge(call, applied, length) : length;
         case Correlate correlate ->
@@ -175,7 +182,7 @@ final class StateGraphHistory {
 
     private int takeEdge(Call call, long applied, int length) {
       return length < trace.size() && trace.get(length) == call.label()
-          ? enterState(applied, length + 1, call.startNanos())
+          ? enterState(applied, length + 1, getEarliestStartNanos(call))
           : IMPOSSIBLE;
     }
 
@@ -197,6 +204,16 @@ final class StateGraphHistory {
           return IMPOSSIBLE;
         }
       }
+    }
+
+    /** The length of an outage is measured by clocks, which may drift by 0.5% each or be wrong. */
+    private long getEarliestStartNanos(Call call) {
+      long durationNanos = call.endNanos() - call.startNanos();
+      if (durationNanos < MIN_OUTAGE_NANOS) {
+        return call.startNanos();
+      }
+      long driftNanos = Math.min(durationNanos / 100, MAX_CLOCK_ERROR_NANOS);
+      return call.startNanos() - (areClocksCorrect ? driftNanos : MAX_CLOCK_ERROR_NANOS);
     }
 
     private List<Call> getBufferedCalls(long applied, int length) {
