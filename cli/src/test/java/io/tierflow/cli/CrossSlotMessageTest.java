@@ -1,6 +1,5 @@
 package io.tierflow.cli;
 
-import java.util.UUID;
 import static io.tierflow.cli.TestCluster.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -120,11 +120,13 @@ class CrossSlotMessageTest {
     for (int round = 0; round < 3; round++) {
       String keyPrefix = "short-" + round + "-";
       List<Integer> statusCodes =
-          runCases(index -> () -> {
-            String instanceKey = createInstance("review", keyPrefix + index);
-            sendJson(SLOW_NODE_ID, "/messages/publication", formatMessage(keyPrefix + index, 0));
-            return sendRequest(0, "GET", "/process-instances/" + instanceKey, "").statusCode();
-          });
+          runCases(index ->
+              () -> {
+                String instanceKey = createInstance("review", keyPrefix + index);
+                sendJson(
+                    SLOW_NODE_ID, "/messages/publication", formatMessage(keyPrefix + index, 0));
+                return sendRequest(0, "GET", "/process-instances/" + instanceKey, "").statusCode();
+              });
       assertThat(statusCodes).as("each instance, which its message ends").containsOnly(404);
     }
   }
@@ -183,22 +185,23 @@ class CrossSlotMessageTest {
     }
     CompletableFuture<CommandResult> resize =
         CompletableFuture.supplyAsync(() -> runCli("resize", "--partitions=6", "--wait"));
-    runCases(index -> () -> {
-      int round = 0;
-      for (; !resize.isDone(); round++) {
-        if (index < 4) {
-          String key = "moving-" + index + "-" + round;
-          assertCorrelation(key, createInstance("review", key));
-        } else {
-          String instanceKey = instanceKeys.get((index + 37 * round) % instanceKeys.size());
-          String search = "{'filter':{'processInstanceKey':'" + instanceKey + "'}}";
-          assertThat(sendJson(index % NODE_COUNT, "/user-tasks/search", search).path("items"))
-              .as("the user tasks of instance " + instanceKey)
-              .hasSize(1);
-        }
-      }
-      return round;
-    });
+    runCases(index ->
+        () -> {
+          int round = 0;
+          for (; !resize.isDone(); round++) {
+            if (index < 4) {
+              String key = "moving-" + index + "-" + round;
+              assertCorrelation(key, createInstance("review", key));
+            } else {
+              String instanceKey = instanceKeys.get((index + 37 * round) % instanceKeys.size());
+              String search = "{'filter':{'processInstanceKey':'" + instanceKey + "'}}";
+              assertThat(sendJson(index % NODE_COUNT, "/user-tasks/search", search).path("items"))
+                  .as("the user tasks of instance " + instanceKey)
+                  .hasSize(1);
+            }
+          }
+          return round;
+        });
     assertThat(resize.get().exitCode()).as(resize.get().errorOutput()).isZero();
   }
 

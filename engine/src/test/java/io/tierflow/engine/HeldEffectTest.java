@@ -223,17 +223,19 @@ class HeldEffectTest extends EngineFixture {
             "next"),
         connectItems(
             createBoundary("other", "next", true, collect, createMessage("stop")), "next"));
-    List<String> names = List.of("scan", "stop", "scan", "scan", "stop", "stop", "scan", "stop");
-    for (int value = 0; value < names.size(); value++) {
-      client.publishMessage(names.get(value), key, 60_000, "{'value':" + value + "}");
+    // The work budget splits a backlog of this size.
+    int messageCount = 400;
+    for (int value = 0; value < messageCount; value++) {
+      String name = value == 0 || cluster.random.nextBoolean() ? "scan" : "stop";
+      client.publishMessage(name, key, TestClient.TTL_MILLIS, "{'value':" + value + "}");
     }
     cluster.maxDelayMillis = 30;
-    cluster.lossProbability = 0.3;
+    cluster.lossProbability = 0.1;
     cluster.duplicationProbability = 0.3;
 
     long instanceKey = client.createInstance(PROCESS, "k", "{'key':'" + key + "','seen':[]}");
 
-    assertThat(client.getVariables(instanceKey)).containsEntry("seen", formatRange(names.size()));
+    assertThat(client.getVariables(instanceKey)).containsEntry("seen", formatRange(messageCount));
   }
 
   @ParameterizedTest

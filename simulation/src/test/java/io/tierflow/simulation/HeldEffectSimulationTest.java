@@ -1,19 +1,17 @@
 package io.tierflow.simulation;
 
-import io.tierflow.protocol.schema.Envelope;
-import io.tierflow.gateway.core.GatewayStats;
-import io.tierflow.runtime.testing.SimulatedNetwork;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tierflow.simulation.cluster.RunningNode;
-import io.tierflow.simulation.cluster.ClusterSettings;
-import io.tierflow.protocol.Slots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.GatewayStats;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.CaseFactory;
 import io.tierflow.simulation.workload.Commands;
@@ -21,6 +19,8 @@ import io.tierflow.simulation.workload.StateGraphCaseType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random models and histories, which must be linearizable whichever slots their keys are in. */
 class HeldEffectSimulationTest {
@@ -42,8 +42,8 @@ class HeldEffectSimulationTest {
   void loopOverTwoBusyKeysSettles() {
     Scenario scenario = new Scenario(1, 3, 2);
     scenario.submitOperation(Commands.deployModels(List.of("alternating"), "").toBuilder());
-    scenario.network.addFilter((_, _, envelope) ->
-        envelope.hasSlotCommands() ? 20_000_000 : SimulatedNetwork.Filter.PASS);
+    scenario.network.addFilter(
+        (_, _, envelope) -> envelope.hasSlotCommands() ? 20_000_000 : SimulatedNetwork.Filter.PASS);
     Machine gateway = scenario.cluster.getMachine(0);
     List<CallResult> created = new ArrayList<>();
 
@@ -81,7 +81,8 @@ class HeldEffectSimulationTest {
       for (int count = 0; count < 60; count++) {
         heldCalls.add(
             scenario.startCall(
-                gateway, Commands.publishMessage("event", "left", 0, Commands.createVariables(""))));
+                gateway,
+                Commands.publishMessage("event", "left", 0, Commands.createVariables(""))));
       }
       scenario.runForMillis(100);
     }
@@ -127,7 +128,8 @@ class HeldEffectSimulationTest {
     RunningNode node = gateway.getNode();
     node.loop()
         .execute(() -> node.core().getGateway().submitRequest(creation, 5_000, null, created::add));
-    Request.Builder query = Commands.getInstance(scenario.waitForResult(created).response().getKey());
+    Request.Builder query =
+        Commands.getInstance(scenario.waitForResult(created).response().getKey());
     return scenario.callGateway(gateway, query).outcome() == Outcome.NOT_FOUND;
   }
 

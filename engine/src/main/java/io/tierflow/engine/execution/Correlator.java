@@ -172,7 +172,10 @@ public final class Correlator {
 
   void continueMatching(Channel channel) {
     channel.getAttributes().setMatchScheduled(false);
-    channel.getGroups().forEach(group -> requests.add(new MatchRequest(channel, group, 0)));
+    for (SubscriberGroup group : channel.getGroups()) {
+      requestMatch(channel, group, 0);
+      SiblingOrder.resumeSiblings(this, channel, group.getProcessId());
+    }
   }
 
   /** Lets the oldest buffered message of each start event of the latest version start it. */
@@ -357,9 +360,7 @@ public final class Correlator {
 
   private void requestMatch(Channel channel, SubscriptionAddress address) {
     requestMatch(channel, channel.getGroup(address.getProcessId()), address.getKey());
-    if (Keys.getSlot(address.getKey()) != execution.getTransaction().getSlot()) {
-      SiblingOrder.resumeSiblings(this, channel, address.getProcessId());
-    }
+    SiblingOrder.resumeSiblings(this, channel, address.getProcessId());
   }
 
   private Channel getChannel(SubscriptionAddress address) {

@@ -85,7 +85,10 @@ final class SiblingOrder {
     return messageKey;
   }
 
-  /** Lets the subscribers continue that may have yielded to a delivery of {@code channel}. */
+  /**
+   * Queues the matching of the key's other names that have buffered messages. They may have yielded
+   * to {@code channel}, or have an older message to which it must yield.
+   */
   static void resumeSiblings(Correlator correlator, Channel channel, String processId) {
     for (Channel other : channel.getMailbox().getInlineChannels()) {
       SubscriberGroup group = other.findGroup(processId);
