@@ -57,6 +57,9 @@ room stays with its element, which raises an incident.
 
 Limits per step do not bound many steps. Commands therefore reserve memory before they load large variables, 24 MiB per loop.
 
+That did not bound the answers. 400 concurrent queries of 3 MB instances filled the 48 MiB send queue to their gateway, messages were dropped, and five
+elections followed. The leader cannot see that queue drain, so the gateway now asks for at most 32 KiB first, and repeats two queries at a time without that limit.
+
 ## Failing steps
 
 A transaction has no savepoints. Copying its state before each step would cost every message. Instead a failed transaction runs

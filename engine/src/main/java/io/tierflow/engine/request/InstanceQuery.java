@@ -3,11 +3,13 @@ package io.tierflow.engine.request;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.VariableSelection;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.GetInstance;
@@ -20,6 +22,8 @@ final class InstanceQuery {
 
   private final Execution execution;
   private int variableBytes;
+  private int maxBytes;
+  private boolean exceedsMaxBytes;
 
   InstanceQuery(Execution execution) {
     this.execution = execution;
@@ -30,18 +34,29 @@ final class InstanceQuery {
     if (process == null || !process.isProcess()) {
       throw Rejection.createNotFound("get", "process instance", query.getInstanceKey());
     }
-    InstanceView.Builder view =
+    maxBytes = query.getMaxBytes();
+    return Response.newBuilder()
+        .setKey(process.getKey())
+        .setInstance(describeWithinMaximum(process))
+        .build();
+  }
+
+  private InstanceView describeWithinMaximum(Element process) {
+    InstanceView.Builder builder =
         Lifecycle.describeProcess(process).setVariables(joinLocalVariables(process));
-    addIncident(view, process);
-    addChildren(view, process);
-    return Response.newBuilder().setKey(process.getKey()).setInstance(view).build();
+    addIncident(builder, process);
+    addChildren(builder, process);
+    InstanceView view = builder.build();
+    return maxBytes != 0 && (exceedsMaxBytes || view.getSerializedSize() > maxBytes)
+        ? InstanceView.newBuilder().setExceedsMaxBytes(true).build()
+        : view;
   }
 
   /** A called instance is listed as an element, and its own elements are not. */
   private void addChildren(InstanceView.Builder view, Element scope) {
     for (Element child :
         scope.listLiveChildren(MAX_ELEMENT_COUNT - view.getActiveElementsCount())) {
-      if (view.getActiveElementsCount() == MAX_ELEMENT_COUNT) {
+      if (view.getActiveElementsCount() == MAX_ELEMENT_COUNT || exceedsMaxBytes) {
         return;
       }
       child.indexKey();
@@ -68,14 +83,19 @@ final class InstanceQuery {
 
   /** Omits the variables that would make the response exceed the payload limit. */
   private ByteString joinLocalVariables(Element element) {
-    ByteString variables =
-        Records.joinVariables(
-            element
-                .getVariables()
-                .selectLocal()
-                .loadFitting(Limits.MAX_PAYLOAD_BYTES - variableBytes));
-    variableBytes += variables.size();
-    return variables;
+    VariableSelection selection = element.getVariables().selectLocal();
+    try {
+      ByteString variables =
+          Records.joinVariables(
+              maxBytes == 0
+                  ? selection.loadFitting(Limits.MAX_PAYLOAD_BYTES - variableBytes)
+                  : selection.loadAll(maxBytes - variableBytes));
+      variableBytes += variables.size();
+      return variables;
+    } catch (LimitExceededException e) {
+      exceedsMaxBytes = true;
+      return ByteString.EMPTY;
+    }
   }
 
   Response confirmHit(ConfirmHit hit) throws Rejection {

@@ -35,6 +35,7 @@ public final class GatewayCore {
 
   private final CoreContext context;
   private final RequestRouter router;
+  private final InstanceQueries instanceQueries;
   private boolean isWarmingUp;
   private ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
   private final JobBroker jobs;
@@ -43,6 +44,7 @@ public final class GatewayCore {
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
     router = new RequestRouter(context, this::handleLinkChange);
+    instanceQueries = new InstanceQueries(context, router);
     jobs =
         new JobBroker(
             new JobRouting(context, router),
@@ -86,6 +88,10 @@ public final class GatewayCore {
       long timeoutMillis,
       @Nullable String idempotencyKey,
       Consumer<CallResult> callback) {
+    if (request.hasGetInstance()) {
+      instanceQueries.submitQuery(request, timeoutMillis, callback);
+      return;
+    }
     Request keyed = IdempotencyKeys.applyKey(request, idempotencyKey);
     router.submitCall(
         keyed,
