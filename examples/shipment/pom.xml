@@ -4,7 +4,7 @@
   <groupId>io.tierflow.examples</groupId>
   <artifactId>shipment</artifactId>
   <version>1</version>
-  <description>The libraries of ShipmentWorker.java.</description>
+  <description>The libraries of ShipmentWorker.java and EventIngester.java.</description>
 
   <dependencies>
     <dependency>
