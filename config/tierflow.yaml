@@ -68,6 +68,9 @@
 # How long a stopping node waits for the jobs that it has delivered to end. (TIME)
 #shutdown-grace: 20s
 
+# End the leases of a failed node's jobs after this time, at least 4s. A job may then run twice at once. Default: off. (TIME)
+#failed-node-lease:
+
 # How long a node is down before its replicas are replaced. (TIME)
 #replace-after: 5m
 

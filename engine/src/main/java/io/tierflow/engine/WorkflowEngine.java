@@ -12,11 +12,13 @@ import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.LeaseShortening;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.StartTimers;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.Holds;
+import io.tierflow.engine.job.FailedGatewayLeases;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.SlotCommand;
@@ -51,8 +53,14 @@ public final class WorkflowEngine implements Engine {
   private final List<Outbox> outboxes;
   private final SlotProbe slotProbe;
   private final InstallationPlanner installations;
+  private final FailedGatewayLeases failedGatewayLeases;
 
-  public WorkflowEngine(EngineHost host, ProcessCache processes, DeploymentReader deployments) {
+  /** With a {@code failedGatewayLeaseMillis} of 0, every lease lasts until its deadline. */
+  public WorkflowEngine(
+      EngineHost host,
+      ProcessCache processes,
+      DeploymentReader deployments,
+      long failedGatewayLeaseMillis) {
     this.host = host;
     this.installations =
         new InstallationPlanner(processes, deployments, this::onLatestVersionsChanged);
@@ -70,6 +78,16 @@ public final class WorkflowEngine implements Engine {
                 executeAction(
                     transaction,
                     execution -> execution.getJobs().leaseFromBacklog(entry, consumer)));
+    this.failedGatewayLeases =
+        new FailedGatewayLeases(
+            host,
+            jobDispatcher,
+            leases,
+            failedGatewayLeaseMillis,
+            (transaction, entry, timeoutMillis) ->
+                executeAction(
+                    transaction,
+                    execution -> LeaseShortening.shortenLease(execution, entry, timeoutMillis)));
     Outbox outbox = new Outbox(host, RecordKind.OUTBOX);
     this.services =
         new EngineServices(
@@ -143,6 +161,7 @@ public final class WorkflowEngine implements Engine {
     outboxes.forEach(outbox -> outbox.acquireSlots(slots));
     services.signalBarrier().acquireSlots(slots);
     services.jobDispatcher().acquireSlots(slots);
+    failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
     scanStartTimers(RecordKind.TIMER_START.startDefinitionKey().buildRange(), slots);
   }
@@ -153,6 +172,7 @@ public final class WorkflowEngine implements Engine {
     outboxes.forEach(outbox -> outbox.releaseSlots(slots));
     services.signalBarrier().releaseSlots(slots);
     services.jobDispatcher().releaseSlots(slots);
+    failedGatewayLeases.releaseSlots(slots);
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
@@ -168,6 +188,7 @@ public final class WorkflowEngine implements Engine {
     outboxes.forEach(Outbox::onTick);
     services.signalBarrier().onTick();
     services.jobDispatcher().onTick();
+    failedGatewayLeases.onTick();
     dueIndexes.forEach(DueIndex::onTick);
     services.resultWaiters().onTick();
     services.holds().onTick();

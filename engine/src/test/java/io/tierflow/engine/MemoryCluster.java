@@ -73,6 +73,10 @@ final class MemoryCluster {
   double lossProbability;
   double duplicationProbability;
   int maxDelayMillis;
+
+  /** Applies from a partition's next term. */
+  long failedGatewayLeaseMillis;
+
   long maxScanBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
 
@@ -255,7 +259,8 @@ final class MemoryCluster {
 
   /** One term of one partition. */
   final class Partition implements EngineHost {
-    final Engine engine = new WorkflowEngine(this, PROCESSES, deploymentsBySequence::get);
+    final Engine engine =
+        new WorkflowEngine(this, PROCESSES, deploymentsBySequence::get, failedGatewayLeaseMillis);
 
     private final int index;
     private final long term = ++termCount;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.PublishMessage;
@@ -185,6 +186,28 @@ class HttpServerTest {
                 formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}")
                     + formatRequest("GET /echo/a/b/c?d", HOST + "Connection: close\r\n", "")))
         .containsSubsequence("messageKey", "a|b/c");
+  }
+
+  @Test
+  void jobsAreReturnedIfAStallDelaysTheirPollBeyondItsTimeout() throws Exception {
+    String poll =
+        "{\"type\":\"%s\",\"timeout\":60000,\"maxJobsToActivate\":1,\"requestTimeout\":500}"
+            .formatted(FakeJobs.TYPE);
+    fixture.callOnLoop(() -> fixture.cluster.jobs.createJob(0, "{}"));
+    String request =
+        formatRequest("POST /v2/jobs/activation", HOST + "Connection: close\r\n", poll);
+
+    try (Socket socket =
+        fixture.callOnLoop(() -> {
+          Socket opened = writeRequests(request);
+          Thread.sleep(1_500);
+          return opened;
+        })) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 503");
+    }
+
+    fixture.waitUntil(() -> fixture.cluster.jobs.returnedLeaseIds.size() == 1);
   }
 
   @Test

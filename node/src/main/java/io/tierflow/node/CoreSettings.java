@@ -5,9 +5,25 @@ import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.partition.PartitionSettings;
 import io.tierflow.raft.api.RaftSettings;
 
-/** The settings of a node's deterministic components. */
+/**
+ * The settings of a node's deterministic components.
+ *
+ * @param failedGatewayLeaseMillis how long leases outlast their gateway's failure, or 0 for no
+ *     limit
+ */
 public record CoreSettings(
     RaftSettings raft,
     ControlSettings control,
     PartitionSettings partition,
-    GatewaySettings gateway) {}
+    GatewaySettings gateway,
+    long failedGatewayLeaseMillis) {
+
+  /** Creates settings with which every lease lasts until its deadline. */
+  public CoreSettings(
+      RaftSettings raft,
+      ControlSettings control,
+      PartitionSettings partition,
+      GatewaySettings gateway) {
+    this(raft, control, partition, gateway, 0);
+  }
+}

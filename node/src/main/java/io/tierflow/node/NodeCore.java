@@ -25,6 +25,7 @@ import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -77,7 +78,12 @@ public final class NodeCore implements Network.Listener {
               settings,
               disk,
               snapshotRate,
-              host -> new WorkflowEngine(host, processes, control.getDeploymentReader()),
+              host ->
+                  new WorkflowEngine(
+                      host,
+                      processes,
+                      control.getDeploymentReader(),
+                      settings.failedGatewayLeaseMillis()),
               observer,
               new ReplicaEvents()));
     }
@@ -90,6 +96,13 @@ public final class NodeCore implements Network.Listener {
 
   public void start() {
     control.start(() -> context.loop().schedule(METADATA_TIMEOUT_NANOS, replicaLoops::start));
+  }
+
+  /** From now on, the node asks for its share of the workers whenever it becomes ready. */
+  public void startBalancingWorkers(BooleanSupplier isReady) {
+    ClusterViewRequest request = ClusterViewRequest.getDefaultInstance();
+    new WorkerBalancer(context, isReady, callback -> collectClusterView(request, callback))
+        .checkReadiness();
   }
 
   public GatewayCore getGateway() {

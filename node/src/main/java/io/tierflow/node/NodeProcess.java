@@ -13,7 +13,6 @@ import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
-import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
@@ -95,18 +94,13 @@ public final class NodeProcess {
     monitoring.addGauge("client.connections", clientServer.getConnectionLimiter()::getCount);
     monitoring.addGauge(
         "client.connections.limit", clientServer.getConnectionLimiter()::getMaxCount);
-    WorkerBalancer balancer =
-        new WorkerBalancer(
-            context,
-            monitoring::isReady,
-            callback -> core.collectClusterView(ClusterViewRequest.getDefaultInstance(), callback));
     threads.loop.execute(() -> {
       network.start(core);
       core.start();
       warmUp.start();
       diskMonitor.measureUsage();
       monitoring.sampleNode();
-      balancer.checkReadiness();
+      core.startBalancingWorkers(monitoring::isReady);
     });
   }
 

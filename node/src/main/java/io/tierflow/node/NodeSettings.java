@@ -53,7 +53,10 @@ record NodeSettings(
             createControlSettings(config),
             PartitionSettings.createDefault()
                 .withBatchIntervalNanos(config.getDuration(Setting.BATCH_INTERVAL, 0).toNanos()),
-            GatewaySettings.createDefault()),
+            GatewaySettings.createDefault(),
+            config.isSet(Setting.FAILED_NODE_LEASE)
+                ? config.getDuration(Setting.FAILED_NODE_LEASE, 4_000).toMillis()
+                : 0),
         createStorageSettings(config),
         NodeSecurity.load(config));
   }

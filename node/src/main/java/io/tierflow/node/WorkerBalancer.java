@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * make its surplus reconnect. It repeats that only while it gains workers, so clients that know a
  * single address reconnect once.
  */
-public final class WorkerBalancer {
+final class WorkerBalancer {
   private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** Covers a load balancer's health checks, and the stock client's longest reconnect delay. */
@@ -38,7 +38,7 @@ public final class WorkerBalancer {
   /** This node's workers when it last asked others to relocate theirs, or -1. */
   private int previousWorkerCount;
 
-  public WorkerBalancer(
+  WorkerBalancer(
       LoopContext context, BooleanSupplier isReady, Consumer<Consumer<ClusterView>> viewSource) {
     this.context = context;
     this.isReady = isReady;
@@ -46,7 +46,7 @@ public final class WorkerBalancer {
   }
 
   /** Call once, on the context's loop. */
-  public void checkReadiness() {
+  void checkReadiness() {
     long nowNanos = context.loop().getMonotonicNanos();
     // A process that was paused has failed its health checks without seeing that.
     boolean wasPaused = nowNanos - lastCheckNanos > 3 * CHECK_INTERVAL_NANOS;

@@ -7,13 +7,13 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /**
  * Which job types wait in which owned slots, and how many jobs. Each slot with a backlog has a
@@ -21,36 +21,22 @@ import java.util.function.IntConsumer;
  * queue of a new type scans only the slots that probably have its jobs.
  */
 final class BacklogDirectory {
-  private static final int FILTER_BITS = 1_024;
-  private static final int HASH_COUNT = 4;
-
-  /** A filter with more set bits matches most types. Reading further types gains nothing. */
-  private static final int SATURATED_BIT_COUNT = FILTER_BITS * 7 / 8;
-
   private static final int MAX_SLOTS_PER_SCAN = 256;
   private static final int RECORDS_PER_SCAN = 4_096;
 
   /** Beyond this many entries per term, discovery reads one page per slot and type. */
   private static final int MAX_COUNTED_ENTRIES = 65_536;
 
-  /** Learns of the acquired slots' backlogs. */
-  interface Listener {
-    /** The filter of {@code slot} now covers all of its entries. */
-    void onSlotDiscovered(int slot);
-
-    /** Follows each batch of {@link #onSlotDiscovered} calls. */
-    void onBatchDiscovered();
-  }
-
   private static final class SlotBacklog {
     final int slot;
-    final long[] filter = new long[FILTER_BITS / Long.SIZE];
 
     /** The entries that discovery has not read. */
     KeyRange unreadRange;
 
     /** At most the number of entries. During discovery it may be negative. */
     int entryCount;
+
+    int skippedTypeCount;
 
     SlotBacklog(int slot) {
       this.slot = slot;
@@ -59,14 +45,16 @@ final class BacklogDirectory {
   }
 
   private final EngineHost host;
-  private final Listener listener;
+  private final Consumer<BitSet> listener;
+  private final SlotTypeFilter filter = new SlotTypeFilter();
   private final Map<Integer, SlotBacklog> backlogsBySlot = new TreeMap<>();
   private final SequencedSet<SlotBacklog> undiscovered = new LinkedHashSet<>();
   private long entryCount;
   private long countedEntryCount;
   private boolean isScanning;
 
-  BacklogDirectory(EngineHost host, Listener listener) {
+  /** {@code listener} receives the slots whose filters now cover all of their entries. */
+  BacklogDirectory(EngineHost host, Consumer<BitSet> listener) {
     this.host = host;
     this.listener = listener;
   }
@@ -89,6 +77,7 @@ final class BacklogDirectory {
   }
 
   void releaseSlots(SlotRange slots) {
+    filter.clearSlots(slots);
     for (SlotBacklog backlog : List.copyOf(backlogsBySlot.values())) {
       if (Slots.containsSlot(slots, backlog.slot)) {
         removeSlot(backlog);
@@ -99,7 +88,7 @@ final class BacklogDirectory {
   void addEntry(ByteString key) {
     SlotBacklog backlog =
         backlogsBySlot.computeIfAbsent(BacklogKeys.getSlot(key), SlotBacklog::new);
-    addType(backlog.filter, hashType(BacklogKeys.getEncodedType(key)));
+    filter.addKey(key);
     changeCount(backlog, undiscovered.contains(backlog) ? 0 : 1);
   }
 
@@ -111,28 +100,9 @@ final class BacklogDirectory {
     }
   }
 
-  /** Passes on each slot that may have an entry of the type with {@code typeHash}. */
-  void findSlots(long typeHash, IntConsumer action) {
-    for (SlotBacklog backlog : backlogsBySlot.values()) {
-      if (containsType(backlog.filter, typeHash)) {
-        action.accept(backlog.slot);
-      }
-    }
-  }
-
-  boolean mayHaveType(int slot, long typeHash) {
-    SlotBacklog backlog = backlogsBySlot.get(slot);
-    return backlog != null && containsType(backlog.filter, typeHash);
-  }
-
-  /** FNV-1a, followed by a multiplication that spreads the last bytes over all bits. */
-  static long hashType(ByteString encodedType) {
-    long hash = 0xCBF29CE484222325L;
-    for (int index = 0; index < encodedType.size(); index++) {
-      hash = (hash ^ (encodedType.byteAt(index) & 0xFF)) * 0x100000001B3L;
-    }
-    hash = (hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L;
-    return hash ^ hash >>> 29;
+  /** Returns the slots that may have an entry of the type with {@code typeHash}. */
+  BitSet findSlots(long typeHash) {
+    return filter.findSlots(typeHash);
   }
 
   void scanSlots() {
@@ -149,37 +119,43 @@ final class BacklogDirectory {
         pageSize,
         pages -> {
           isScanning = false;
+          BitSet discoveredSlots = new BitSet();
           for (int index = 0; index < batch.size(); index++) {
-            if (undiscovered.contains(batch.get(index))) {
-              addPage(batch.get(index), pages.get(index), pageSize);
+            SlotBacklog backlog = batch.get(index);
+            if (undiscovered.contains(backlog) && addPage(backlog, pages.get(index), pageSize)) {
+              changeCount(backlog, Math.max(0, -backlog.entryCount));
+              undiscovered.remove(backlog);
+              discoveredSlots.set(backlog.slot);
             }
           }
-          listener.onBatchDiscovered();
+          listener.accept(discoveredSlots);
           scanSlots();
         });
   }
 
-  private void addPage(SlotBacklog backlog, List<KeyValue> page, int pageSize) {
-    page.forEach(
-        entry -> addType(backlog.filter, hashType(BacklogKeys.getEncodedType(entry.key()))));
+  /** Returns whether the slot's filter is complete. */
+  private boolean addPage(SlotBacklog backlog, List<KeyValue> page, int pageSize) {
+    page.forEach(entry -> filter.addKey(entry.key()));
     changeCount(backlog, page.size());
     countedEntryCount += page.size();
-    if (page.size() == pageSize) {
-      ByteString lastKey = page.getLast().key();
-      if (countedEntryCount < MAX_COUNTED_ENTRIES) {
-        backlog.unreadRange = backlog.unreadRange.getRangeAfter(lastKey);
-        return;
-      }
-      if (Arrays.stream(backlog.filter).map(Long::bitCount).sum() < SATURATED_BIT_COUNT) {
-        backlog.unreadRange =
-            new KeyRange(BacklogKeys.createKeyAfterType(lastKey), backlog.unreadRange.end());
-        return;
-      }
-      Arrays.fill(backlog.filter, -1L);
+    if (page.size() < pageSize) {
+      return true;
     }
-    changeCount(backlog, Math.max(0, -backlog.entryCount));
-    undiscovered.remove(backlog);
-    listener.onSlotDiscovered(backlog.slot);
+    ByteString lastKey = page.getLast().key();
+    if (countedEntryCount < MAX_COUNTED_ENTRIES) {
+      backlog.unreadRange = backlog.unreadRange.getRangeAfter(lastKey);
+      return false;
+    }
+    backlog.unreadRange =
+        new KeyRange(BacklogKeys.createKeyAfterType(lastKey), backlog.unreadRange.end());
+    backlog.skippedTypeCount +=
+        (int)
+            page.stream().map(entry -> BacklogKeys.getEncodedType(entry.key())).distinct().count();
+    if (backlog.skippedTypeCount < SlotTypeFilter.SATURATING_TYPE_COUNT) {
+      return false;
+    }
+    filter.saturateSlot(backlog.slot);
+    return true;
   }
 
   private void changeCount(SlotBacklog backlog, int difference) {
@@ -191,26 +167,5 @@ final class BacklogDirectory {
     entryCount -= backlog.entryCount;
     backlogsBySlot.remove(backlog.slot);
     undiscovered.remove(backlog);
-  }
-
-  private static void addType(long[] filter, long typeHash) {
-    for (int index = 0; index < HASH_COUNT; index++) {
-      int bit = getBit(typeHash, index);
-      filter[bit / Long.SIZE] |= 1L << bit;
-    }
-  }
-
-  private static boolean containsType(long[] filter, long typeHash) {
-    for (int index = 0; index < HASH_COUNT; index++) {
-      int bit = getBit(typeHash, index);
-      if ((filter[bit / Long.SIZE] & 1L << bit) == 0) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static int getBit(long typeHash, int index) {
-    return (int) (typeHash >>> (index * Long.SIZE / HASH_COUNT)) & (FILTER_BITS - 1);
   }
 }

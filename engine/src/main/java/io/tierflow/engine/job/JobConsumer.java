@@ -26,6 +26,7 @@ public final class JobConsumer {
 
   private long issuedCount;
   private boolean hasReportedBacklog;
+  private boolean hasReportedReturnableJobs;
   private long reportedOldestMillis;
   private WorkerMix reportedMix = WorkerMix.getDefaultInstance();
 
@@ -77,16 +78,20 @@ public final class JobConsumer {
     registration.sendJob(job.setSubscriptionId(subscription.getSubscriptionId()).build());
   }
 
-  void reportBacklog(boolean hasBacklog, long oldestMillis, long nowMillis) {
+  void reportBacklog(
+      boolean hasBacklog, boolean hasReturnableJobs, long oldestMillis, long nowMillis) {
     long toleranceMillis = MIN_AGE_CHANGE_MILLIS + (nowMillis - oldestMillis) / 16;
     if (hasBacklog != hasReportedBacklog
+        || hasReturnableJobs != hasReportedReturnableJobs
         || (hasBacklog && Math.abs(oldestMillis - reportedOldestMillis) > toleranceMillis)) {
       hasReportedBacklog = hasBacklog;
+      hasReportedReturnableJobs = hasReturnableJobs;
       reportedOldestMillis = oldestMillis;
       JobBacklog.Builder backlog =
           JobBacklog.newBuilder()
               .setSubscriptionId(subscription.getSubscriptionId())
               .setHasBacklog(hasBacklog)
+              .setHasReturnableJobs(hasReturnableJobs)
               .setOldestMillis(hasBacklog ? oldestMillis : 0);
       registration.sendEvent(JobEvent.newBuilder().setBacklog(backlog));
     }

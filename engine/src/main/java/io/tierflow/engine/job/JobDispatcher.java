@@ -55,7 +55,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     this.host = host;
     this.handler = handler;
     this.leaseOffers = new LeaseOffers(host, leases);
-    this.directory = new BacklogDirectory(host, progress);
+    this.directory = new BacklogDirectory(host, this::addDiscoveredSlots);
   }
 
   /**
@@ -252,8 +252,18 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   private JobQueue createQueue(String type) {
     JobQueue queue = new JobQueue(host, type, handler, progress);
-    directory.findSlots(queue.typeHash, queue::addSlot);
+    directory.findSlots(queue.typeHash).stream().forEach(queue::addSlot);
     return queue;
+  }
+
+  private void addDiscoveredSlots(BitSet discoveredSlots) {
+    for (JobQueue queue : queues.getQueues()) {
+      BitSet slots = directory.findSlots(queue.typeHash);
+      slots.and(discoveredSlots);
+      slots.stream().forEach(queue::addSlot);
+      queue.dispatchJobs();
+    }
+    answerSyncRequests();
   }
 
   private void answerSyncRequests() {
@@ -276,22 +286,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     registration.sendEvent(JobEvent.newBuilder().setSynced(registration.demandSequence));
   }
 
-  private final class Progress implements BacklogDirectory.Listener, JobQueue.Listener {
-    @Override
-    public void onSlotDiscovered(int slot) {
-      for (JobQueue queue : queues.getQueues()) {
-        if (directory.mayHaveType(slot, queue.typeHash)) {
-          queue.addSlot(slot);
-        }
-      }
-    }
-
-    @Override
-    public void onBatchDiscovered() {
-      queues.getQueues().forEach(JobQueue::dispatchJobs);
-      answerSyncRequests();
-    }
-
+  private final class Progress implements JobQueue.Listener {
     @Override
     public void onScanFinished() {
       answerSyncRequests();

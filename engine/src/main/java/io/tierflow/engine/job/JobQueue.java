@@ -48,7 +48,7 @@ final class JobQueue {
     this.host = host;
     this.handler = handler;
     this.listener = listener;
-    typeHash = BacklogDirectory.hashType(BacklogKeys.encodeType(type));
+    typeHash = SlotTypeFilter.hashType(BacklogKeys.encodeType(type));
     window =
         new BacklogWindow(
             host,
@@ -160,15 +160,14 @@ final class JobQueue {
     long timeMillis = host.getTimeMillis();
     long oldestMillis = window.getOldestMillis(timeMillis);
     for (JobConsumer consumer : consumers) {
-      boolean isReported;
-      if (consumer.subscription.getHasShortPoll()) {
-        isReported = hasBacklog || checkUnsettledJobs(consumer, nowMillis);
-      } else if (consumer.hasReportedBacklog() || consumer.registration.isSyncRequested) {
-        isReported = hasBacklog;
-      } else {
-        isReported = needsCredit;
-      }
-      consumer.reportBacklog(isReported, oldestMillis, timeMillis);
+      boolean hasShortPoll = consumer.subscription.getHasShortPoll();
+      boolean isExact =
+          hasShortPoll || consumer.hasReportedBacklog() || consumer.registration.isSyncRequested;
+      consumer.reportBacklog(
+          isExact ? hasBacklog : needsCredit,
+          hasShortPoll && !hasBacklog && checkUnsettledJobs(consumer, nowMillis),
+          oldestMillis,
+          timeMillis);
     }
   }
 
@@ -197,7 +196,8 @@ final class JobQueue {
       if (!consumer.equals(asking) && consumer.hasSelectionOf(asking)) {
         WorkerMix mix = consumer.subscription.getMix();
         total
-            .setHasStreams(total.getHasStreams() || mix.getHasStreams())
+            .setStreamerNames(total.getStreamerNames() | mix.getStreamerNames())
+            .setPollerNames(total.getPollerNames() | mix.getPollerNames())
             .setPollSize(Math.max(total.getPollSize(), mix.getPollSize()));
       }
     }

@@ -121,13 +121,13 @@ public final class ClientApi {
             request.getMaxJobsToActivate(),
             Math.min(timeoutMillis, GatewayCore.MAX_WAIT_MILLIS),
             maxWaitMillis);
-    return new WorkerCall(bridge, listener, poll.getMaxDurationMillis())
+    return new WorkerCall(bridge, listener, request.getWorker(), poll.getMaxDurationMillis())
         .start((core, receiver) -> core.pollJobs(selection, poll, receiver));
   }
 
   public WorkerCall streamJobs(StreamActivatedJobsRequest request, JobListener listener) {
     JobSelection selection = Commands.selectJobs(request);
-    return new WorkerCall(bridge, listener, Long.MAX_VALUE)
+    return new WorkerCall(bridge, listener, request.getWorker(), Long.MAX_VALUE)
         .start((core, receiver) -> core.openJobStream(selection, receiver));
   }
 

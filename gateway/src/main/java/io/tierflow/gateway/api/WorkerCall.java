@@ -20,6 +20,15 @@ public final class WorkerCall {
           Outcome.OVERLOADED,
           "The node has reached its limit of workers, or of %d combinations of job type, timeout and variables. Use another node"
               .formatted(JobBroker.MAX_SUBSCRIPTIONS));
+  private static final CallResult UNCONFIRMED_BACKLOG =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "Jobs may exist, but none was found within the time limit of a poll that does not wait."
+              + " No job was activated; retry, or set a positive requestTimeout");
+  private static final CallResult LATE_ANSWER =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "The poll's jobs arrived after its requestTimeout, and are available again; retry");
   private static final CallResult RECONNECT =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
@@ -38,6 +47,7 @@ public final class WorkerCall {
   private final JobListener listener;
 
   private final long startNanos = System.nanoTime();
+  private final String workerName;
   private final long maxDurationMillis;
 
   /** Confined to the I/O thread. */
@@ -51,7 +61,8 @@ public final class WorkerCall {
     @Nullable JobHandle openWorker(GatewayCore core, JobReceiver receiver);
   }
 
-  WorkerCall(CoreBridge bridge, JobListener listener, long maxDurationMillis) {
+  WorkerCall(CoreBridge bridge, JobListener listener, String workerName, long maxDurationMillis) {
+    this.workerName = workerName;
     this.bridge = bridge;
     this.maxDurationMillis = maxDurationMillis;
     this.listener = listener;
@@ -118,14 +129,19 @@ public final class WorkerCall {
     public void onJobs(List<LeasedJob> jobs) {
       replies.addReply(() -> {
         long durationMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        if (durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
+        if (!jobs.isEmpty() && durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
           // Jobs in an answer that the client no longer reads would wait for their timeout.
           returnJobs(jobs);
-          listener.writeJobs(List.of(), WorkerCall.this);
+          listener.onFailure(LATE_ANSWER);
         } else {
           listener.writeJobs(jobs, WorkerCall.this);
         }
       });
+    }
+
+    @Override
+    public void onUnconfirmedBacklog() {
+      replies.addReply(() -> listener.onFailure(UNCONFIRMED_BACKLOG));
     }
 
     @Override
@@ -137,6 +153,11 @@ public final class WorkerCall {
     @Override
     public void onRelocation() {
       replies.addReply(listener::retireConnection);
+    }
+
+    @Override
+    public String getWorkerName() {
+      return workerName;
     }
 
     @Override

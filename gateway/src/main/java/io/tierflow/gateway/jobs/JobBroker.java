@@ -177,16 +177,17 @@ public final class JobBroker {
 
   /** Returns {@code mix} with the workers that the partitions have reported for the selection. */
   WorkerMix addOtherWorkers(Subscription subscription, WorkerMix mix) {
-    boolean hasStreams = mix.getHasStreams();
-    int pollSize = mix.getPollSize();
+    WorkerMix.Builder total = mix.toBuilder();
     for (JobSession session : sessions.values()) {
       if (!session.link.isRetired()) {
         WorkerMix others = session.getCredit(subscription).otherWorkers;
-        hasStreams |= others.getHasStreams();
-        pollSize = Math.max(pollSize, others.getPollSize());
+        total
+            .setStreamerNames(total.getStreamerNames() | others.getStreamerNames())
+            .setPollerNames(total.getPollerNames() | others.getPollerNames())
+            .setPollSize(Math.max(total.getPollSize(), others.getPollSize()));
       }
     }
-    return WorkerMix.newBuilder().setHasStreams(hasStreams).setPollSize(pollSize).build();
+    return total.build();
   }
 
   void recordBufferedBytes(Worker worker, long sizeBytes) {
@@ -223,6 +224,13 @@ public final class JobBroker {
     return false;
   }
 
+  /** Returns whether a job that another subscription holds may come back to a partition. */
+  boolean hasReturnableJobs(Subscription subscription) {
+    return sessions.values().stream()
+        .anyMatch(
+            session -> session.isServing() && session.getCredit(subscription).hasReturnableJobs);
+  }
+
   public void handleLinkChange(PartitionLink link) {
     JobSession session =
         sessions.computeIfAbsent(link.getPartitionId(), id -> new JobSession(link));
@@ -250,6 +258,7 @@ public final class JobBroker {
           if (subscription != null) {
             JobSession.Credit credit = session.getCredit(subscription);
             credit.hasBacklog = event.getBacklog().getHasBacklog();
+            credit.hasReturnableJobs = event.getBacklog().getHasReturnableJobs();
             credit.oldestJobMillis = event.getBacklog().getOldestMillis();
             markChanged(subscription);
             affected.add(subscription);

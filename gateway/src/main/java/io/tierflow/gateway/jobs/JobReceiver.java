@@ -12,11 +12,21 @@ public interface JobReceiver {
    */
   void onJobs(List<LeasedJob> jobs);
 
+  /** Replaces {@link #onJobs} if a poll for the existing jobs has got none, but some may exist. */
+  default void onUnconfirmedBacklog() {
+    onJobs(List.of());
+  }
+
   /** The gateway ended a stream or refused a new worker. The worker should use another node. */
   default void onStreamClosed() {}
 
   /** The poll continues, but the worker's next one should use another node. */
   default void onRelocation() {}
+
+  /** A stream and a poll can belong to one worker only if their names are equal. */
+  default String getWorkerName() {
+    return "";
+  }
 
   /** Returns false if the stream must not be ended only to spread the workers. */
   default boolean canReconnect() {

@@ -28,6 +28,7 @@ final class JobSession {
     long receivedCount;
     long settledCount;
     boolean hasBacklog;
+    boolean hasReturnableJobs;
     long oldestJobMillis;
     WorkerMix otherWorkers = WorkerMix.getDefaultInstance();
 

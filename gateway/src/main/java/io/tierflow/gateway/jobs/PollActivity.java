@@ -14,6 +14,7 @@ final class PollActivity {
 
   private final JobHost host;
   private int largestSize;
+  private long names;
   private int activityCount;
   private long lastActiveNanos;
 
@@ -26,8 +27,14 @@ final class PollActivity {
     return activityCount > 0 || host.getNanos() - lastActiveNanos < LINGER_NANOS ? largestSize : 0;
   }
 
-  void addPoll(PollRequest request) {
+  /** Returns the name bits of the polls that {@link #getPollSize} covers. */
+  long getNames() {
+    return getPollSize() > 0 ? names : 0;
+  }
+
+  void addPoll(PollRequest request, long nameBit) {
     if (!request.isImmediate()) {
+      names = getNames() | nameBit;
       largestSize = Math.max(getPollSize(), request.maxJobs());
       changeActivity(1);
     }

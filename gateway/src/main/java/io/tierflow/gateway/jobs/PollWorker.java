@@ -43,7 +43,7 @@ final class PollWorker extends Worker {
    */
   @Override
   int getFreeCapacity() {
-    return subscription.hasStreams() && !request.isImmediate()
+    return subscription.mayHaveStream(this) && !request.isImmediate()
         ? Math.ceilDiv(request.maxJobs(), 2)
         : request.maxJobs();
   }
@@ -73,7 +73,16 @@ final class PollWorker extends Worker {
 
   /** Ends the poll with the held jobs, if any. */
   void answerPoll() {
-    finishPoll(subscription.takeHeldJobs(getCapacity(), this));
+    List<LeasedJob> jobs = subscription.takeHeldJobs(getCapacity(), this);
+    if (jobs.isEmpty()
+        && request.isImmediate()
+        && subscription.broker.mayHaveBacklog(subscription, requiredSequence)) {
+      // An empty answer would claim that no job exists.
+      close();
+      host.deferCallback(receiver::onUnconfirmedBacklog);
+    } else {
+      finishPoll(jobs);
+    }
   }
 
   @Override

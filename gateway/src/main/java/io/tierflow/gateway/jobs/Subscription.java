@@ -50,6 +50,9 @@ final class Subscription {
   /** Includes the workers of other gateways. */
   private WorkerMix totalMix = WorkerMix.getDefaultInstance();
 
+  /** The name bits of the streams since there was none. */
+  private long streamerNames;
+
   private boolean hasStreamAwaitingBacklog;
   private long excessSinceNanos = NO_EXCESS;
 
@@ -94,20 +97,22 @@ final class Subscription {
     return streams.size();
   }
 
-  boolean hasStreams() {
-    return totalMix.getHasStreams();
+  /** Returns whether the worker of {@code poll} may also have a stream, on any gateway. */
+  boolean mayHaveStream(PollWorker poll) {
+    return (totalMix.getStreamerNames() & poll.nameBit) != 0;
   }
 
   void addStream(StreamWorker stream) {
     streams.add(stream);
     newStreams.add(stream);
     hasStreamAwaitingBacklog = true;
-    stream.window.recordPollSize(totalMix.getPollSize(), host.getNanos());
+    streamerNames |= stream.nameBit;
+    stream.window.recordPollSize(getPollSize(stream), host.getNanos());
     addWorker(stream);
   }
 
   void addPoll(PollWorker poll) {
-    polling.addPoll(poll.request);
+    polling.addPoll(poll.request, poll.nameBit);
     if (poll.request.isImmediate()) {
       stopAwaitingPolls(Long.MAX_VALUE);
       addShortPoll(poll);
@@ -139,6 +144,7 @@ final class Subscription {
     } else if (worker instanceof StreamWorker stream) {
       streams.remove(stream);
       newStreams.remove(stream);
+      streamerNames = streams.isEmpty() ? 0 : streamerNames;
     }
     broker.countWorkers(-1);
     updateCapacity(worker);
@@ -169,10 +175,14 @@ final class Subscription {
   }
 
   private void updateLocalMix() {
-    int pollSize = polling.getPollSize();
-    if (pollSize != localMix.getPollSize() || streams.isEmpty() == localMix.getHasStreams()) {
-      localMix =
-          WorkerMix.newBuilder().setHasStreams(!streams.isEmpty()).setPollSize(pollSize).build();
+    WorkerMix mix =
+        WorkerMix.newBuilder()
+            .setStreamerNames(streamerNames)
+            .setPollerNames(polling.getNames())
+            .setPollSize(polling.getPollSize())
+            .build();
+    if (!mix.equals(localMix)) {
+      localMix = mix;
       broker.requestDemands();
       updateTotalMix();
     }
@@ -194,9 +204,13 @@ final class Subscription {
   void recordPollSize() {
     long nowNanos = host.getNanos();
     for (StreamWorker stream : streams) {
-      stream.window.recordPollSize(totalMix.getPollSize(), nowNanos);
+      stream.window.recordPollSize(getPollSize(stream), nowNanos);
       updateCapacity(stream);
     }
+  }
+
+  private int getPollSize(StreamWorker stream) {
+    return (totalMix.getPollerNames() & stream.nameBit) == 0 ? 0 : totalMix.getPollSize();
   }
 
   /** Passes held jobs to workers, returns those held too long, and ends short polls. */
@@ -219,7 +233,8 @@ final class Subscription {
       deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
     }
     while (!shortPolls.isEmpty()
-        && !broker.mayHaveBacklog(this, shortPolls.getFirst().requiredSequence)) {
+        && !broker.mayHaveBacklog(this, shortPolls.getFirst().requiredSequence)
+        && !broker.hasReturnableJobs(this)) {
       shortPolls.getFirst().answerPoll();
     }
   }

@@ -6,6 +6,9 @@ abstract class Worker implements JobHandle {
   final JobReceiver receiver;
   final WriteBudget.Account account;
 
+  /** The worker's name in the sets of {@code WorkerMix}. */
+  final long nameBit;
+
   /** The capacity that the subscription's total includes. */
   int countedCapacity;
 
@@ -15,6 +18,7 @@ abstract class Worker implements JobHandle {
   Worker(Subscription subscription, JobReceiver receiver, boolean isStreaming) {
     this.subscription = subscription;
     this.receiver = receiver;
+    nameBit = 1L << Math.floorMod(receiver.getWorkerName().hashCode(), Long.SIZE);
     account = new WriteBudget.Account(subscription.selection.jobType(), isStreaming);
   }
 

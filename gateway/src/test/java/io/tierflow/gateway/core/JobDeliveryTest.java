@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.jobs.JobHandle;
+import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.Keys;
@@ -275,6 +276,90 @@ class JobDeliveryTest {
     assertThat(delivered).hasSize(2);
     assertThat(jobs.returnedLeaseIds).hasSize(2);
     assertThat(fixture.cluster.appliedRequests).singleElement().matches(Request::hasFailJob);
+  }
+
+  @Test
+  void thePartitionWithTheOldestBacklogGetsMostCredit() {
+    startCluster(1, 4);
+    createJobs(3, 500);
+    fixture.runMillis(5_000);
+    List.of(1, 2, 4).forEach(partitionId -> createJobs(partitionId, 500));
+    pollForever(core, 32, job -> {});
+    fixture.scheduler.waitUntil("500 jobs", () -> delivered.size() >= 500, Duration.ofSeconds(1));
+    int oldestSlot = fixture.cluster.getFirstSlot(3);
+    assertThat(delivered.stream().map(job -> Keys.getSlot(job.getLease().getJobKey())))
+        .filteredOn(slot -> slot == oldestSlot)
+        .hasSizeGreaterThan(350);
+  }
+
+  @Test
+  void streamsThatStopReadingHoldBoundedBytesAndAreReset() {
+    startCluster(1, 1);
+    List<StalledStream> streams =
+        IntStream.range(0, 100).mapToObj(_ -> new StalledStream()).toList();
+    fixture.runMillis(4_000);
+    String variables = "x".repeat(1 << 20);
+    for (int index = 0; index < 60; index++) {
+      jobs.createJob(0, variables);
+      fixture.runMillis(5);
+    }
+    assertThat(streams).filteredOn(stream -> stream.jobCount > 0).hasSize(32);
+
+    core.pollJobs(SELECTION, 1, 1_000, delivered::addAll);
+    fixture.runMillis(9_000);
+    assertThat(delivered).hasSize(1);
+    assertThat(streams).noneMatch(stream -> stream.isReset);
+    fixture.runMillis(2_000);
+    assertThat(streams).anyMatch(stream -> stream.isReset);
+    assertThat(streams).filteredOn(stream -> stream.jobCount > 0).hasSizeGreaterThan(32);
+  }
+
+  private final class StalledStream implements JobReceiver {
+    final JobHandle handle = core.openJobStream(SELECTION, this);
+    int jobCount;
+    boolean isReset;
+
+    @Override
+    public void onJobs(List<LeasedJob> batch) {
+      handle.setBufferedBytes((long) ++jobCount << 20);
+    }
+
+    /** The poll for one job belongs to another worker, so the stream need not yield to it. */
+    @Override
+    public String getWorkerName() {
+      return "stalled";
+    }
+
+    @Override
+    public void onStalled() {
+      isReset = true;
+    }
+  }
+
+  @Test
+  void anImmediatePollFailsRatherThanDenyJobsThatItCannotGet() {
+    startCluster(1, 1);
+    createJobs(1, 1);
+    List<String> results = new ArrayList<>();
+    JobHandle poll =
+        core.pollJobs(
+            SELECTION,
+            1,
+            -1,
+            new JobReceiver() {
+              @Override
+              public void onJobs(List<LeasedJob> batch) {
+                results.add(batch.size() + " jobs");
+              }
+
+              @Override
+              public void onUnconfirmedBacklog() {
+                results.add("unconfirmed");
+              }
+            });
+    poll.setBufferedBytes(1);
+    fixture.runMillis(1_000);
+    assertThat(results).containsExactly("unconfirmed");
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class FakeJobs {
     ByteString variables = ByteString.EMPTY;
     @Nullable Lease lease;
     long incarnation;
+    long createdMillis;
     @Nullable Registration registration;
   }
 
@@ -79,6 +80,7 @@ public final class FakeJobs {
     Job job = new Job();
     job.key = Keys.createKey(slot, ++counter);
     job.variables = ByteString.copyFromUtf8(variables);
+    job.createdMillis = clockMillis.get();
     jobsByKey.put(job.key, job);
     waitingJobs.add(job);
     leaseJobs();
@@ -169,10 +171,12 @@ public final class FakeJobs {
     for (JobSubscription subscription : registration.demand.getSubscriptionsList()) {
       long id = subscription.getSubscriptionId();
       boolean hasBacklog = false;
+      long oldestMillis = 0;
       Iterator<Job> jobs = waitingJobs.iterator();
       while (subscription.getJobType().equals(TYPE) && jobs.hasNext() && !hasBacklog) {
         Job job = jobs.next();
         if (isOwned(job, registration)) {
+          oldestMillis = job.createdMillis;
           hasBacklog =
               registration.issuedCounts.getOrDefault(id, 0L) >= subscription.getIssueLimit();
           if (!hasBacklog) {
@@ -185,7 +189,10 @@ public final class FakeJobs {
         registration.addEvent(
             JobEvent.newBuilder()
                 .setBacklog(
-                    JobBacklog.newBuilder().setSubscriptionId(id).setHasBacklog(hasBacklog)));
+                    JobBacklog.newBuilder()
+                        .setSubscriptionId(id)
+                        .setHasBacklog(hasBacklog)
+                        .setOldestMillis(oldestMillis)));
       }
     }
   }

@@ -45,6 +45,14 @@ public enum Setting {
       "TIME", "40s", "The limit of the synthetic load that precedes a restarted node's readiness."),
   SHUTDOWN_GRACE(
       "TIME", "20s", "How long a stopping node waits for the jobs that it has delivered to end."),
+  // Gain: the jobs that a killed or paused node held run again after this time, not after their
+  // timeout (5 minutes with the Java client). Off because a worker may still be running such a job,
+  // which gives up the promise of one worker per lease. Turn it on if handlers are idempotent or
+  // shorter than this time. See journal/job-delivery.md.
+  FAILED_NODE_LEASE(
+      "TIME",
+      "",
+      "End the leases of a failed node's jobs after this time, at least 4s. A job may then run twice at once. Default: off."),
   REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
   MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
   SNAPSHOT_RATE("SIZE", "64MiB", "Bytes per second of all snapshots that this node sends."),

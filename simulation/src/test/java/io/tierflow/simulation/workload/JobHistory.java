@@ -61,6 +61,14 @@ final class JobHistory {
     jobs.get(jobKey).isInterruptible = true;
   }
 
+  /** A job accepts a failure even after its timeout, unless it backs off after another one. */
+  void endFailure(long jobKey, CallResult result) {
+    Violation.require(
+        result.outcome() != Outcome.FAILED_PRECONDITION || jobs.get(jobKey).failureCount > 1,
+        "a failure is rejected only after another one",
+        () -> "job " + jobKey + " got " + result);
+  }
+
   /** Returns the unique receipt of a completion that is about to be sent. */
   int beginCompletion(long jobKey) {
     jobs.get(jobKey).candidateReceipts.add(nextReceipt);

@@ -7,6 +7,7 @@ import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.simulation.cluster.RunningNode;
 import java.util.List;
@@ -61,7 +62,17 @@ final class SimulatedWorker {
             reconnect();
           }
         };
-    workload.getScheduler().schedule(CONNECTION_LIFETIME.sampleNanos(random), replace);
+    long lifetimeNanos = CONNECTION_LIFETIME.sampleNanos(random);
+    workload.getScheduler().schedule(lifetimeNanos, replace);
+    if (streaming && lifetimeNanos % 4 == 0) {
+      WorkerCounts oneStream = WorkerCounts.newBuilder().setStreamCount(1).build();
+      node.loop()
+          .execute(() ->
+              node.loop()
+                  .schedule(
+                      lifetimeNanos / 2,
+                      () -> node.core().getGateway().relocateWorkers(oneStream)));
+    }
     node.process().addTerminationListener(_ -> workload.getClient().retryLater(replace));
     node.loop().execute(opened::requestJobs);
   }
@@ -85,7 +96,12 @@ final class SimulatedWorker {
   private void failJob(long jobKey) {
     workload.getJobHistory().recordFailure(jobKey);
     long backoffMillis = random.nextBoolean() ? 0 : random.nextLong(1_000);
-    workload.getClient().sendOnce(Commands.failJob(jobKey, backoffMillis), null, _ -> {});
+    workload
+        .getClient()
+        .sendOnce(
+            Commands.failJob(jobKey, backoffMillis),
+            null,
+            result -> workload.getJobHistory().endFailure(jobKey, result));
   }
 
   /** Throws the BPMN error that the task header errorCode names, or else completes the job. */

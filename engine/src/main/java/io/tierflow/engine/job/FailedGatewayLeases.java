@@ -1,0 +1,121 @@
+package io.tierflow.engine.job;
+
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.background.TaskQueue;
+import io.tierflow.engine.job.LeaseScanner.GatewayLease;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Ends the leases of a silent gateway after a limit instead of at their deadlines. Their jobs may
+ * be running, so this gives up the promise of one worker per lease.
+ *
+ * <p>After half of the limit, the deadlines move to its end. They are stored, so a later change of
+ * leader does not start the wait again.
+ */
+public final class FailedGatewayLeases {
+  /**
+   * Moves the deadline of the lease of {@code entry} to {@code timeoutMillis} from now, at most.
+   */
+  @FunctionalInterface
+  public interface Handler {
+    void shortenLease(Transaction transaction, KeyValue entry, long timeoutMillis);
+  }
+
+  private record Acquisition(SlotRange slots, long monotonicMillis) {}
+
+  private final EngineHost host;
+  private final Map<GatewayId, GatewayRegistration> registrations;
+  private final long halfLimitMillis;
+  private final Handler handler;
+  private final LeaseScanner scanner;
+  private final TaskQueue tasks;
+
+  /** The gateways of these slots' leases may still be about to register. */
+  private final Deque<Acquisition> recentAcquisitions = new ArrayDeque<>();
+
+  private final BitSet settledSlots = new BitSet();
+  private final BitSet waitingSlots = new BitSet();
+  private final Set<GatewayId> silentGateways = new HashSet<>();
+
+  /** A {@code limitMillis} of 0 turns this off. */
+  public FailedGatewayLeases(
+      EngineHost host,
+      JobDispatcher dispatcher,
+      DueIndex leases,
+      long limitMillis,
+      Handler handler) {
+    this.host = host;
+    this.handler = handler;
+    registrations = dispatcher.registrations;
+    halfLimitMillis = limitMillis / 2;
+    scanner = new LeaseScanner(host, leases);
+    tasks = new TaskQueue(host);
+  }
+
+  public void acquireSlots(SlotRange slots) {
+    if (halfLimitMillis > 0) {
+      settledSlots.clear(slots.getStart(), slots.getEnd());
+      recentAcquisitions.add(new Acquisition(slots, host.getMonotonicMillis()));
+    }
+  }
+
+  public void releaseSlots(SlotRange slots) {
+    tasks.releaseSlots(slots);
+  }
+
+  public void onTick() {
+    if (halfLimitMillis == 0) {
+      return;
+    }
+    long cutoffMillis = host.getMonotonicMillis() - halfLimitMillis;
+    while (!recentAcquisitions.isEmpty()
+        && recentAcquisitions.getFirst().monotonicMillis() <= cutoffMillis) {
+      SlotRange slots = recentAcquisitions.removeFirst().slots();
+      settledSlots.set(slots.getStart(), slots.getEnd());
+      waitingSlots.set(slots.getStart(), slots.getEnd());
+    }
+    silentGateways.removeIf(gateway -> !registrations.containsKey(gateway) || !isSilent(gateway));
+    for (GatewayId gateway : registrations.keySet()) {
+      if (isSilent(gateway) && silentGateways.add(gateway)) {
+        waitingSlots.or(settledSlots);
+      }
+    }
+    if (!waitingSlots.isEmpty() && scanner.canStartPass() && tasks.getSize() == 0) {
+      scanner.startPass(waitingSlots, this::shortenLeases, () -> {});
+      waitingSlots.clear();
+    }
+  }
+
+  private boolean isSilent(GatewayId gateway) {
+    GatewayRegistration registration = registrations.get(gateway);
+    return registration == null
+        || registration.getSilenceMillis(host.getMonotonicMillis()) >= halfLimitMillis;
+  }
+
+  private void shortenLeases(List<GatewayLease> leases) {
+    for (GatewayLease lease : leases) {
+      int slot = StorageKeys.getSlotOrNamespace(lease.entry().key());
+      if (host.ownsSlot(slot) && settledSlots.get(slot) && isSilent(lease.gateway())) {
+        tasks.addTask(
+            slot,
+            transaction -> {
+              if (isSilent(lease.gateway())) {
+                handler.shortenLease(transaction, lease.entry(), halfLimitMillis);
+              }
+            });
+      }
+    }
+  }
+}

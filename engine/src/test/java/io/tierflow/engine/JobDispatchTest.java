@@ -1,0 +1,288 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createJobType;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.TestClient.createSubscription;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.JobSubscription;
+import io.tierflow.protocol.schema.Lease;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ReturnJob;
+import io.tierflow.protocol.schema.UpdateJob;
+import io.tierflow.protocol.schema.WorkerMix;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which gateway gets which job. One partition owns all slots. */
+class JobDispatchTest extends EngineFixture {
+  private static final GatewayId GATEWAY = TestClient.GATEWAY;
+  private static final GatewayId OTHER = new GatewayId(2, 202);
+  private static final String WORK = "work";
+
+  private final Map<GatewayId, List<JobEvent>> eventsByGateway = new HashMap<>();
+  private int createdCount;
+
+  @BeforeEach
+  void deployProcess() {
+    String task = createExtensions(createJobType("=type"));
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(
+                START, createNode("serviceTask", "task", task, createLoop(false, "", "")), END)));
+    cluster.moveSlots(1);
+    cluster.jobEventListener =
+        (gateway, event) -> {
+          client.jobEvents.add(event);
+          eventsByGateway.computeIfAbsent(gateway, _ -> new ArrayList<>()).add(event);
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void backlogBeyondTheWindowIsLeasedOldestFirstWhileNewJobsArrive(long seed) {
+    Random random = new Random(seed);
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 0));
+    int jobCount = 0;
+    while (jobCount < 4_000) {
+      int count = random.nextInt(100) == 0 ? 300 : 1;
+      createJobs(WORK, count, "");
+      cluster.advanceTime(1);
+      jobCount += count;
+    }
+    if (random.nextBoolean()) {
+      cluster.restartPartition(0);
+      client.sendDemand(GATEWAY, 1, createSubscription(WORK, 0));
+    }
+
+    List<Integer> indexes = new ArrayList<>();
+    for (int credit = 0; indexes.size() < jobCount; ) {
+      credit += 1 + random.nextInt(200);
+      client.sendDemand(GATEWAY, 1, createSubscription(WORK, credit));
+      client.takePushedJobs().forEach(job -> indexes.add(getIndex(job)));
+      assertThat(indexes).hasSize(Math.min(credit, Math.max(indexes.size(), jobCount)));
+      createJobs(WORK, 1, "");
+    }
+
+    assertThat(indexes).isSorted();
+  }
+
+  @Test
+  void returnedJobKeepsItsAgeAndAnExpiredOneQueuesAgain() {
+    IntStream.range(0, 3).forEach(_ -> createJobs(WORK, 1, ""));
+    Lease lease = leaseJobs(1).getFirst().getLease();
+    client.sendAndExpectOk(
+        client
+            .startRequestForKey(lease.getJobKey())
+            .setReturnJob(
+                ReturnJob.newBuilder()
+                    .setJobKey(lease.getJobKey())
+                    .setLeaseId(lease.getLeaseId())));
+    assertThat(leaseJobs(2)).extracting(JobDispatchTest::getIndex).containsExactly(0);
+
+    cluster.advanceTime(TestClient.JOB_TIMEOUT_MILLIS);
+
+    assertThat(leaseJobs(5)).extracting(JobDispatchTest::getIndex).containsExactly(1, 2, 0);
+  }
+
+  @Test
+  void gatewaysShareJobsByTheirFreeWorkers() {
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 999).setFreeWorkerCount(1));
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 999).setFreeWorkerCount(20));
+
+    IntStream.range(0, 210).forEach(_ -> createJobs(WORK, 1, ""));
+
+    assertThat(countLeases(GATEWAY)).isBetween(9L, 11L);
+  }
+
+  @Test
+  void silentGatewayIsPingedAndGetsNoJobUntilItAnswers() {
+    JobSubscription.Builder subscription = createSubscription(WORK, 999);
+    client.sendDemand(GATEWAY, 1, subscription);
+    client.sendDemand(OTHER, 1, subscription);
+    cluster.runFor(40);
+
+    createJobs(WORK, 10, "");
+    cluster.runFor(120);
+    client.sendDemand(GATEWAY, 1, subscription);
+
+    assertThat(countLeases(GATEWAY)).isEqualTo(10);
+    assertThat(eventsByGateway.get(OTHER))
+        .noneMatch(JobEvent::hasLeased)
+        .anyMatch(event -> event.getEventCase() == JobEvent.EventCase.EVENT_NOT_SET);
+    client.sendDemand(OTHER, 1, subscription);
+    createJobs(WORK, 2, "");
+    assertThat(countLeases(OTHER)).isPositive();
+  }
+
+  @Test
+  void pushesStopUntilTheirBytesAreAcknowledged() {
+    createJobs(WORK, 20, "x".repeat(600_000));
+    client.receivedJobBytes = 0;
+
+    List<LeasedJob> jobs = leaseJobs(20);
+    assertThat(jobs).hasSize(2);
+    assertThat(leaseJobs(20)).isEmpty();
+    client.receivedJobBytes = jobs.stream().mapToLong(LeasedJob::getSerializedSize).sum();
+    assertThat(leaseJobs(20)).hasSize(2);
+  }
+
+  @Test
+  void newTypeScansOnlyTheSlotsThatHaveIt() {
+    IntStream.range(0, 2_000).forEach(index -> createJobs("type" + index, 1, ""));
+    cluster.restartPartition(0);
+    cluster.runPending();
+    cluster.statistics.resetCounters();
+
+    IntStream.range(0, 400).forEach(index -> client.activateJob("type" + index));
+
+    assertThat(cluster.statistics.scannedRangeCount).isBetween(400L, 1_000L);
+  }
+
+  @Test
+  void backlogCountsJobsInBackoffAcrossTerms() {
+    createJobs(WORK, 30, "");
+    leaseJobs(20).stream().limit(15).forEach(job -> failJob(job, 1, 3_600_000));
+    assertThat(getBacklog()).isEqualTo(25);
+
+    cluster.restartPartition(0);
+    cluster.runPending();
+    assertThat(getBacklog()).isEqualTo(25);
+
+    cluster.advanceTime(3_600_000);
+    cluster.runFor(200);
+    assertThat(getBacklog()).isEqualTo(30);
+    assertThat(client.activateJobs(WORK)).hasSize(30);
+    assertThat(getBacklog()).isZero();
+  }
+
+  @Test
+  void jobCanFailAfterItsTimeout() {
+    createJobs(WORK, 1, "");
+    LeasedJob job = client.activateJob(WORK);
+    cluster.advanceTime(TestClient.JOB_TIMEOUT_MILLIS);
+
+    assertThat(failJob(job, 0, 0)).isEqualTo(Response.Status.OK);
+
+    assertThat(client.getIncident(job.getInstanceKey()).getErrorType()).isEqualTo("JOB_NO_RETRIES");
+    assertThat(client.activateJobs(WORK)).isEmpty();
+  }
+
+  @Test
+  void gatewayLearnsOfTheEndOfALeaseButNotOfItsExtension() {
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    LeasedJob job = client.takePushedJobs().getFirst();
+    long jobKey = job.getLease().getJobKey();
+
+    UpdateJob.Builder update = UpdateJob.newBuilder().setJobKey(jobKey).setTimeoutMillis(1_000);
+    client.sendAndExpectOk(client.startRequestForKey(jobKey).setUpdateJob(update));
+    assertThat(eventsByGateway.get(OTHER)).noneMatch(JobEvent::hasEnded);
+    failJob(job, 1, 0);
+
+    assertThat(eventsByGateway.get(OTHER)).anyMatch(each -> each.getEnded().equals(job.getLease()));
+  }
+
+  @Test
+  void subscriptionLearnsOfOtherWorkersWithItsSelection() {
+    WorkerMix polling = WorkerMix.newBuilder().setPollSize(32).build();
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 0));
+
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 0).setMix(polling).setTimeoutMillis(1));
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 0).setMix(polling).setSubscriptionId(1));
+    client.sendDemand(OTHER, 1);
+
+    assertThat(eventsByGateway.get(GATEWAY))
+        .filteredOn(JobEvent::hasOtherWorkers)
+        .extracting(event -> event.getOtherWorkers().getMix().getPollSize())
+        .containsExactly(32, 32, 0, 0);
+  }
+
+  @Test
+  void shortPollLearnsOfAJobThatAnotherGatewayMayReturn() {
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 1).setHasShortPoll(true));
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1).setSettledCount(1));
+
+    assertThat(eventsByGateway.get(GATEWAY))
+        .filteredOn(JobEvent::hasBacklog)
+        .extracting(event -> event.getBacklog().getHasReturnableJobs())
+        .containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10_000})
+  void leaseOfASilentGatewayEndsEarlyOnlyWithTheSwitch(long limitMillis) {
+    cluster.failedGatewayLeaseMillis = limitMillis;
+    cluster.restartPartition(0);
+    createJobs(WORK, 2, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    long silentJobKey = client.takePushedJobs().getFirst().getLease().getJobKey();
+    client.activateJob(WORK);
+
+    List<LeasedJob> jobs = new ArrayList<>();
+    for (int second = 1; second <= 25; second++) {
+      cluster.runFor(1_000);
+      if (second == 7) {
+        cluster.restartPartition(0);
+      }
+      jobs.addAll(client.activateJobs(WORK));
+      assertThat(jobs).as("second " + second).hasSize(limitMillis > 0 && second >= 10 ? 1 : 0);
+    }
+    assertThat(jobs).allMatch(job -> job.getLease().getJobKey() == silentJobKey);
+  }
+
+  private void createJobs(String type, int count, String payload) {
+    String variables =
+        "{'type':'%s','index':%d,'payload':'%s','items':%s}"
+            .formatted(type, createdCount, payload, formatRange(count));
+    client.createInstance(PROCESS, "key" + createdCount++, variables);
+  }
+
+  private List<LeasedJob> leaseJobs(long totalCredit) {
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, totalCredit));
+    return client.takePushedJobs();
+  }
+
+  private static int getIndex(LeasedJob job) {
+    return Integer.parseInt(TestClient.parseVariables(job.getVariables()).get("index"));
+  }
+
+  private long countLeases(GatewayId gateway) {
+    return eventsByGateway.get(gateway).stream().filter(JobEvent::hasLeased).count();
+  }
+
+  private long getBacklog() {
+    return cluster.partitions.getFirst().engine.estimateJobBacklog();
+  }
+
+  private Response.Status failJob(LeasedJob job, int retries, long backoffMillis) {
+    long jobKey = job.getLease().getJobKey();
+    FailJob.Builder command =
+        FailJob.newBuilder()
+            .setJobKey(jobKey)
+            .setRetries(retries)
+            .setRetryBackoffMillis(backoffMillis);
+    return client.sendRequest(client.startRequestForKey(jobKey).setFailJob(command)).getStatus();
+  }
+}

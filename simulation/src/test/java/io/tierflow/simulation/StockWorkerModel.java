@@ -1,0 +1,155 @@
+package io.tierflow.simulation;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.Requests;
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.schema.CompleteJob;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UpdateJob;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Bounds its work as Camunda's Java worker does, and runs one job of type "work" at a time. */
+final class StockWorkerModel {
+  private record QueuedJob(long key, boolean isPolled) {}
+
+  final List<Long> receivedJobKeys = new ArrayList<>();
+
+  /** The most jobs that it had after a poll's answer. More than its capacity can deadlock it. */
+  int maxJobsAfterPoll;
+
+  int maxJobs;
+
+  /** If set, each job's timeout is extended to this on arrival. */
+  Duration extendedTimeout = Duration.ZERO;
+
+  private final Scenario scenario;
+  private final Machine restGateway;
+  private final JobSelection selection;
+  private final Duration handlerTime;
+  private final Deque<QueuedJob> jobs = new ArrayDeque<>();
+  private int capacity;
+  private int polledCount;
+  private boolean isPolling;
+  private boolean isStreaming;
+  private long pollDelayMillis = 100;
+
+  /** Polls and results go to {@code restGateway}. */
+  StockWorkerModel(
+      Scenario scenario, Machine restGateway, Duration jobTimeout, Duration handlerTime) {
+    this.scenario = scenario;
+    this.restGateway = restGateway;
+    this.handlerTime = handlerTime;
+    selection = new JobSelection("work", jobTimeout.toMillis(), List.of());
+  }
+
+  /** {@code balancer} chooses the gateway of each new connection. */
+  void openStream(Supplier<Machine> balancer) {
+    isStreaming = true;
+    JobReceiver receiver =
+        new JobReceiver() {
+          @Override
+          public void onJobs(List<LeasedJob> pushed) {
+            pushed.forEach(job -> addJob(job, false));
+          }
+
+          @Override
+          public void onStreamClosed() {
+            scenario.scheduler.schedule(Duration.ofSeconds(5), () -> openStream(balancer));
+          }
+        };
+    callGateway(balancer.get(), gateway -> gateway.openJobStream(selection, receiver));
+  }
+
+  void startPolling(int maxJobsActive) {
+    capacity = maxJobsActive;
+    isPolling = true;
+    schedulePoll();
+  }
+
+  private void schedulePoll() {
+    scenario.scheduler.schedule(
+        Duration.ofMillis(pollDelayMillis),
+        () -> {
+          isPolling = false;
+          pollJobs();
+        });
+  }
+
+  private void pollJobs() {
+    if (!isPolling && polledCount <= Math.round(capacity * 0.3f)) {
+      isPolling = true;
+      int count = capacity - polledCount;
+      callGateway(restGateway, gateway -> gateway.pollJobs(selection, count, 10_000, this::onPoll));
+    }
+  }
+
+  private void onPoll(List<LeasedJob> polled) {
+    if (polled.isEmpty()) {
+      pollDelayMillis = isStreaming ? Math.min(60_000, pollDelayMillis * 8 / 5) : 100;
+      schedulePoll();
+      return;
+    }
+    isPolling = false;
+    pollDelayMillis = 100;
+    polledCount += polled.size();
+    polled.forEach(job -> addJob(job, true));
+    maxJobsAfterPoll = Math.max(maxJobsAfterPoll, jobs.size());
+  }
+
+  private void addJob(LeasedJob job, boolean isPolled) {
+    long jobKey = job.getLease().getJobKey();
+    receivedJobKeys.add(jobKey);
+    jobs.add(new QueuedJob(jobKey, isPolled));
+    maxJobs = Math.max(maxJobs, jobs.size());
+    if (extendedTimeout.isPositive()) {
+      UpdateJob.Builder update =
+          UpdateJob.newBuilder().setJobKey(jobKey).setTimeoutMillis(extendedTimeout.toMillis());
+      sendCommand(Request.newBuilder().setUpdateJob(update), () -> {});
+    }
+    if (jobs.size() == 1) {
+      runNextJob();
+    }
+  }
+
+  private void runNextJob() {
+    CompleteJob.Builder completion =
+        CompleteJob.newBuilder()
+            .setJobKey(jobs.getFirst().key())
+            .setVariables(ByteString.copyFromUtf8("{\"receipt\":1}"));
+    scenario.scheduler.schedule(
+        handlerTime,
+        () -> sendCommand(Request.newBuilder().setCompleteJob(completion), this::finishJob));
+  }
+
+  private void finishJob() {
+    if (jobs.removeFirst().isPolled()) {
+      polledCount--;
+      pollJobs();
+    }
+    if (!jobs.isEmpty()) {
+      runNextJob();
+    }
+  }
+
+  private void sendCommand(Request.Builder command, Runnable onAnswer) {
+    Request request = Requests.addressToSlot(command);
+    callGateway(
+        restGateway, gateway -> gateway.submitRequest(request, 10_000, null, _ -> onAnswer.run()));
+  }
+
+  private static void callGateway(Machine machine, Consumer<GatewayCore> call) {
+    RunningNode node = machine.getNode();
+    node.loop().execute(() -> call.accept(node.core().getGateway()));
+  }
+}

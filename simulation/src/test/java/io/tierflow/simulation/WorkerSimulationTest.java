@@ -1,0 +1,219 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Job delivery to workers that behave like the stock Java client. An instance has three jobs. */
+class WorkerSimulationTest {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration HANDLER_TIME = Duration.ofMillis(200);
+
+  private final Scenario scenario = new Scenario(1, 3, 4);
+  private final List<StockWorkerModel> workers = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, true",
+    "1, false",
+    "2, true",
+    "3, true",
+    "4, true",
+    "4, false",
+    "7, false",
+    "32, true",
+    "32, false"
+  })
+  void workerWhoseCapacityJustFitsItsTimeoutRunsEachJobOnce(int capacity, boolean isBacklog) {
+    if (isBacklog) {
+      createInstances(40, 0);
+    }
+    StockWorkerModel worker = addWorker(1, Duration.ofMillis(220L * capacity + 100));
+    worker.openStream(() -> getMachine(0));
+    worker.startPolling(capacity);
+    if (!isBacklog) {
+      scenario.runForMillis(4_000);
+      createInstances(40, 0);
+    }
+
+    assertEachJobArrivesOnce(120);
+    assertThat(worker.maxJobsAfterPoll).isBetween(1, capacity);
+  }
+
+  @Test
+  void streamWithoutPollsGetsABacklogWithinItsTimeout() {
+    createInstances(40, 0);
+
+    addWorker(1, Duration.ofSeconds(4)).openStream(() -> getMachine(0));
+
+    assertEachJobArrivesOnce(120);
+  }
+
+  @Test
+  void extendedTimeoutsDoNotWidenAStream() {
+    createInstances(20, 0);
+    StockWorkerModel worker = addWorker(1, Duration.ofMillis(300));
+    worker.extendedTimeout = Duration.ofHours(1);
+
+    worker.openStream(() -> getMachine(0));
+
+    assertEachJobArrivesOnce(60);
+    assertThat(worker.maxJobs).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void streamContinuesWhenALeaderChangeLosesTheEndsOfItsJobs() {
+    createInstances(20, 0);
+    Machine leader = scenario.getLeader(1);
+    int streamNodeId = (leader.getNodeId() + 1) % 3;
+    addWorker((leader.getNodeId() + 2) % 3, DEFAULT_TIMEOUT)
+        .openStream(() -> getMachine(streamNodeId));
+    scenario.runForMillis(4_000);
+
+    scenario.isolateMachine(leader);
+
+    assertEachJobArrivesOnce(60);
+    GatewayCore gateway = getMachine(streamNodeId).getNode().core().getGateway();
+    scenario.cluster.waitUntil(
+        "no job is unfinished", () -> gateway.getUnfinishedJobCount() == 0, Duration.ofSeconds(30));
+  }
+
+  @Test
+  void loneWorkerOfANodeGetsOnlyItsShare() {
+    for (int index = 0; index < 41; index++) {
+      Machine gateway = getMachine(index == 0 ? 0 : 1 + index % 2);
+      addWorker(gateway.getNodeId(), DEFAULT_TIMEOUT).openStream(() -> gateway);
+    }
+    scenario.runForMillis(4_000);
+
+    createInstances(200, 100);
+
+    assertEachJobArrivesOnce(600);
+    assertThat(workers.getFirst().receivedJobKeys).hasSizeBetween(7, 25);
+  }
+
+  @Test
+  void pausedGatewayIsLeasedNoJob() {
+    int pausedNodeId = 1;
+    for (int index = 0; index < 20; index++) {
+      Machine gateway = getMachine(index % 2);
+      addWorker(0, DEFAULT_TIMEOUT).openStream(() -> gateway);
+    }
+    scenario.runForMillis(4_000);
+
+    getMachine(pausedNodeId).getNode().process().setPaused(true);
+    scenario.runForMillis(30);
+    createInstances(50, 20);
+
+    assertEachJobArrivesOnce(150);
+  }
+
+  @Test
+  void pollThatBarelyWaitsFindsAJobThatAnotherGatewayHolds() {
+    for (int round = 0; round < 30; round++) {
+      // The credit of a closed poll is revoked only after a moment.
+      RunningNode other = getMachine(1).getNode();
+      JobSelection selection = new JobSelection("work", 60_000, List.of());
+      other.loop().execute(() -> other.core().getGateway().pollJobs(selection, 32, 500, _ -> {}));
+      scenario.runForMillis(499);
+      scenario.waitForResult(startInstance(1));
+
+      List<List<LeasedJob>> answers = new ArrayList<>();
+      RunningNode node = getMachine(2).getNode();
+      int timeoutMillis = round % 3 - 1;
+      node.loop()
+          .execute(
+              () -> node.core().getGateway().pollJobs(selection, 9, timeoutMillis, answers::add));
+      assertThat(scenario.waitForResult(answers)).as("round " + round).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void returningNodeGetsItsShareOfStreamsIfTheyCanMove(boolean hasBalancer) {
+    AtomicInteger connectionCount = new AtomicInteger();
+    for (int index = 0; index < 100; index++) {
+      Machine first = getMachine(1 + index % 2);
+      addWorker(1, DEFAULT_TIMEOUT)
+          .openStream(() -> {
+            int number = connectionCount.getAndIncrement();
+            return number < 100 || !hasBalancer ? first : getMachine(number % 3);
+          });
+    }
+    scenario.runForMillis(1_000);
+
+    RunningNode node = getMachine(0).getNode();
+    node.loop().execute(() -> node.core().startBalancingWorkers(() -> true));
+    scenario.runForMillis(60_000);
+
+    List<Integer> streamCounts =
+        scenario.cluster.getRunningNodes().stream()
+            .map(each -> each.core().getGateway().getWorkerCounts().getStreamCount())
+            .toList();
+    if (hasBalancer) {
+      assertThat(streamCounts).allMatch(count -> count >= 26 && count <= 37);
+    } else {
+      assertThat(streamCounts).containsExactly(0, 50, 50);
+      assertThat(connectionCount.get()).isEqualTo(100 + 2 * 16);
+    }
+  }
+
+  private Machine getMachine(int nodeId) {
+    return scenario.cluster.getMachine(nodeId);
+  }
+
+  private StockWorkerModel addWorker(int restNodeId, Duration jobTimeout) {
+    workers.add(new StockWorkerModel(scenario, getMachine(restNodeId), jobTimeout, HANDLER_TIME));
+    return workers.getLast();
+  }
+
+  private void createInstances(int count, long intervalMillis) {
+    IntStream.range(0, count)
+        .forEach(_ -> {
+          startInstance(0);
+          scenario.runForMillis(intervalMillis);
+        });
+    scenario.runForMillis(100);
+  }
+
+  private List<Object> startInstance(int nodeId) {
+    ObjectNode variables = Commands.createVariables("");
+    variables.putArray("receipts");
+    int slot = scenario.scheduler.getRandom().nextInt(Slots.COUNT);
+    Request request = Commands.createInstance("jobs", variables).setSlot(slot).build();
+    List<Object> results = new ArrayList<>();
+    RunningNode node = getMachine(nodeId).getNode();
+    node.loop()
+        .execute(() -> node.core().getGateway().submitRequest(request, 20_000, null, results::add));
+    return results;
+  }
+
+  /** The wait is shorter than the default job timeout, so a stranded job fails the test. */
+  private void assertEachJobArrivesOnce(int jobCount) {
+    scenario.cluster.waitUntil(
+        "all jobs arrive", () -> listJobKeys().size() >= jobCount, Duration.ofSeconds(60));
+    scenario.runForMillis(10_000);
+    assertThat(listJobKeys()).doesNotHaveDuplicates().hasSize(jobCount);
+  }
+
+  private List<Long> listJobKeys() {
+    return workers.stream().flatMap(worker -> worker.receivedJobKeys.stream()).toList();
+  }
+}
