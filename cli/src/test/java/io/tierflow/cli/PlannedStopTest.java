@@ -57,6 +57,8 @@ class PlannedStopTest {
       // The job timeout is 5 minutes, so a stranded job would not arrive.
       TestCluster.waitUntil("all jobs are completed", () -> completedJobKeys.size() == JOB_COUNT);
       assertThat(startedJobKeys).hasSize(JOB_COUNT).doesNotHaveDuplicates();
+      // Otherwise closing the client would wait for its open poll.
+      cluster.faults.killNodes(List.of(1));
     }
   }
 

@@ -88,7 +88,8 @@ class StockWorkerTest extends ClusterTest {
   private JobWorkerBuilderStep3 prepareWorker(int grpcNodeId, int restNodeId, JobHandler handler) {
     CamundaClient stock =
         configureClient(grpcNodeId, Protocol.REST).restAddress(getRestAddress(restNodeId)).build();
-    resources.add(stock);
+    // Closing waits 5 s for the open poll.
+    resources.add(() -> Thread.startVirtualThread(stock::close));
     return stock.newWorker().jobType(qualifyName("work")).handler(handler).streamEnabled(true);
   }
 
