@@ -242,3 +242,6 @@ The first run lost a paused node to SIGHUP, which the kernel sends to an orphane
 | A search by key found an instance that did not wait for that key | 71 of 5,494 searches | Intended for the main key, and contrary to "affects only speed". The documents now state it, and the check requires that hit |
 | A job showed more steps than the last read, with which it overlapped | 2 of about 7,000 | A defect of the checker, which took the last read as the end. It now checks every job, also those after that read |
 | A user task with a timer of 414 ms was visible for less than that | 1 of about 7,000 | Its step was held, and the timer counts from the commit. No shown step was missed, and the timer was not early for the command. The check had assumed more than is promised, and now counts from the sending of the call |
+| A message with TTL 0 was acknowledged, and applied later. In between, a correlation got `NOT_FOUND` or a read showed the instance before that wait | 7 of 11,664 in `e34ed0f`, all while nodes restarted | A defect. The start time of a late subscription lets it match a message that has already been dropped. One of the histories has a single client |
+| Nothing served 30 s after one node restarted while another had been down for 20 s | Each time | The documented price of admission. It misses the target of 10 s until a group demotes its silent voter |
+| 87 of 256 probe keys failed for 15 to 26 s, mostly with `RESOURCE_EXHAUSTED` from the healthy gateways | Once, in `e19c51c` | Open. All nodes had restarted without a warm-up during a resize, and the links into one were then cut. The machine had a load of about 100 on 32 cores. The cause is not proven |
