@@ -55,3 +55,30 @@ over. Holding the closes alone was not enough: the instance went behind its comp
 BPMN leaves the order of concurrent steps open. A reference with the engine's order would copy its design, so `RandomModelTest`
 explores every order, and keeps the states that agree with what the engine showed. Separately, the engines with work limits of
 1, 7, 60 and 1,500 must show exactly the same.
+
+Two campaigns, of 32,000 and 21,000 models with 271,000 commands in all, found no difference. In 3 % of the models a command had
+more than 3,000 states, and the run ended there. The models have no timers, signals, cycles or keys in other slots.
+
+Each of these defects was planted in the engine by itself. CI runs seeds 1 to 300.
+
+| Defect | First failing seed |
+| --- | --- |
+| A parallel loop counts only started instances | 14 |
+| An event sub-process skips its siblings | 22 |
+| An interrupted scope still catches | 1 |
+| A catch-all precedes a named code | 1 |
+| A handler's activities are compensated | 55 |
+| An event sub-process does not compensate its outer scope | 7 |
+| Tokens at a join survive a termination | 137 |
+| A terminate event ends nothing | 3 |
+| An inclusive join ignores active elements | 31 |
+| A dotted output extends the job's object | 2 |
+| A dotted target hides the other properties | 9 |
+| The output collection is hidden | 1 |
+| Stored agenda entries are reversed | 3 |
+| An ended child stays behind live ones | 86 |
+| Unfinished removals are dropped | 3 |
+| A stored agenda entry can be added again | 1,292, so not in CI |
+
+Earlier generators let the first, second and fifth defect pass their 200 or 300 seeds. They made too few loops of scripts,
+event sub-processes that throw, and sub-processes as handlers.

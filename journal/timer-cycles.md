@@ -14,8 +14,7 @@ the deployment's time of day.
 | Spring's `CronExpression`, which Camunda's documentation cites | Brings in spring-context and spring-core for one class. Not tried |
 | A parser of about 250 lines that tests each day | Chosen |
 
-To keep stored timers working, both implementations got every item of up to three tokens out of 22, in five fields. Of the
-items that the library accepts, 1,002 gave the same first 30 times. Those that differed were the misread lists and wrapping
+To keep stored timers working, both implementations got every item of up to three tokens out of 22, in five fields. Of the items that the library accepts, 1,002 gave the same first 30 times. Those that differed were the misread lists and wrapping
 ranges, `?` inside a list, and Sunday as 7 at the start of a range or step. Those refused now are malformed, such as `1W5`,
 `/2/` and `+5`, or ambiguous, such as a bare `L` as day of week. The comparison also showed that the library accepts several
 expressions joined by `||`, which the first version of the parser lacked.

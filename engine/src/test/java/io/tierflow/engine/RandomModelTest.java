@@ -1,6 +1,7 @@
 package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -31,7 +32,10 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs random models and commands on engines with different work budgets. All must show the same
@@ -43,6 +47,7 @@ class RandomModelTest {
   private static final List<Integer> WORK_LIMITS = List.of(WorkBudget.DEFAULT_LIMIT, 1, 7, 60);
   private static final int MAX_COMMAND_COUNT = 25;
   private static final int MODELS_PER_CLUSTER = 50;
+  private static final String REFERENCE_CHECK = "the observation that the reference must allow";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Test
@@ -56,7 +61,7 @@ class RandomModelTest {
         engines.forEach(engine -> engine.client.cluster.assertNoRecordRemains());
         engines = WORK_LIMITS.stream().map(limit -> new ObservedEngine(seed, limit)).toList();
       }
-      ModelRun run = new ModelRun(seed, engines);
+      ModelRun run = new ModelRun(seed, engines, UnaryOperator.identity());
       try {
         run.compareEngines();
       } catch (AssertionError | RuntimeException e) {
@@ -73,6 +78,26 @@ class RandomModelTest {
     assertThat(unfinishedCount)
         .as("models with too many orders of steps")
         .isLessThan(SEED_COUNT / 5 + 1);
+  }
+
+  /** The engine gets an edited model, and so behaves like one with a defect. */
+  @ParameterizedTest
+  @CsvSource({
+    "<terminateEventDefinition/>, ''",
+    "numberOfActiveInstances, numberOfInstances",
+    "<compensateEventDefinition/></intermediateThrowEvent>, </intermediateThrowEvent>",
+    "o.y, o.x"
+  })
+  void comparisonDetectsADifferentBehavior(String original, String replacement) {
+    List<ObservedEngine> engines = List.of(new ObservedEngine(1, WorkBudget.DEFAULT_LIMIT));
+    assertThatThrownBy(
+            () -> {
+              for (long seed = 1; seed <= 300; seed++) {
+                new ModelRun(seed, engines, xml -> xml.replace(original, replacement))
+                    .compareEngines();
+              }
+            })
+        .hasMessageContaining(REFERENCE_CHECK);
   }
 
   private static String formatJson(Map<String, Object> variables) {
@@ -101,11 +126,11 @@ class RandomModelTest {
     final ReferenceInstance reference;
     final List<String> commands = new ArrayList<>();
 
-    ModelRun(long seed, List<ObservedEngine> engines) {
+    ModelRun(long seed, List<ObservedEngine> engines, UnaryOperator<String> editXml) {
       this.random = new Random(new SplittableRandom(seed).nextLong());
       this.engines = engines;
       this.process = ModelGenerator.generateProcess(random);
-      this.xml = ModelWriter.writeDocument(process);
+      this.xml = editXml.apply(ModelWriter.writeDocument(process));
       this.startVariables =
           Map.of(
               "a",
@@ -137,7 +162,7 @@ class RandomModelTest {
               .as("work limit %d", engine.client.cluster.workLimit)
               .isEqualTo(observed);
         }
-        assertThat(observed).isIn(reference.listObservations());
+        assertThat(observed).as(REFERENCE_CHECK).isIn(reference.listObservations());
         reference.retainStates(observed);
         hasCommand = commands.size() < MAX_COMMAND_COUNT && trySendCommand(observed.jobs());
       }

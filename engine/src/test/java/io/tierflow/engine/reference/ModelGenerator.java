@@ -42,10 +42,14 @@ public final class ModelGenerator {
 
   private Node createContainer(Kind kind, int depth) {
     Node container = createNode(kind);
-    Node last = appendBlocks(container, addNode(container, Kind.START), depth);
+    Node first = addNode(container, Kind.START);
+    if (kind == Kind.EVENT_SUB_PROCESS && random.nextInt(3) == 0) {
+      first = appendNode(container, first, createEscalation());
+    }
+    Node last = appendBlocks(container, first, depth);
     appendEnd(container, last);
     int handlerCount =
-        kind == Kind.EVENT_SUB_PROCESS || depth >= MAX_DEPTH ? 0 : random.nextInt(7) / 2 - depth;
+        kind == Kind.EVENT_SUB_PROCESS || depth >= MAX_DEPTH ? 0 : random.nextInt(5) - depth;
     for (Trigger trigger : createTriggers(handlerCount, true)) {
       Node handler = createContainer(Kind.EVENT_SUB_PROCESS, depth + 1);
       handler.trigger = trigger;
@@ -93,8 +97,11 @@ public final class ModelGenerator {
   /** A boundary event's path either ends, or merges with the activity's own. */
   private Node appendActivity(Node container, Node previous, int depth) {
     Node activity = appendNode(container, previous, createActivity(depth));
-    if (random.nextInt(3) == 0) {
-      activity.compensationHandler = createActivity(random.nextInt(3) == 0 ? depth : MAX_DEPTH + 1);
+    if (random.nextInt(5) < 2) {
+      activity.compensationHandler =
+          depth < MAX_DEPTH && random.nextBoolean()
+              ? createContainer(Kind.SUB_PROCESS, MAX_DEPTH)
+              : createActivity(MAX_DEPTH + 1);
       activity.compensationHandler.isForCompensation = true;
       container.children.add(activity.compensationHandler);
     }
