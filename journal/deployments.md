@@ -46,7 +46,8 @@ A first version refused deployments for good while a disk was nearly full. The s
 Once the 1,000 processes were installed, their message took 7 to 9.5 s on a cold partition and 0.5 to 0.7 s on a warm one,
 on a heavily loaded machine. Each missing definition restarted the transaction after all earlier starts. The definitions
 are now loaded before the first start, which makes a restart cheap. They still load one after another, and the cold
-latency on that machine did not improve. All starts remain one transaction, hence the limit of 1,000.
+latency on that machine did not improve. All starts remain one transaction, and such a message costs 0.2 to 1.4 s of
+CPU in total, hence the limit of 1,000.
 
 ## Deletion
 
