@@ -73,10 +73,13 @@ A duration misses the time that a copy spent in a socket while the receiver was 
 that, but makes results depend on clocks again. Instead, a copy that looks old is not used: the channel asks for a new one. Under real skew this costs
 a round trip and changes no result.
 
-The duration is still read from partition time, which one wrong clock can advance by a second and then stall. The first checker allowed no error, and
-about 1 seed in 150 failed: after an outage under clock skew, a wait took a message that had expired 3 to 680 ms before the wait's call. Without
-communication no protocol can order those two events. A margin of 2 s would prevent it, but would end the extension for short TTLs in every failover,
-so the error is documented instead. The checker permits it only for a call of at least 500 ms in a run with a wrong clock.
+The extension first applied to TTL 0 too, as before. That was wrong twice. About 1 seed in 150 revived a message that had been dropped 3 to 680 ms
+before the wait's call, because one wrong clock can advance partition time and then stall it. I took that for an unavoidable clock error, and made the
+checker tolerate it. The audit then found 7 of 9,500 histories on real processes: a message was acknowledged, a query or a correlation
+showed that nothing waited for it, and a backdated wait took it all the same. The checker had permitted that from the start, because it followed the design.
+
+A message with TTL 0 is now dropped for good when it is answered, and the checker has no tolerance. An outage can still extend a positive TTL,
+and a wrong clock can add up to 2 s to that. Stored messages of version 1 keep the old rule, because their creations were acknowledged early.
 
 ## Order across names
 

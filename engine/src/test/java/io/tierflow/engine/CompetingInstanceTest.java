@@ -35,7 +35,7 @@ class CompetingInstanceTest extends EngineFixture {
       publishValue(TTL, -1);
       assertThat(awaitSeen(startCollector("k"))).isEqualTo("[-1]");
     }
-    publishValue(0, -1);
+    publishValue(1, -1);
     cluster.restartPartition(0);
     cluster.restartPartition(1);
     cluster.lossProbability = 0;
@@ -47,9 +47,9 @@ class CompetingInstanceTest extends EngineFixture {
   void messagesSkippedWithinABatchMatchADelayedOpen() {
     long delayedKey = startWithDelayedOpen();
     publishValue(TTL, 1);
-    IntStream.range(0, 3_000).forEach(value -> publishValue(0, value));
+    IntStream.range(0, 3_000).forEach(value -> publishValue(1, value));
     publishValue(TTL, -1);
-    publishValue(0, -1);
+    publishValue(1, -1);
     cluster.advanceTime(10);
     cluster.lossProbability = 0;
     // The first open of this instance arrives before the other one is resent.
@@ -62,7 +62,7 @@ class CompetingInstanceTest extends EngineFixture {
   @Test
   void delayedOpenMatchesAheadOfManyLaterSubscribers() {
     long delayedKey = startWithDelayedOpen();
-    publishValue(0, -1);
+    publishValue(1, -1);
     cluster.advanceTime(10);
     IntStream.range(0, 40).forEach(_ -> startCollector("k"));
     cluster.lossProbability = 0;

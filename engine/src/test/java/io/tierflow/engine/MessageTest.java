@@ -75,7 +75,8 @@ class MessageTest extends EngineFixture {
     cluster.lossProbability = 1;
     long key = client.createHeldInstance("collector", "elsewhere", "{'key':'k','seen':[]}");
     cluster.advanceTime(10);
-    publishValue(0, -1);
+    publishValue(0, 8);
+    publishValue(1, -1);
     for (int round = 0; round < 10; round++) {
       cluster.advanceTime(TTL);
       cluster.restartPartition(round % 2);
@@ -99,7 +100,7 @@ class MessageTest extends EngineFixture {
     cluster.lossProbability = 1;
     client.submitHeldRequest(client.createPublishRequest("scan", "remote", 0, ""));
     cluster.advanceTime(5);
-    client.publishMessage("stop", "remote", 0, "{'stopped':true}");
+    client.publishMessage("stop", "remote", 1, "{'stopped':true}");
     cluster.advanceTime(TTL);
     cluster.advanceTime(TTL);
     cluster.lossProbability = 0;

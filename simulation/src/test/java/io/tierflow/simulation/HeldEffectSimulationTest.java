@@ -26,7 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HeldEffectSimulationTest {
   private static final List<FaultType> FAULT_TYPES =
       List.of(
-          FaultType.LINK_DELAY, FaultType.SLOT_COMMAND_DELAY, FaultType.PAUSE, FaultType.RESIZE);
+          FaultType.LINK_DELAY,
+          FaultType.SLOT_COMMAND_DELAY,
+          FaultType.PAUSE,
+          FaultType.CLOCK_SKEW,
+          FaultType.RESIZE);
 
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
@@ -111,7 +115,7 @@ class HeldEffectSimulationTest {
     scenario.cluster.getMachine(fastNodeId).getClock().setSkewMillis(900);
     scenario.runForMillis(5_000);
 
-    assertThat(isConsumedByALaterWait(scenario, "expired", 0)).isFalse();
+    assertThat(isConsumedByALaterWait(scenario, "expired", 1)).isFalse();
     assertThat(isConsumedByALaterWait(scenario, "buffered", 300)).isTrue();
   }
 
@@ -119,6 +123,7 @@ class HeldEffectSimulationTest {
     Machine gateway = scenario.cluster.getMachine(0);
     scenario.callGateway(
         gateway, Commands.publishMessage("event", key, ttlMillis, Commands.createVariables("")));
+    scenario.runForMillis(5);
     // The instance is in the other half of the slots, and so in the other partition.
     Request creation =
         Commands.createInstance("child", Commands.createVariables("").put("key", key))
@@ -135,12 +140,7 @@ class HeldEffectSimulationTest {
 
   private static RandomSimulation.Summary runSeed(long seed) {
     StateGraphCaseType caseType = new StateGraphCaseType(seed);
-    List<FaultType> faultTypes = new ArrayList<>(FAULT_TYPES);
-    // Correct clocks permit a stricter check of expiry.
-    if (seed % 4 != 0) {
-      faultTypes.add(FaultType.CLOCK_SKEW);
-    }
     return RandomSimulation.runSeed(
-        seed, faultTypes, new CaseFactory[] {caseType}, caseType.createDeployment());
+        seed, FAULT_TYPES, new CaseFactory[] {caseType}, caseType.createDeployment());
   }
 }

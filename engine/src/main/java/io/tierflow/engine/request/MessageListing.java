@@ -138,7 +138,8 @@ final class MessageListing {
             .setName(channel.getName())
             .setMessageIdBytes(message.getMessageId())
             .setPublishTimeMillis(message.getPublishTimeMillis() - offsetMillis)
-            .setExpiryTimeMillis(message.getExpiryMillis() - offsetMillis)
+            .setExpiryTimeMillis(
+                Math.max(message.getExpiryMillis(), message.getPublishTimeMillis()) - offsetMillis)
             .setVariables(message.getVariables());
     channel.getGroups().stream()
         .filter(group -> group.getCursor().hasConsumed(message.getPosition()))

@@ -51,9 +51,12 @@ public final class BufferedMessage {
     return publishTimeMillis;
   }
 
-  /** Returns the first instant at which the TTL has ended. */
+  /**
+   * Returns the first instant at which the TTL has ended, or 0 without a TTL. Such a message is
+   * dropped once it is no longer live, and no delayed wait can match it.
+   */
   public long getExpiryMillis() {
-    return publishTimeMillis + restartDelayMillis + timeToLiveMillis;
+    return timeToLiveMillis == 0 ? 0 : publishTimeMillis + restartDelayMillis + timeToLiveMillis;
   }
 
   public long getTimeToLiveMillis() {
@@ -134,7 +137,8 @@ public final class BufferedMessage {
       BufferedMessage message =
           new BufferedMessage(
               reader.readLong(),
-              reader.readLong(),
+              // Version 1 acknowledged a message without a TTL before its subscriber had arrived.
+              Math.max(reader.readLong(), reader.getVersion() < 2 ? 1 : 0),
               reader.readByteString(),
               reader.readByteString());
       message.setRequest(reader.readByteString(), reader.readLong());

@@ -50,7 +50,7 @@ final class StateGraphCase extends WorkloadCase {
   StateGraphCase(Workload workload, String id, RandomStateGraph graph) {
     super(workload, id);
     this.graph = graph;
-    history = new StateGraphHistory(graph, workload.areClocksCorrect());
+    history = new StateGraphHistory(graph);
   }
 
   @Override

@@ -19,11 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateGraphHistory {
   private static final long UNFINISHED = Long.MAX_VALUE;
-  private static final long MIN_OUTAGE_NANOS = 500_000_000;
-
-  /** One wrong clock can move the time of each of two partitions by a second. */
-  private static final long MAX_CLOCK_ERROR_NANOS = 2_000_000_000;
-
   private static final int NOT_STARTED = -1;
   private static final int IMPOSSIBLE = -2;
 
@@ -53,12 +48,10 @@ final class StateGraphHistory {
   private record SearchState(long appliedCalls, int traceLength) {}
 
   private final RandomStateGraph graph;
-  private final boolean areClocksCorrect;
   private final List<Call> calls = new ArrayList<>();
 
-  StateGraphHistory(RandomStateGraph graph, boolean areClocksCorrect) {
+  StateGraphHistory(RandomStateGraph graph) {
     this.graph = graph;
-    this.areClocksCorrect = areClocksCorrect;
   }
 
   /** {@code label} is what the call appends to the trace, or 0. */
@@ -144,13 +137,13 @@ final class StateGraphHistory {
       return length != NOT_STARTED
           && length < trace.size()
           && trace.get(length) < 0
-          && findOrder(new SearchState(applied, enterState(applied, length + 1, 0)));
+          && findOrder(new SearchState(applied, enterState(applied, length + 1)));
     }
 
     /** Returns the length of the trace after the call, or {@link #IMPOSSIBLE}. */
     private int applyCall(Call call, long applied, int length) {
       return switch (call.action()) {
-        case Start _ -> enterState(applied, 0, getEarliestStartNanos(call));
+        case Start _ -> enterState(applied, 0);
         case Publish publish ->
             isWaiting(length, publish.channel()) ? takeEdge(call, applied, length) : length;
         case Correlate correlate ->
@@ -182,38 +175,23 @@ final class StateGraphHistory {
 
     private int takeEdge(Call call, long applied, int length) {
       return length < trace.size() && trace.get(length) == call.label()
-          ? enterState(applied, length + 1, getEarliestStartNanos(call))
+          ? enterState(applied, length + 1)
           : IMPOSSIBLE;
     }
 
-    /**
-     * Applies buffered messages until the state has none. A message without TTL counts as buffered
-     * only if the step's call began before that publication ended, because an outage extends a
-     * message's life for a wait that had begun.
-     */
-    private int enterState(long applied, int startLength, long stepStartNanos) {
+    /** Applies buffered messages until the state has none. */
+    private int enterState(long applied, int startLength) {
       for (int length = startLength; ; length++) {
         List<Call> buffered = getBufferedCalls(applied, length);
         Call next = length < trace.size() ? findCall(trace.get(length)) : null;
         if (next == null || !contains(applied, calls.indexOf(next))) {
           return checkResult(length, buffered.isEmpty());
         }
-        if (!(next.action() instanceof Publish publish)
-            || (!publish.isBuffered() && next.endNanos() < stepStartNanos)
+        if (!buffered.contains(next)
             || buffered.stream().anyMatch(other -> isEarlierForKey(other, next))) {
           return IMPOSSIBLE;
         }
       }
-    }
-
-    /** The length of an outage is measured by clocks, which may drift by 0.5% each or be wrong. */
-    private long getEarliestStartNanos(Call call) {
-      long durationNanos = call.endNanos() - call.startNanos();
-      if (durationNanos < MIN_OUTAGE_NANOS) {
-        return call.startNanos();
-      }
-      long driftNanos = Math.min(durationNanos / 100, MAX_CLOCK_ERROR_NANOS);
-      return call.startNanos() - (areClocksCorrect ? driftNanos : MAX_CLOCK_ERROR_NANOS);
     }
 
     private List<Call> getBufferedCalls(long applied, int length) {

@@ -29,8 +29,7 @@ class StateGraphHistoryTest {
               StartKind.CREATION,
               List.of(
                   new State(StateKind.USER_TASK, TASK_EDGES, 1),
-                  new State(StateKind.RECEIVE_TASK, List.of(new Edge(3, 1)), 1))),
-          true);
+                  new State(StateKind.RECEIVE_TASK, List.of(new Edge(3, 1)), 1))));
 
   @BeforeEach
   void startInstance() {
