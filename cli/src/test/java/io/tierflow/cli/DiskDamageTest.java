@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Corrupt files under running node processes. */
 class DiskDamageTest {
-  private static final int INSTANCE_COUNT = 100;
+  private static final int INSTANCE_COUNT = 20;
   private static final Map<String, String> SETTINGS =
       Map.of("partitions", "1", "state-memory", "16MiB", "verify-rate", "1GiB", "warm-up", "0s");
 
@@ -27,9 +28,9 @@ class DiskDamageTest {
   @Test
   void runningNodesRepairATableAndALogSegment() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS)) {
-      int leaderId = cluster.faults.readStatus().partitions().getFirst().recordedLeader();
-      int followerId = (leaderId + 1) % 3;
       createInstances(cluster);
+      int leaderId = waitForPreferredLeader(cluster);
+      int followerId = (leaderId + 1) % 3;
       List<ProcessHandle> processes = listProcesses(cluster);
 
       corruptFile(findLargestTable(cluster, leaderId));
@@ -85,6 +86,18 @@ class DiskDamageTest {
         DiskWorkload.completeJobs(client, INSTANCE_COUNT);
       }
     }
+  }
+
+  private static int waitForPreferredLeader(TestCluster cluster) throws Exception {
+    String json =
+        TestCluster.runCommand("status", "--json", "--address", cluster.getAddressList()).output();
+    int nodeId = ClientOptions.parseJson(json).at("/partitions/0/preferredLeader").asInt();
+    waitUntil(
+        "node " + nodeId + " leads",
+        () ->
+            Objects.equals(
+                cluster.faults.readStatus().partitions().getFirst().recordedLeader(), nodeId));
+    return nodeId;
   }
 
   private static void assertStartIsRefused(TestCluster cluster, String expectedFile)

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /** Instances that each wait at one job, with an incompressible variable that its id determines. */
 final class DiskWorkload {
-  static final int PAYLOAD_BYTES = 60_000;
+  private static final int PAYLOAD_BYTES = 300_000;
 
   private DiskWorkload() {}
 
@@ -43,7 +43,7 @@ final class DiskWorkload {
               client
                   .newActivateJobsCommand()
                   .jobType("label")
-                  .maxJobsToActivate(50)
+                  .maxJobsToActivate(10)
                   .requestTimeout(Duration.ofSeconds(1))
                   .execute()
                   .getJobs()) {

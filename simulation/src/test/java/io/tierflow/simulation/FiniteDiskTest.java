@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.runtime.testing.SimulatedStateStorage;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
@@ -54,6 +56,28 @@ class FiniteDiskTest {
     assertThat(scenario.cluster.getNewestMetadata().getLastMoveEpoch()).isEqualTo(lastMoveEpoch);
 
     state.setCapacityBytes(capacityBytes);
+    scenario.waitForConvergence();
+    verifyRegisters(scenario);
+  }
+
+  @Test
+  void returningNodeCatchesUpOnADiskThatIs70PercentFull() {
+    Scenario scenario = startFilledCluster(3, 1, 70);
+    Machine absent = scenario.getFollowers(1).getFirst();
+    absent.stop(Termination.KILL);
+    scenario.runForMillis(30_000);
+    for (int round = 0; round < 3; round++) {
+      registerKeys.forEach(key -> writePadding(scenario, key));
+    }
+    long commitIndex = scenario.getLeader(1).getNode().findReplica(1).commitIndex();
+    absent.start();
+    scenario.cluster.waitUntil(
+        "the node has caught up",
+        () -> {
+          ReplicaStatus replica = absent.getNode().findReplica(1);
+          return replica != null && replica.appliedIndex() >= commitIndex;
+        },
+        Scenario.TIMEOUT);
     scenario.waitForConvergence();
     verifyRegisters(scenario);
   }

@@ -32,6 +32,10 @@ final class CompactionScheduler implements AutoCloseable {
   private final Set<BufferedStore> stores;
   private final Executor maintenanceThread;
   private final ExecutorService workers;
+
+  /** Of normal priority: on a busy machine, the others can be starved for minutes. */
+  private final ExecutorService urgentWorkers;
+
   private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
   private int runningCount;
   private long reservedBytes;
@@ -58,6 +62,10 @@ final class CompactionScheduler implements AutoCloseable {
         Executors.newFixedThreadPool(
             database.options().compactionThreadCount,
             LowPriorityThreads.createFactory("state-compaction-"));
+    urgentWorkers =
+        Executors.newFixedThreadPool(
+            database.options().compactionThreadCount,
+            Thread.ofPlatform().name("state-reclaim-", 0).daemon().factory());
   }
 
   /** Call periodically. */
@@ -150,7 +158,8 @@ final class CompactionScheduler implements AutoCloseable {
     }
     runningCount++;
     reservedBytes += compaction.requiredBytes();
-    workers.execute(() -> {
+    Executor pool = compactor.isReclaimingUrgently() ? urgentWorkers : workers;
+    pool.execute(() -> {
       boolean succeeded = runCompaction(compactor.tables, compaction);
       maintenanceThread.execute(() -> {
         reservation.close();
@@ -181,5 +190,6 @@ final class CompactionScheduler implements AutoCloseable {
     closing = true;
     database.db().abortAllCompactions();
     workers.close();
+    urgentWorkers.close();
   }
 }

@@ -4,6 +4,7 @@ import static io.tierflow.storage.state.StoreFixture.createKey;
 import static io.tierflow.storage.state.StoreFixture.createValue;
 import static io.tierflow.storage.state.StoreFixture.deleteRecords;
 import static io.tierflow.storage.state.StoreFixture.deleteSlots;
+import static io.tierflow.storage.state.StoreFixture.getFiles;
 import static io.tierflow.storage.state.StoreFixture.getTables;
 import static io.tierflow.storage.state.StoreFixture.measureTableBytes;
 import static io.tierflow.storage.state.StoreFixture.putRecords;
@@ -13,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.storage.state.compaction.TableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -88,6 +90,20 @@ class CompactionSpaceTest {
                   ? null
                   : createValue(id, id < RECORD_COUNT / 4 ? 1 : 0, VALUE_BYTES));
     }
+  }
+
+  @Test
+  void nearlyFullDiskAppliesNewDeletionsBeforeItRewritesTheOldestRun() {
+    fillStore();
+    List<TableFile> oldestFiles = getTables(store).getLayout().runs().getLast().files();
+    putRecords(store, range(RECORD_COUNT, RECORD_COUNT + 7000), 0, VALUE_BYTES);
+    store.flush();
+    deleteRecords(store, range(RECORD_COUNT, RECORD_COUNT + 7000));
+    store.flush();
+    long initialBytes = measureTableBytes(directory);
+    capacityBytes.set(initialBytes + 6 * MIB);
+    waitUntil("space is free", () -> measureTableBytes(directory) < initialBytes - MIB);
+    assertThat(getFiles(store)).contains(oldestFiles.get(oldestFiles.size() / 2));
   }
 
   @Test

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One pass that drops the overwritten and deleted records of a store, in steps that fit the free
- * space. With enough space it is one step. Otherwise it merges the oldest upper runs into the
- * source level, and then merges that level into the last one, one key range at a time.
+ * space. With enough space it is one step. Otherwise it merges each run into the next older one,
+ * one key range at a time. It starts with the newest, whose deletions thus free space from the
+ * first steps on.
  *
  * <p>Between its steps, no other compaction may change the levels from {@link #getSourceLevel} on.
  */
@@ -20,6 +21,7 @@ public final class FullCompaction {
   private final Predicate<TableFile> hasLiveRecords;
   private boolean started;
   private int sourceLevel = LAST_LEVEL;
+  private int targetLevel = LAST_LEVEL;
 
   /** The source files up to this key are done. */
   private @Nullable ByteString cursor;
@@ -51,45 +53,56 @@ public final class FullCompaction {
         return merge;
       }
     }
-    SortedRun source = layout.getLevel(sourceLevel);
-    for (TableFile file : source.files()) {
-      if (isPending(file)) {
-        Compaction step = selectRange(layout, file, budget);
+    while (true) {
+      for (TableFile file : layout.getLevel(sourceLevel).files()) {
+        Compaction step = isPending(file) ? selectRange(layout, file, budget) : null;
         if (step != null) {
           return step;
         }
       }
+      if (targetLevel == LAST_LEVEL) {
+        return null;
+      }
+      beginLevel(layout, targetLevel);
     }
-    return null;
   }
 
+  private void beginLevel(TableLayout layout, int level) {
+    sourceLevel = level;
+    targetLevel =
+        layout.runs().stream()
+            .mapToInt(SortedRun::level)
+            .filter(other -> other > level)
+            .min()
+            .orElse(LAST_LEVEL);
+    cursor = null;
+    lastSplitFile = null;
+  }
+
+  /** Files of level 0 cannot be compacted in parts, so as many as fit move to another level. */
   private @Nullable Compaction selectFirstMerge(TableLayout layout, SpaceBudget budget) {
-    long targetBytes = budget.targetBytes();
     List<SortedRun> runs = layout.runs();
-    if (layout.getSizeBytes() <= targetBytes) {
+    if (layout.getSizeBytes() <= budget.targetBytes()) {
       finished = true;
       return layout.createMerge(0, runs.size(), maxFileBytes);
     }
-    int end = runs.size() - (runs.getLast().level() == LAST_LEVEL ? 1 : 0);
-    if (end == 0) {
-      return null;
+    int levelZeroCount = (int) runs.stream().filter(run -> run.level() == 0).count();
+    int end = (int) runs.stream().filter(run -> run.level() <= 1).count();
+    Compaction merge = null;
+    for (int start = levelZeroCount - 1; start >= 0; start--) {
+      Compaction candidate = layout.createMerge(start, end, maxFileBytes);
+      if (candidate.requiredBytes() > (merge == null ? budget.maxBytes() : budget.maxBytes() / 2)) {
+        break;
+      }
+      merge = candidate;
     }
-    int start = end;
-    while (start > 0
-        && layout.createMerge(start - 1, end, maxFileBytes).requiredBytes() <= targetBytes) {
-      start--;
-    }
-    sourceLevel = runs.get(end - 1).level();
-    if (start >= end - 1 && sourceLevel > 0) {
-      return null;
-    }
-    // A file of level 0 cannot be compacted in parts.
-    Compaction merge = layout.createMerge(Math.min(start, end - 1), end, maxFileBytes);
-    if (merge.requiredBytes() > budget.maxBytes()) {
+    if (merge != null) {
+      beginLevel(layout, merge.outputLevel());
+    } else if (levelZeroCount < runs.size()) {
+      beginLevel(layout, runs.get(levelZeroCount).level());
+    } else {
       finished = true;
-      return null;
     }
-    sourceLevel = merge.outputLevel();
     return merge;
   }
 
@@ -132,7 +145,7 @@ public final class FullCompaction {
     cursor = sources.getLast().largestKey();
     return requiredBytes > budget.maxBytes()
         ? null
-        : new Compaction(inputs, LAST_LEVEL, maxFileBytes, requiredBytes);
+        : new Compaction(inputs, targetLevel, maxFileBytes, requiredBytes);
   }
 
   /** A split helps if it leaves fewer overlapping files, and if the previous one had an effect. */
@@ -149,7 +162,7 @@ public final class FullCompaction {
   private List<TableFile> addOverlappingFiles(TableLayout layout, List<TableFile> sources) {
     List<TableFile> overlapping =
         layout
-            .getLevel(LAST_LEVEL)
+            .getLevel(targetLevel)
             .findFiles(sources.getFirst().smallestKey(), sources.getLast().largestKey());
     return Stream.concat(sources.stream(), overlapping.stream()).distinct().toList();
   }

@@ -14,7 +14,7 @@ public record SpaceBudget(long targetBytes, long maxBytes) {
    */
   public static SpaceBudget divideSpace(long availableBytes, long spareBytes, long minFreeBytes) {
     long targetBytes =
-        spareBytes == 0 ? availableBytes / 2 : Math.max(spareBytes / 2, minFreeBytes / 16);
+        spareBytes == 0 ? availableBytes / 2 : Math.max(spareBytes / 2, minFreeBytes / 8);
     return new SpaceBudget(Math.min(targetBytes, availableBytes / 2), availableBytes);
   }
 }
