@@ -33,6 +33,11 @@ times. `CompiledSize` estimates from the document before compiling. Measured hea
 The directories of the crashed cluster opened with the new code. After it was filled to the 1 GiB limit and an instance
 of each version was created, the nodes used 44 to 50 MB of heap after a collection.
 
+100 versions whose graphs need about 1.2 GB together all ran at once, with the right results, on a node with a 1 GiB heap.
+Filling three nodes to the limit beside 300 `shipment` messages/s caused no election. The publication p99 was 113 ms over
+the whole run, on a machine whose load average was 116 to 165 on 32 cores, so it is no measure of the product. An earlier
+run on that machine, with 128 MiB of log retention, had 17 election starts; its logs were not kept, and the cause is unknown.
+
 ## Steps
 
 Publishing each resource in its own step would let a new parent call an old child. So resources are stored first, where
