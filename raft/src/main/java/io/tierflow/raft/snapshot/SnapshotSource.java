@@ -96,9 +96,10 @@ final class SnapshotSource {
     if (scannedState == null) {
       forwardedIndex = replica.getLog().getAppliedIndex();
     }
-    reader.submit(
-        () -> {
-          List<KeyValue> records = store.scan(List.of(keys), CHUNK_RECORDS, CHUNK_BYTES).getFirst();
+    // The scan overlaps its own rate-limit delay.
+ long startNanos = services.context().loop().getMonotonicNanos();
+ reader.submit(() -> {
+ List<KeyValue> records = store.scan(List.of(keys), CHUNK_RECORDS, CHUNK_BYTES).getFirst();
           return new Scan(
               StoreRecords.createPutBatch(records).toByteString(),
               records.isEmpty() ? null : keys.getRangeAfter(records.getLast().key()),
@@ -107,9 +108,7 @@ final class SnapshotSource {
         scan -> {
           remainingKeys = scan.remainingKeys();
           scannedState = scan.state();
-          long nowNanos = services.context().loop().getMonotonicNanos();
-          nextScanNanos =
-              nowNanos + services.rateLimiter().reserveBytes(scan.records().size(), nowNanos);
+          nextScanNanos = startNanos + services.rateLimiter().reserveBytes(scan.records().size(), startNanos);
           callback.accept(new Part(scan.records(), null));
         });
   }

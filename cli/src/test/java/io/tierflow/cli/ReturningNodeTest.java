@@ -1,0 +1,64 @@
+package io.tierflow.cli;
+
+import static io.tierflow.cli.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.camunda.client.CamundaClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node process returns after the others' logs have moved past it. */
+class ReturningNodeTest {
+  private static final int INSTANCE_COUNT = 50;
+  private static final Map<String, String> SETTINGS =
+      Map.of("partitions", "1", "log-retention", "32MiB", "snapshot-rate", "512KiB", "warm-up", "0s");
+
+  @TempDir Path directory;
+
+  @Test
+  void isReadyOnlyAfterItsSnapshotAndThenReplacesAnotherVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS);
+        CamundaClient client = cluster.openClient(0)) {
+      DiskWorkload.deployProcess(client);
+      cluster.faults.killNodes(List.of(2));
+      IntStream.range(0, INSTANCE_COUNT).forEach(id -> DiskWorkload.createInstance(client, id));
+      long key = DiskWorkload.createInstance(client, INSTANCE_COUNT);
+      IntStream.range(0, 80).forEach(id -> setLargeVariable(client, key, id));
+
+      cluster.faults.startNode(2);
+      NodeEndpoints node = NodeEndpoints.forNode(cluster, 2);
+      NodeEndpoints observer = NodeEndpoints.forNode(cluster, 0);
+      waitUntil("status shows a part of the snapshot", () -> getReceivedBytes(observer) > 0);
+      waitUntil(
+          "node 2 is ready",
+          () -> {
+            setLargeVariable(client, key, 0);
+            return node.fetchStatusCode("/health/ready") == 200;
+          });
+
+      assertThat(Files.readString(cluster.cluster.getNode(2).getLogFile()))
+          .containsOnlyOnce("Group 1 on node 2 installed a snapshot");
+      cluster.faults.killNodes(List.of(1));
+      DiskWorkload.completeJobs(client, INSTANCE_COUNT + 1);
+    }
+  }
+
+  private static void setLargeVariable(CamundaClient client, long instanceKey, int id) {
+    client.newSetVariablesCommand(instanceKey).variable("large", id + "x".repeat(500_000)).execute();
+  }
+
+  private static long getReceivedBytes(NodeEndpoints observer) throws Exception {
+    for (JsonNode replica : observer.fetchJson("/status").path("catchUp")) {
+      if (replica.path("group").asInt() == 1 && replica.path("node").asInt() == 2) {
+        return replica.path("snapshot").path("receivedBytes").asLong();
+      }
+    }
+    return 0;
+  }
+}
