@@ -21,7 +21,8 @@ disk that has not caught up yet. Any number may crash.
 
 Only the first and the last were built. Robustness comes first, so the last is the default. Without
 faults it costs two round trips per start and nothing afterwards. Its real price is the last column,
-and the same wait applies to a new group one of whose initial nodes is down. After 2 s the log names
+and which [demotion](demotion.md) limits to the first 9 s of an outage, and
+the same wait applies to a new group one of whose initial nodes is down. After 2 s the log names
 the missing nodes and the command. `confirm-disk` has the risk of a plain restart, for one start.
 
 ## The rule

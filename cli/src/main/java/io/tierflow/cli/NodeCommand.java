@@ -1,10 +1,14 @@
 package io.tierflow.cli;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.warmup.TrainingRun;
+import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.NodeStatus;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -97,6 +101,45 @@ final class NodeCommand {
   void removeNode(@Mixin MemberOptions options) throws InterruptedException {
     submitOperation(
         options, Operations.createRemoveNode(options.nodeId), ControlOperation.Kind.REMOVE_NODE);
+  }
+
+  @Command(
+      name = "continue-without",
+      description =
+          "States that a node is stopped, so that each group whose only other voter it is continues from the survivor. If the survivor's disk is an old copy, this loses acknowledged data.")
+  void continueWithout(
+      @Option(
+              names = "--id",
+              paramLabel = "N",
+              required = true,
+              description = "The stopped node's id.")
+          int nodeId,
+      @Mixin ConnectionOptions connection) {
+    ClusterView view;
+    try (AdminClient client = connection.openClient()) {
+      view = client.getClusterView();
+    }
+    List<Member> members = view.getMetadata().getMembersList();
+    List<Integer> runningIds =
+        view.getNodesList().stream().map(NodeStatus::getNodeId).sorted().toList();
+    if (members.stream().noneMatch(member -> member.getNodeId() == nodeId)) {
+      throw new CommandException("Node " + nodeId + " is not a member; see 'tierflow status'");
+    }
+    if (runningIds.contains(nodeId)) {
+      throw new CommandException("Node " + nodeId + " is running; stop it first");
+    }
+    for (Member member : members) {
+      if (runningIds.contains(member.getNodeId())) {
+        try (AdminClient client = connection.openClient(List.of(member.getGrpcAddress()))) {
+          client.callAnyNode(
+              AdminService.CONTINUE_WITHOUT, Int32Value.of(nodeId), CONFIRM_TIMEOUT_MILLIS);
+        }
+      }
+    }
+    command
+        .commandLine()
+        .getOut()
+        .println("Nodes " + runningIds + " continue without node " + nodeId);
   }
 
   @Command(

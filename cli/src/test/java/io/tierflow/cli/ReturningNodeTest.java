@@ -17,12 +17,13 @@ import org.junit.jupiter.api.io.TempDir;
 class ReturningNodeTest {
   private static final int INSTANCE_COUNT = 50;
   private static final Map<String, String> SETTINGS =
-      Map.of("partitions", "1", "log-retention", "32MiB", "snapshot-rate", "512KiB", "warm-up", "0s");
+      Map.of(
+          "partitions", "1", "log-retention", "32MiB", "snapshot-rate", "512KiB", "warm-up", "0s");
 
   @TempDir Path directory;
 
   @Test
-  void isReadyOnlyAfterItsSnapshotAndThenReplacesAnotherVoter() throws Exception {
+  void isReadyOnlyAfterItsSnapshotAndThenServesWithoutAnotherVoter() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS);
         CamundaClient client = cluster.openClient(0)) {
       DiskWorkload.deployProcess(client);
@@ -45,12 +46,41 @@ class ReturningNodeTest {
       assertThat(Files.readString(cluster.cluster.getNode(2).getLogFile()))
           .containsOnlyOnce("Group 1 on node 2 installed a snapshot");
       cluster.faults.killNodes(List.of(1));
-      DiskWorkload.completeJobs(client, INSTANCE_COUNT + 1);
+      DiskWorkload.createInstance(client, INSTANCE_COUNT + 1);
+      restartAndLoseTheSecondVoter(cluster, client);
+      DiskWorkload.completeJobs(client, INSTANCE_COUNT + 3);
     }
   }
 
+  /** Node 1 is down. */
+  private static void restartAndLoseTheSecondVoter(TestCluster cluster, CamundaClient client)
+      throws Exception {
+    NodeEndpoints survivor = NodeEndpoints.forNode(cluster, 0);
+    waitUntil(
+        "both groups have demoted node 1",
+        () ->
+            survivor.fetchJson("/status").findValues("voters").toString().equals("[[0,2], [0,2]]"));
+    cluster.faults.killNodes(List.of(2));
+    cluster.faults.startNode(2);
+    NodeEndpoints.forNode(cluster, 2).waitUntilReady();
+    DiskWorkload.createInstance(client, INSTANCE_COUNT + 2);
+
+    String address = "127.0.0.1:" + cluster.getGrpcPort(0);
+    String[] command = {"node", "continue-without", "--id", "2", "--address", address};
+    assertThat(TestCluster.runCommand(command).errorOutput()).contains("Node 2 is running");
+    cluster.faults.killNodes(List.of(2));
+    waitUntil(
+        "status names the command",
+        () -> survivor.fetchPage("/status").body().contains("continue-without --id 2"));
+    assertThat(TestCluster.runCommand(command).exitCode()).isZero();
+    survivor.waitUntilReady();
+  }
+
   private static void setLargeVariable(CamundaClient client, long instanceKey, int id) {
-    client.newSetVariablesCommand(instanceKey).variable("large", id + "x".repeat(500_000)).execute();
+    client
+        .newSetVariablesCommand(instanceKey)
+        .variable("large", id + "x".repeat(500_000))
+        .execute();
   }
 
   private static long getReceivedBytes(NodeEndpoints observer) throws Exception {

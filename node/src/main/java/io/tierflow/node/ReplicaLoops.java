@@ -115,6 +115,14 @@ public final class ReplicaLoops {
     runOnAll(loop -> loop.getReplicas().confirmDisk());
   }
 
+  /**
+   * Lets the groups without a leader, whose two voters include node {@code nodeId}, go on without
+   * it.
+   */
+  public void continueWithout(int nodeId) {
+    runOnAll(loop -> loop.getReplicas().continueWithout(nodeId));
+  }
+
   private <T> void collectResults(
       BiConsumer<ReplicaLoop, Consumer<T>> task, Consumer<List<T>> callback) {
     List<T> results = new ArrayList<>();

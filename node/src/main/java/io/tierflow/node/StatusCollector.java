@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -76,6 +77,8 @@ final class StatusCollector {
               .setAppliedIndex(replica.appliedIndex())
               .setAdmitted(replica.admitted())
               .addAllAwaitedNodeIds(replica.awaitedNodeIds())
+              .addAllRequiredNodeIds(replica.requiredNodeIds())
+              .addAllVoterNodeIds(replica.voters().stream().map(ReplicaId::getNodeId).toList())
               .setCaughtUp(replica.catchUp().caughtUp());
       CatchUpStatus.SnapshotProgress snapshot = replica.catchUp().snapshot();
       if (snapshot != null) {

@@ -1,6 +1,7 @@
 package io.tierflow.node.admin;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
@@ -37,6 +38,11 @@ public final class AdminService {
   public static final MethodDescriptor<Empty, Empty> CONFIRM_DISK =
       describeMethod("ConfirmDisk", Empty.getDefaultInstance(), Empty.getDefaultInstance());
 
+  /** Applies to the node that receives the call. The request is the id of the lost node. */
+  public static final MethodDescriptor<Int32Value, Empty> CONTINUE_WITHOUT =
+      describeMethod(
+          "ContinueWithout", Int32Value.getDefaultInstance(), Empty.getDefaultInstance());
+
   private AdminService() {}
 
   public static ServerServiceDefinition createService(EventLoop loop, NodeCore core) {
@@ -64,6 +70,14 @@ public final class AdminService {
                 (Empty request, Consumer<Empty> callback) -> {
                   core.getReplicaLoops().confirmDisk();
                   callback.accept(request);
+                }))
+        .addMethod(
+            CONTINUE_WITHOUT,
+            createHandler(
+                loop,
+                (Int32Value request, Consumer<Empty> callback) -> {
+                  core.getReplicaLoops().continueWithout(request.getValue());
+                  callback.accept(Empty.getDefaultInstance());
                 }))
         .build();
   }

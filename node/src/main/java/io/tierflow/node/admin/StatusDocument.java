@@ -15,6 +15,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.raft.host.ReplicaHost;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -249,6 +250,11 @@ public final class StatusDocument {
             .mapToLong(NodeStatus.Replica::getCommitIndex)
             .max()
             .orElse(0);
+    ArrayNode voters = json.putArray("voters");
+    replicaByNodeId.values().stream()
+        .max(Comparator.comparingLong(NodeStatus.Replica::getCommitIndex))
+        .ifPresent(newest ->
+            newest.getVoterNodeIdsList().stream().distinct().sorted().forEach(voters::add));
     replicaByNodeId.forEach((nodeId, replica) -> checkReplica(group, nodeId, replica, commitIndex));
   }
 
@@ -258,9 +264,23 @@ public final class StatusDocument {
       problems.add(
           "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
               .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
-    } else if (!replica.getAdmitted() || !replica.getCaughtUp()) {
+    } else if (!replica.getCaughtUp() && findLostPartner(replica) != null) {
+      problems.add(
+          "%s has no quorum without node %d. Start it or, if it cannot return, run 'tierflow node continue-without --id %<d'"
+              .formatted(subject, findLostPartner(replica)));
+    } else if (!replica.getAdmitted()
+        || !replica.getCaughtUp()
+        || !replica.getVoterNodeIdsList().contains(nodeId)) {
       problems.add(subject + " is catching up: " + renderCatchUp(nodeId, replica, commitIndex));
     }
+  }
+
+  /** Returns a node that has not answered, and without which the group has no quorum. */
+  private @Nullable Integer findLostPartner(NodeStatus.Replica replica) {
+    return replica.getRequiredNodeIdsList().stream()
+        .filter(nodeId -> !statusByNodeId.containsKey(nodeId))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Adds the progress of {@code replica} to the document, and returns its description. */

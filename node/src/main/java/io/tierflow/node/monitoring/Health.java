@@ -91,7 +91,10 @@ final class Health {
     }
     Set<Integer> caughtUpGroupIds =
         sample.replicas().stream()
-            .filter(replica -> replica.admitted() && replica.catchUp().caughtUp())
+            .filter(replica ->
+                replica.admitted()
+                    && replica.role() != Role.LEARNER
+                    && replica.catchUp().caughtUp())
             .map(ReplicaStatus::groupId)
             .collect(Collectors.toSet());
     // A replica that is still opening, or that a new disk lacks, has no status.

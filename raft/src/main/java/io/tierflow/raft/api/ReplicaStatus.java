@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param leaderNodeId {@link #NO_LEADER} if the leader of {@code term} is unknown or suspected
  * @param voters the voters of the newest configuration in the log; of both sets if it is joint
+ * @param requiredNodeIds the other nodes without which that configuration has no quorum
  * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
  * @param electionCount the elections that this replica has started since it was opened, without
  *     pre-votes
@@ -21,6 +22,7 @@ public record ReplicaStatus(
     long appliedIndex,
     long lastIndex,
     List<ReplicaId> voters,
+    List<Integer> requiredNodeIds,
     boolean admitted,
     List<Integer> awaitedNodeIds,
     long electionCount,

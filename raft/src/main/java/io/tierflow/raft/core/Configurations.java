@@ -3,6 +3,7 @@ package io.tierflow.raft.core;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,9 +21,19 @@ public final class Configurations {
         .build();
   }
 
-  /** Returns the outgoing voters of a joint configuration, and otherwise its voters. */
+  /**
+   * Returns the outgoing voters of a joint configuration, and otherwise its voters. A demotion
+   * changes neither.
+   */
   public static Assignment toSettledAssignment(Configuration configuration) {
     boolean joint = isJoint(configuration);
+    if (configuration.getMembersCount() > 0
+        && (!joint || configuration.getOutgoingEpoch() == configuration.getEpoch())) {
+      return Assignment.newBuilder()
+          .setEpoch(configuration.getEpoch())
+          .addAllReplicas(configuration.getMembersList())
+          .build();
+    }
     return Assignment.newBuilder()
         .setEpoch(joint ? configuration.getOutgoingEpoch() : configuration.getEpoch())
         .addAllReplicas(
@@ -35,7 +46,7 @@ public final class Configurations {
   }
 
   /** Orders by epoch and step. A joint configuration precedes the final one of its step. */
-  static boolean isNewer(Configuration configuration, Configuration other) {
+  public static boolean isNewer(Configuration configuration, Configuration other) {
     if (configuration.getEpoch() != other.getEpoch()) {
       return configuration.getEpoch() > other.getEpoch();
     }
@@ -51,6 +62,66 @@ public final class Configurations {
   public static boolean isVoter(Configuration configuration, ReplicaId replica) {
     return configuration.getVotersList().contains(replica)
         || configuration.getOutgoingVotersList().contains(replica);
+  }
+
+  /** Returns the voters of both sets, and the demoted replicas. */
+  public static List<ReplicaId> getAllMembers(Configuration configuration) {
+    return Stream.concat(
+            getAllVoters(configuration).stream(), configuration.getMembersList().stream())
+        .distinct()
+        .toList();
+  }
+
+  static List<ReplicaId> getDemoted(Configuration configuration) {
+    return configuration.getMembersList().stream()
+        .filter(member -> !configuration.getVotersList().contains(member))
+        .toList();
+  }
+
+  /** Sets the voters of {@code configuration} to {@code members} without {@code demoted}. */
+  static Configuration.Builder setMembers(
+      Configuration.Builder configuration, List<ReplicaId> members, List<ReplicaId> demoted) {
+    List<ReplicaId> voters = members.stream().filter(member -> !demoted.contains(member)).toList();
+    configuration.clearVoters().addAllVoters(voters).clearMembers();
+    return voters.size() < members.size() ? configuration.addAllMembers(members) : configuration;
+  }
+
+  /** Returns the voters of the incoming set and the demoted replicas, in rank order. */
+  static List<ReplicaId> getRankedMembers(Configuration configuration) {
+    return configuration.getMembersCount() > 0
+        ? configuration.getMembersList()
+        : configuration.getVotersList();
+  }
+
+  /** Whether every quorum contains {@code replica}. */
+  static boolean isInEveryQuorum(Configuration configuration, ReplicaId replica) {
+    return isVoter(configuration, replica)
+        && !hasQuorum(configuration, voter -> !voter.equals(replica));
+  }
+
+  /**
+   * Demotes node {@code nodeId} in each set of two voters. The other voter of such a set has taken
+   * part in all its quorums, so it can decide alone without losing an entry or repeating a term.
+   */
+  static Configuration excludeFromPairs(Configuration configuration, int nodeId) {
+    Configuration.Builder next = configuration.toBuilder();
+    List<ReplicaId> excluded = findInPair(configuration.getVotersList(), nodeId);
+    setMembers(
+        next,
+        getRankedMembers(configuration),
+        Stream.concat(getDemoted(configuration).stream(), excluded.stream()).toList());
+    List<ReplicaId> outgoing = new ArrayList<>(configuration.getOutgoingVotersList());
+    outgoing.removeAll(findInPair(outgoing, nodeId));
+    next.clearOutgoingVoters().addAllOutgoingVoters(outgoing);
+    return next.build().equals(configuration)
+        ? configuration
+        : next.setStep(configuration.getStep() + 1).clearAnnounced().build();
+  }
+
+  private static List<ReplicaId> findInPair(List<ReplicaId> voters, int nodeId) {
+    return getNodeIds(voters).size() == 2 && voters.size() == 2
+        ? voters.stream().filter(voter -> voter.getNodeId() == nodeId).toList()
+        : List.of();
   }
 
   /** Returns the voters of both sets in rank order, the outgoing ones last. */

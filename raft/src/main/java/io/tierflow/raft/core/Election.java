@@ -1,6 +1,9 @@
 package io.tierflow.raft.core;
 
+import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.protocol.schema.RaftMessage.Absence;
+import io.tierflow.protocol.schema.RaftMessage.Resumption;
 import io.tierflow.protocol.schema.RaftMessage.VoteRequest;
 import io.tierflow.protocol.schema.RaftMessage.VoteResponse;
 import io.tierflow.protocol.schema.ReplicaId;
@@ -89,6 +92,7 @@ final class Election {
 
   /** The replica has received a message from the leader of its term, or has become that leader. */
   void onLeaderContact() {
+    replica.lostNodeId = null;
     restartTimeout();
     consecutiveElectionCount = 0;
     deferralEndNanos = 0;
@@ -214,7 +218,7 @@ final class Election {
     Set<ReplicaId> voters = campaign.grantingVoters();
     voters.add(voter);
     if (!voters.contains(replica.id)
-        || !Configurations.hasQuorum(replica.getConfiguration(), voters::contains)) {
+        || !Configurations.hasQuorum(replica.getElectionConfiguration(), voters::contains)) {
       return;
     }
     if (campaign instanceof Candidate) {
@@ -238,6 +242,23 @@ final class Election {
     } else if (campaign instanceof Candidate && consecutiveElectionCount == 1) {
       // Probably a split vote: the next pre-vote follows at the next retry.
       candidacyEndNanos = 0;
+    }
+  }
+
+  /**
+   * Only a replica that may campaign knows that its configuration is current. At the request of an
+   * old disk, a removed and wiped node would form a second group with it.
+   */
+  void onAbsence(ReplicaId voter, Absence absence) {
+    Configuration configuration = replica.getConfiguration();
+    if (canCampaign() && Configurations.isInEveryQuorum(configuration, voter)) {
+      replica.output.sendMessage(
+          replica
+              .createMessage(voter)
+              .setResumption(
+                  Resumption.newBuilder()
+                      .setNonce(absence.getNonce())
+                      .setConfiguration(configuration)));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tierflow.raft.core;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.Resignation;
@@ -43,7 +44,11 @@ final class Leader implements RoleState, Leadership {
 
   void start() {
     updatePeers();
-    appendEntry(LogEntry.newBuilder());
+    Configuration configuration = replica.getElectionConfiguration();
+    appendEntry(
+        configuration.equals(replica.getConfiguration())
+            ? LogEntry.newBuilder()
+            : LogEntry.newBuilder().setConfiguration(configuration));
   }
 
   void close(String reason) {

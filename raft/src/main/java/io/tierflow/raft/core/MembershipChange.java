@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,9 +15,14 @@ import org.slf4j.LoggerFactory;
  * Drives a leader's configuration to the target assignment: new replicas catch up as learners, then
  * their announcement commits, then a joint configuration, then the final one. Each step follows
  * from the log and the target, so a new leader continues where its predecessor stopped.
+ *
+ * <p>It also demotes a silent voter, so that the others can restart without it, and promotes it
+ * again when it responds. See journal/demotion.md.
  */
 final class MembershipChange {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChange.class);
+
+  private static final int MIN_VOTER_COUNT = 2;
 
   private final ReplicaState replica;
   private final Peers peers;
@@ -26,14 +32,14 @@ final class MembershipChange {
     this.peers = peers;
   }
 
-  /** Returns the replicas of a target that is not reached yet and that are not voters. */
+  /** Returns the replicas of a target that is not reached yet and that are not members. */
   List<ReplicaId> getLearners() {
     Configuration current = replica.getConfiguration();
     if (!isTargetPending(current)) {
       return List.of();
     }
     return replica.target.getReplicasList().stream()
-        .filter(member -> !Configurations.isVoter(current, member))
+        .filter(member -> !Configurations.getAllMembers(current).contains(member))
         .toList();
   }
 
@@ -57,7 +63,41 @@ final class MembershipChange {
     }
     Optional<Configuration.Builder> next =
         isTargetPending(current) ? findStepToTarget(current, replica.target) : Optional.empty();
-    return next.or(() -> findWithdrawal(current));
+    return next.or(() -> findRepromotion(current))
+        .or(() -> findDemotion(current))
+        .or(() -> findWithdrawal(current));
+  }
+
+  /** At most one voter is demoted at a time. */
+  private Optional<Configuration.Builder> findDemotion(Configuration current) {
+    if (current.getVotersCount() <= MIN_VOTER_COUNT || current.getMembersCount() > 0) {
+      return Optional.empty();
+    }
+    return current.getVotersList().stream()
+        .filter(this::isPresumedDead)
+        .findFirst()
+        .flatMap(voter ->
+            beginChange(createStep(current, current.getVotersList(), List.of(voter)), List.of()));
+  }
+
+  /**
+   * Does not wait for the catch-up: until the promotion, the loss of either voter stops the group.
+   * The replica has voted before, so only its own queries admit it.
+   */
+  private Optional<Configuration.Builder> findRepromotion(Configuration current) {
+    List<ReplicaId> demoted = Configurations.getDemoted(current);
+    List<ReplicaId> absent = demoted.stream().filter(member -> !isPresent(member)).toList();
+    return absent.size() == demoted.size()
+        ? Optional.empty()
+        : beginChange(createStep(current, current.getMembersList(), absent), List.of());
+  }
+
+  private static Configuration.Builder createStep(
+      Configuration current, List<ReplicaId> members, List<ReplicaId> demoted) {
+    return Configurations.setMembers(
+        Configuration.newBuilder().setEpoch(current.getEpoch()).setStep(current.getStep() + 1),
+        members,
+        demoted);
   }
 
   /** An announced replica that has died or left the target would block the restart of any voter. */
@@ -86,42 +126,53 @@ final class MembershipChange {
     return target.getEpoch() > current.getEpoch()
         && target.getReplicasList().stream()
             .allMatch(member ->
-                member.getEpoch() > current.getEpoch() || Configurations.isVoter(current, member));
+                member.getEpoch() > current.getEpoch()
+                    || Configurations.getAllMembers(current).contains(member));
   }
 
   private Optional<Configuration.Builder> findStepToTarget(
       Configuration current, Assignment target) {
     List<ReplicaId> learners = getLearners();
     List<ReplicaId> readyLearners = learners.stream().filter(this::isCaughtUp).toList();
+    List<ReplicaId> demoted = Configurations.getDemoted(current);
     if (readyLearners.size() == learners.size()) {
+      Configuration.Builder next = Configuration.newBuilder().setEpoch(target.getEpoch());
       return beginChange(
-          Configuration.newBuilder()
-              .setEpoch(target.getEpoch())
-              .addAllVoters(target.getReplicasList()),
-          learners);
+          Configurations.setMembers(next, target.getReplicasList(), demoted), learners);
     }
-    // If a replica was removed and added again before its removal committed, its disk cannot hold
-    // the learner while the old identity votes. An intermediate step removes one such voter.
-    List<ReplicaId> blockingVoters =
-        current.getVotersList().stream()
-            .filter(voter ->
+    // A node cannot hold a learner while an older identity of it is a member: one that was added
+    // again before its removal committed, or that was resumed after the loss of its disk. An
+    // intermediate step removes one such member.
+    List<ReplicaId> members = Configurations.getRankedMembers(current);
+    List<ReplicaId> blockingMembers =
+        members.stream()
+            .filter(member ->
                 learners.stream()
                     .anyMatch(learner ->
-                        learner.getDiskId() == voter.getDiskId()
-                            && !readyLearners.contains(learner)))
+                        !readyLearners.contains(learner) && isBlockedBy(learner, member)))
             .toList();
-    if (!blockingVoters.isEmpty()
-        && readyLearners.size() + blockingVoters.size() == learners.size()) {
-      Configuration.Builder next =
-          Configuration.newBuilder().setEpoch(current.getEpoch()).setStep(current.getStep() + 1);
-      current.getVotersList().stream()
-          .filter(voter ->
-              !voter.equals(blockingVoters.getFirst())
-                  && (!isPresumedDead(voter) || target.getReplicasList().contains(voter)))
-          .forEach(next::addVoters);
-      return beginChange(next.addAllVoters(readyLearners), readyLearners);
+    if (blockingMembers.isEmpty()
+        || readyLearners.size() + blockingMembers.size() != learners.size()) {
+      return Optional.empty();
     }
-    return Optional.empty();
+    Stream<ReplicaId> remaining =
+        members.stream()
+            .filter(member ->
+                !member.equals(blockingMembers.getFirst())
+                    && (!isPresumedDead(member) || target.getReplicasList().contains(member)));
+    Configuration.Builder next =
+        createStep(current, Stream.concat(remaining, readyLearners.stream()).toList(), demoted);
+    return beginChange(next, readyLearners);
+  }
+
+  private boolean isBlockedBy(ReplicaId learner, ReplicaId member) {
+    return learner.getDiskId() == member.getDiskId()
+        || (learner.getNodeId() == member.getNodeId() && isPresent(member));
+  }
+
+  private boolean isPresent(ReplicaId member) {
+    PeerReplicator peer = peers.findPeer(member);
+    return peer == null ? member.equals(replica.id) : peer.isPresent();
   }
 
   private boolean isCaughtUp(ReplicaId member) {
@@ -145,14 +196,23 @@ final class MembershipChange {
               return isCaughtUp(voter)
                   && (peer == null || peer.isAdmitted() || promotedLearners.contains(voter));
             });
-    if (!hasLiveQuorum) {
+    Configuration current = replica.getConfiguration();
+    // Only a target may ask for a sole voter, which could not detect the rollback of its disk.
+    boolean leavesSoleVoter =
+        next.getVotersCount() < Math.min(MIN_VOTER_COUNT, current.getVotersCount())
+            && current.getMembersCount() > 0
+            && replica.target.getReplicasCount() >= MIN_VOTER_COUNT;
+    if (!hasLiveQuorum || leavesSoleVoter) {
       return Optional.empty();
     }
     // The joint configuration may reach only a learner, which then campaigns. Some voter of every
     // quorum must know of that learner, or a voter that loses its vote would not query it.
-    Configuration current = replica.getConfiguration();
-    if (!current.getAnnouncedList().containsAll(promotedLearners)) {
-      return Optional.of(createAnnouncement(current, promotedLearners));
+    List<ReplicaId> promoted =
+        next.getVotersList().stream()
+            .filter(voter -> !Configurations.isVoter(current, voter))
+            .toList();
+    if (!current.getAnnouncedList().containsAll(promoted)) {
+      return Optional.of(createAnnouncement(current, promoted));
     }
     for (ReplicaId learner : promotedLearners) {
       PeerReplicator peer = requireNonNull(peers.findPeer(learner));
@@ -166,11 +226,12 @@ final class MembershipChange {
   private void logConfiguration(Configuration configuration) {
     LOG.info(
         "{} appends the configuration of epoch {}: voters on nodes {}, outgoing voters on nodes {},"
-            + " announced learners on nodes {}",
+            + " announced on nodes {}, demoted on nodes {}",
         replica,
         configuration.getEpoch(),
         Configurations.getNodeIds(configuration.getVotersList()),
         Configurations.getNodeIds(configuration.getOutgoingVotersList()),
-        Configurations.getNodeIds(configuration.getAnnouncedList()));
+        Configurations.getNodeIds(configuration.getAnnouncedList()),
+        Configurations.getNodeIds(Configurations.getDemoted(configuration)));
   }
 }

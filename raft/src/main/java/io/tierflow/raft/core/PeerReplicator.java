@@ -84,6 +84,11 @@ final class PeerReplicator {
     return incarnation;
   }
 
+  /** Whether the peer has responded to this leader, and recently. */
+  boolean isPresent() {
+    return incarnation != 0 && health.isResponsive();
+  }
+
   boolean isAdmitted() {
     return admitted;
   }

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas to which a leader replicates: the other voters, and the learners. */
+/**
+ * The replicas to which a leader replicates: the other voters, the demoted ones and the learners.
+ */
 final class Peers {
   private final ReplicaState replica;
   private final TermCounters counters;
@@ -33,7 +35,7 @@ final class Peers {
   /** A removed voter is dropped at once, so it never holds the entry that excludes it. */
   void updateMembers(List<ReplicaId> learners) {
     List<ReplicaId> members =
-        new ArrayList<>(Configurations.getAllVoters(replica.getConfiguration()));
+        new ArrayList<>(Configurations.getAllMembers(replica.getConfiguration()));
     members.addAll(learners);
     members.remove(replica.id);
     for (PeerReplicator peer : List.copyOf(peers)) {

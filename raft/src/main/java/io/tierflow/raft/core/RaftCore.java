@@ -147,6 +147,13 @@ public final class RaftCore {
           case Leader _ -> Role.LEADER;
         };
     ReplicaId leaderId = roles.getLeaderId();
+    // In a joint configuration the group may still depend on each of the outgoing voters.
+    boolean isCaughtUp =
+        snapshot == null
+            && leaderId != null
+            && catchUp.isCaughtUp()
+            && !Configurations.isJoint(getConfiguration());
+    List<ReplicaId> voters = Configurations.getAllVoters(getConfiguration());
     return new ReplicaStatus(
         replica.groupId,
         replica.isVoter() ? role : Role.LEARNER,
@@ -155,14 +162,17 @@ public final class RaftCore {
         log.getCommitIndex(),
         log.getAppliedIndex(),
         log.getLastIndex(),
-        Configurations.getAllVoters(getConfiguration()),
+        voters,
+        Configurations.getNodeIds(
+            voters.stream()
+                .filter(voter ->
+                    !voter.equals(replica.id)
+                        && Configurations.isInEveryQuorum(getConfiguration(), voter))
+                .toList()),
         recovery.isAdmitted(),
         recovery.getAwaitedNodeIds(),
         election.getElectionCount(),
-        new CatchUpStatus(
-            snapshot == null && leaderId != null && catchUp.isCaughtUp(),
-            catchUp.getLagMillis(),
-            snapshot));
+        new CatchUpStatus(isCaughtUp, catchUp.getLagMillis(), snapshot));
   }
 
   public void onGroupChanged(Group group) {
@@ -218,6 +228,16 @@ public final class RaftCore {
   /** An operator asserts that the disk is not an old copy. */
   public void confirmDisk() {
     advanceRecovery(recovery::confirmDisk);
+  }
+
+  /**
+   * An operator asserts that node {@code nodeId} is stopped, and that the disks of the other nodes
+   * are not old copies. A group that has a leader, or a quorum without that node, is not affected.
+   */
+  public void continueWithout(int nodeId) {
+    if (roles.getLeaderId() == null && nodeId != replica.id.getNodeId()) {
+      replica.lostNodeId = nodeId;
+    }
   }
 
   /** The store holds the entries up to {@code index}. */
@@ -308,7 +328,8 @@ public final class RaftCore {
           leader.onPeerMessage(message);
         }
       }
-      case ADMISSION_QUERY, BODY_NOT_SET -> {}
+      case ABSENCE -> election.onAbsence(sender, message.getAbsence());
+      case ADMISSION_QUERY, RESUMPTION, BODY_NOT_SET -> {}
     }
   }
 

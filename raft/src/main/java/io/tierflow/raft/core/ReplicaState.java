@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.RaftSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica that does not depend on its role. It refers to no part of the protocol.
@@ -37,6 +38,9 @@ final class ReplicaState {
 
   /** The node is shutting down, so a local leader transfers its leadership. */
   boolean handoverDue;
+
+  /** A node that an operator has declared lost. Cleared when the group has a leader. */
+  @Nullable Integer lostNodeId;
 
   ReplicaState(
       int groupId,
@@ -81,6 +85,13 @@ final class ReplicaState {
 
   Configuration getConfiguration() {
     return log.getConfigurations().getLatest();
+  }
+
+  /** Returns the configuration whose quorum elects this replica, and which it then starts with. */
+  Configuration getElectionConfiguration() {
+    return lostNodeId == null
+        ? getConfiguration()
+        : Configurations.excludeFromPairs(getConfiguration(), lostNodeId);
   }
 
   boolean isVoter() {

@@ -75,7 +75,7 @@ final class RoleMachine {
           next instanceof Leader
               ? candidate.term() == replica.getTerm()
                   && Configurations.hasQuorum(
-                      replica.getConfiguration(), candidate.grantingVoters()::contains)
+                      replica.getElectionConfiguration(), candidate.grantingVoters()::contains)
               : !(next instanceof Candidate);
       // A leader that follows another one would mean two leaders in one term.
       case Leader _ -> next instanceof Closed || next.equals(RoleState.LEADERLESS_FOLLOWER);

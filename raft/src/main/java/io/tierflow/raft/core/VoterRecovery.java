@@ -115,10 +115,11 @@ final class VoterRecovery {
     return Stream.concat(Stream.of(committed), successors).toList();
   }
 
-  /** A learner has nothing to be admitted to. */
+  /** A learner has nothing to be admitted to. A demoted replica may be promoted at any time. */
   private boolean isPossibleVoter() {
     return getPossibleConfigurations().stream()
-        .anyMatch(configuration -> Configurations.isVoter(configuration, replica.id));
+        .anyMatch(
+            configuration -> Configurations.getAllMembers(configuration).contains(replica.id));
   }
 
   /** Returns the replicas that may hold a vote or an acknowledgement of an earlier incarnation. */
@@ -137,7 +138,30 @@ final class VoterRecovery {
   }
 
   private List<ReplicaId> getAwaitedReplicas() {
-    return getRequiredReplicas().stream().filter(member -> !answers.containsKey(member)).toList();
+    return getRequiredReplicas().stream().filter(member -> !hasAnswered(member)).toList();
+  }
+
+  /**
+   * Where every quorum contains an absent replica, no other one need know what followed. An old
+   * disk would take a removed and wiped node for a partner that has lost nothing.
+   */
+  private boolean hasAnswered(ReplicaId member) {
+    AdmissionAnswer answer = answers.get(member);
+    return answer != null
+        && !(answer.getAbsent()
+            && getPossibleConfigurations().stream()
+                .anyMatch(configuration -> Configurations.isInEveryQuorum(configuration, member)));
+  }
+
+  /** A demoted replica may know a later configuration, in which an awaited one is demoted. */
+  private List<ReplicaId> getQueriedReplicas() {
+    Stream<ReplicaId> members =
+        getPossibleConfigurations().stream()
+            .flatMap(configuration -> configuration.getMembersList().stream());
+    return Stream.concat(getRequiredReplicas().stream(), members)
+        .distinct()
+        .filter(member -> !member.equals(replica.id))
+        .toList();
   }
 
   void onTick() {
@@ -158,8 +182,8 @@ final class VoterRecovery {
    */
   void sendQueries() {
     advanceRound();
-    if (!admitted) {
-      getRequiredReplicas().forEach(this::sendQuery);
+    if (!admitted && isPossibleVoter()) {
+      getQueriedReplicas().forEach(this::sendQuery);
     }
   }
 
@@ -207,10 +231,11 @@ final class VoterRecovery {
       answers.replace(voter, answer);
       return;
     }
+    boolean wasAwaiting = !getAwaitedReplicas().isEmpty();
     answers.put(voter, answer);
     recordCommittedConfiguration(answer.getCommitted());
     uncommittedByReporter.put(voter, answer.getUncommittedList());
-    if (getAwaitedReplicas().isEmpty()) {
+    if (wasAwaiting && getAwaitedReplicas().isEmpty()) {
       sendQueries();
     }
   }

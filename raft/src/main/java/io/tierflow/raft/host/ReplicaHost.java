@@ -99,7 +99,9 @@ public final class ReplicaHost {
       return;
     }
     ReplicaLifecycle lifecycle =
-        message.hasAdmissionQuery() ? getLifecycle(groupId) : lifecyclesByGroupId.get(groupId);
+        message.hasAdmissionQuery() || message.hasVoteRequest()
+            ? getLifecycle(groupId)
+            : lifecyclesByGroupId.get(groupId);
     if (lifecycle != null) {
       lifecycle.onMessage(message);
     }
@@ -136,6 +138,11 @@ public final class ReplicaHost {
    */
   public void confirmDisk() {
     lifecyclesByGroupId.values().forEach(ReplicaLifecycle::confirmDisk);
+  }
+
+  /** See {@link RaftCore#continueWithout}. */
+  public void continueWithout(int nodeId) {
+    getReplicas().forEach(replica -> replica.deliverInput(core -> core.continueWithout(nodeId)));
   }
 
   /**

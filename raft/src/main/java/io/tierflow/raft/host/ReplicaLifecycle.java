@@ -7,9 +7,11 @@ import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.protocol.schema.RaftMessage.Absence;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.spi.GroupLog;
@@ -47,6 +49,9 @@ final class ReplicaLifecycle {
 
   private boolean flushRequested;
   private boolean diskConfirmed;
+
+  /** 0 unless this node has reported the absence of a voter. */
+  private long resumptionNonce;
 
   private record OpenedStore(
       KeyValueStore store, RaftAppliedState applied, @Nullable StoreDamage damage) {}
@@ -281,7 +286,56 @@ final class ReplicaLifecycle {
       replica.onMessage(message);
     } else if (replica != null && message.getHeartbeat().hasSettled()) {
       deleteIfSuperseded(replica, message);
+    } else if (message.hasVoteRequest()
+        && mayResume(message.getReceiver(), message.getVoteRequest().getConfiguration())) {
+      if (resumptionNonce == 0) {
+        resumptionNonce = host.context.random().nextLong() | 1;
+      }
+      host.sendMessage(
+          createReply(message).setAbsence(Absence.newBuilder().setNonce(resumptionNonce)));
+    } else if (message.hasResumption()
+        && message.getResumption().getNonce() == resumptionNonce
+        && mayResume(message.getReceiver(), message.getResumption().getConfiguration())) {
+      resumeReplica(message.getReceiver());
     }
+  }
+
+  /** Whether {@code id} was lost with an earlier disk, and nothing here shows its removal. */
+  private boolean mayResume(ReplicaId id, Configuration configuration) {
+    Configuration known =
+        replica == null
+            ? getHardState().getSuccessor()
+            : replica.getCore().getNewestCommittedConfiguration();
+    return !isOnThisDisk(id)
+        && !isRetired()
+        && (group == null || !isRemoved(id, group))
+        && !Configurations.isNewer(known, configuration)
+        && (replica == null
+            || (replica.getStatus().role() == Role.LEARNER
+                && isOnThisDisk(replica.getCore().getId())));
+  }
+
+  /**
+   * Replaces any learner of this disk, which is created again once the group has removed {@code
+   * id}. The learner has never voted, since no promotion commits without {@code id}.
+   */
+  private void resumeReplica(ReplicaId id) {
+    LOG.warn(
+        "Group {}: node {} resumes the replica of its lost disk, without which the group has no quorum",
+        groupId,
+        id.getNodeId());
+    resumptionNonce = 0;
+    if (replica != null) {
+      replica.deliverInput(core -> core.close("an earlier replica of this node is resumed"));
+      replica = null;
+    }
+    // The tombstone keeps a restart from opening the learner without its store.
+    HardState tombstone =
+        getHardState().toBuilder().clearReplica().clearVote().clearCommitIndex().build();
+    busy = true;
+    log.saveHardState(tombstone);
+    host.logSession.syncLogs(() ->
+        resetStorage(tombstone.toBuilder().setReplica(id).build(), null, () -> openReplica(false)));
   }
 
   /**
@@ -292,7 +346,7 @@ final class ReplicaLifecycle {
     Configuration settled = message.getHeartbeat().getSettled();
     if (!isOnThisDisk(message.getReceiver())
         || local.getCore().getId().getEpoch() >= message.getReceiver().getEpoch()
-        || Configurations.isVoter(settled, local.getCore().getId())) {
+        || Configurations.getAllMembers(settled).contains(local.getCore().getId())) {
       return;
     }
     if (message.getTerm() >= local.getCore().getTerm()) {
@@ -315,7 +369,7 @@ final class ReplicaLifecycle {
     if (replica != null && exists) {
       replica.deliverInput(core -> core.onAdmissionQuery(query));
     } else {
-      answer.clearLastIndex().clearLastTerm();
+      answer.clearLastIndex().clearLastTerm().setAbsent(true);
     }
     host.sendMessage(
         createReply(query)

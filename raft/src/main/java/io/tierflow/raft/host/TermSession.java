@@ -139,7 +139,7 @@ final class TermSession implements LeaderSession {
     Configuration configuration = core.getConfiguration();
     if (!configuration.equals(cachedConfiguration)) {
       cachedConfiguration = configuration;
-      voterNodeIds = Configurations.getNodeIds(Configurations.getAllVoters(configuration));
+      voterNodeIds = Configurations.getNodeIds(Configurations.getAllMembers(configuration));
     }
     return host.peerClocks.getAgreedMillis(voterNodeIds);
   }

@@ -97,9 +97,10 @@ final class SnapshotSource {
       forwardedIndex = replica.getLog().getAppliedIndex();
     }
     // The scan overlaps its own rate-limit delay.
- long startNanos = services.context().loop().getMonotonicNanos();
- reader.submit(() -> {
- List<KeyValue> records = store.scan(List.of(keys), CHUNK_RECORDS, CHUNK_BYTES).getFirst();
+    long startNanos = services.context().loop().getMonotonicNanos();
+    reader.submit(
+        () -> {
+          List<KeyValue> records = store.scan(List.of(keys), CHUNK_RECORDS, CHUNK_BYTES).getFirst();
           return new Scan(
               StoreRecords.createPutBatch(records).toByteString(),
               records.isEmpty() ? null : keys.getRangeAfter(records.getLast().key()),
@@ -108,7 +109,8 @@ final class SnapshotSource {
         scan -> {
           remainingKeys = scan.remainingKeys();
           scannedState = scan.state();
-          nextScanNanos = startNanos + services.rateLimiter().reserveBytes(scan.records().size(), startNanos);
+          nextScanNanos =
+              startNanos + services.rateLimiter().reserveBytes(scan.records().size(), startNanos);
           callback.accept(new Part(scan.records(), null));
         });
   }

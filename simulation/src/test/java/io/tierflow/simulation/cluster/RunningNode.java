@@ -45,6 +45,11 @@ public record RunningNode(
         .orElse(null);
   }
 
+  /** Runs this node's part of {@code tierflow node continue-without}. */
+  public void continueWithout(int nodeId) {
+    loop.execute(() -> core.getReplicaLoops().continueWithout(nodeId));
+  }
+
   /** Runs {@code tierflow node confirm-disk} for this node. */
   public void confirmDisk() {
     loop.execute(core.getReplicaLoops()::confirmDisk);

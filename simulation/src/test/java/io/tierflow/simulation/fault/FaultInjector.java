@@ -77,12 +77,32 @@ public final class FaultInjector {
     }
     cluster.getMachines().forEach(Machine::start);
     OperatorActions.resumeResize(this);
+    cluster.getScheduler().schedule(Duration.ofSeconds(20), this::confirmPartnersOfDamagedDisk);
+  }
+
+  /**
+   * If one of two voters is wiped and the other restarts, only an operator can vouch for that one.
+   */
+  private void confirmPartnersOfDamagedDisk() {
+    Machine damaged = damage.getDamagedMachine();
+    if (damaged == null) {
+      return;
+    }
+    for (RunningNode node : cluster.getRunningNodes()) {
+      if (node.getReplicas().stream()
+          .anyMatch(replica ->
+              replica.awaitedNodeIds().equals(List.of(damaged.getNodeId()))
+                  && replica.requiredNodeIds().contains(damaged.getNodeId()))) {
+        node.confirmDisk();
+      }
+    }
   }
 
   /**
    * Breaks one machine for good and returns its id. If a disk is damaged, its machine is the one,
    * so that a majority of every group stays intact. From then on an operator confirms the disks of
-   * the other machines, whose admission would wait for the broken one.
+   * the other machines, whose admission would wait for the broken one, and lets groups of two
+   * voters continue without it.
    */
   public int breakMinority() {
     Machine machine = Objects.requireNonNullElseGet(damage.getDamagedMachine(), this::pickMachine);
@@ -98,6 +118,7 @@ public final class FaultInjector {
     }
     cluster.markBroken(machine.getNodeId());
     confirmDisksPeriodically(machine);
+    continueWithoutIfRequired(machine, false);
     return machine.getNodeId();
   }
 
@@ -112,6 +133,28 @@ public final class FaultInjector {
                   .forEach(RunningNode::confirmDisk);
               confirmDisksPeriodically(brokenMachine);
             });
+  }
+
+  /**
+   * Acts only if some group has had no quorum without the broken machine at two checks in a row.
+   */
+  private void continueWithoutIfRequired(Machine brokenMachine, boolean wasRequired) {
+    int brokenId = brokenMachine.getNodeId();
+    List<RunningNode> others =
+        cluster.getRunningNodes().stream().filter(node -> node.getNodeId() != brokenId).toList();
+    boolean isRequired =
+        others.stream()
+            .flatMap(node -> node.getReplicas().stream())
+            .anyMatch(replica -> replica.requiredNodeIds().contains(brokenId));
+    if (wasRequired && isRequired) {
+      LOG.info("An operator continues without node {}", brokenId);
+      brokenMachine.stop(Termination.KILL);
+      others.forEach(node -> node.continueWithout(brokenId));
+    }
+    cluster
+        .getScheduler()
+        .schedule(
+            Duration.ofSeconds(3), () -> continueWithoutIfRequired(brokenMachine, isRequired));
   }
 
   /** Runs {@code fault} after the delay, unless the faults have been healed by then. */

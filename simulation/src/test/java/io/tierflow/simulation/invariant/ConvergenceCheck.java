@@ -114,7 +114,10 @@ public final class ConvergenceCheck {
       }
       RunningNode node = cluster.getMachine(voter.getNodeId()).findNode();
       ReplicaStatus replica = node == null ? null : node.findReplica(group.getGroupId());
-      if (replica == null || !replica.admitted() || replica.appliedIndex() < leader.commitIndex()) {
+      if (replica == null
+          || !replica.admitted()
+          || (!leader.voters().contains(voter) && brokenNodeIds.isEmpty())
+          || replica.appliedIndex() < leader.commitIndex()) {
         problems.add(
             "group %d on node %d has not caught up: %s"
                 .formatted(group.getGroupId(), voter.getNodeId(), replica));

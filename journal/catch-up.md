@@ -1,0 +1,60 @@
+# Catching up after a long absence
+
+## Problem
+
+- A follower's commit index never exceeds its own log, so a node that still needed all its snapshots was ready, with a clean `status`.
+- A snapshot was a fixed version of the store, and the leader kept up to 4 GiB of log for it, whatever `log-retention` said.
+  A transfer that outlasted those 4 GiB was obsolete on arrival, and was repeated for ever.
+- 1 GiB of log lasts about 40 s at scale 1, so a reboot copied every replica again.
+- All groups staged their snapshots at once, and filled a disk that was 63% full.
+
+All times below are from a machine with a load average of three times its cores.
+
+## A snapshot that ends
+
+| Option | Verdict |
+| --- | --- |
+| Keep more log | Moves the limit, and fills the leader's disk |
+| The follower logs new entries while it receives the snapshot | Fills the follower's disk instead, and needs a log with a gap |
+| A store snapshot for each chunk, with the entries in between | The simplest invariant, but each store snapshot flushes the write buffer |
+| **Scan the live store, and forward later changes of the keys already sent** | Chosen |
+
+Mutations do not depend on old values, so repeating some is harmless, and the receiver is almost unchanged: it applies batches in order.
+The sender needs only the entries since its last step. Forwarded changes bypass `snapshot-rate`, or a load above that rate
+would never let the copy end. At 20 MB/s of writes, 128 KiB/s and a 64 MiB log, one transfer of 246 s ended while 5 GB were appended.
+
+The log then peaked at 104 MiB: the setting did not count preallocated and recycled segments, nor those that wait for a flush. It now leaves six segments for them.
+
+## Not copying what the node has
+
+Measured on three nodes with 150,000 shipments, over about 60 s at scale 0.1, by comparing a store before and after:
+
+| Way to catch up | MiB to send | Other cost |
+| --- | --- | --- |
+| Whole snapshot | 177 | Rewrites the store, and needs space for both copies |
+| Ranges whose hashes differ, of 64 KiB, 4 KiB or 1 KiB | 177, 173, 130 | Both sides read their whole store |
+| Exactly the changed records | 87 | A version in every record, and tombstones for deletions |
+| **Replay the log** | 192 at most (the growth of its files, with padding) | Disk space on the other nodes while one is away |
+
+Messages are spread over all keys, so nearly every range changes within a minute, and range hashes save nothing. Exact changes would
+halve the traffic, at a cost on every write. The log's cost follows the absence and not the state, which is what matters at
+millions of instances, and it needs no new protocol. A node that was down for 120 s at scale 0.1 caught up under load with no snapshot.
+
+The log does not simply stay large, because a start reads all of it. The leader tells its followers which index is still
+needed, so that a successor has those entries too, and the log grows past 1 GiB only for them. The limits are
+`log-retention`, half of the spare disk space, and 4 million entries (48 MB of index).
+
+Not built: choosing a snapshot when the state is much smaller than the missed log.
+
+## Disk space
+
+The offer carries the size of the leader's store, and the receiver answers only with its reservation. The first version reserved exactly that size; the store grew during the
+transfer, and a nearly complete copy was discarded. It now reserves an eighth more. A store that leaves no room for its successor is deleted first, and
+the replica continues as one with a damaged store. With 591 of 900 MiB used, a returning node peaked at 812 MiB, and no publish was refused.
+
+## Two suspicions, both confirmed
+
+- Each start deleted the log of a removed replica and then wrote its tombstone again. A crash in between lost it, and outdated metadata
+  created the replica anew (`MembershipTest.tombstoneSurvivesCrashAtEveryStepOfARestart` failed). The log is now reset, which keeps the hard state.
+- By reading: a receiver was silent during an installation, so the sender's timeout of 30 s started another transfer. It now responds, and
+  the timeout applies to silence only (`CatchUpTest.slowInstallationStartsNoSecondTransfer`).

@@ -1,0 +1,46 @@
+# Restarts while another voter is down
+
+## Problem
+
+A restarted replica must hear from all other voters ([admission](admission.md)). With one node of three dead, any restart
+of a second stopped the cluster until an operator ran `confirm-disk`.
+
+## Options
+
+A model of admission compared these; only demotion was built.
+
+| Option | Verdict |
+| --- | --- |
+| The control group as an arbiter | Safe only if every restart consults it. Gains nothing on three nodes |
+| A witness | Needs a fourth node |
+| A marker in memory that outlives the process | Misses power loss |
+| **The leader demotes a silent voter** | Chosen. The two others then ask only each other |
+
+The price cannot be avoided on three nodes: if A and a restarted B may serve without C, then B and C must not serve without A.
+
+## The rules, and the patch that removes each
+
+| Rule | Patch | Without it |
+| --- | --- | --- |
+| Demote by joint consensus, one voter at most, never below two | `demotion`, `two-voters` | A restart waits for the dead node; a sole voter cannot detect its rollback |
+| Announce every promotion, and promote at first contact | `announcement` | Two leaders in one term |
+| Query demoted replicas too, but wait only for voters and announced ones | `query-demoted` | An old disk waits for a voter that has since been demoted |
+| Sync the commit index when a configuration commits | `configuration-commit-synced` | After a power loss, both voters wait for the demoted one |
+| An answer for an absent replica does not count if every quorum contains that replica | `absent-answer` | An old disk is admitted by a removed and wiped node |
+| A wiped node resumes its old identity at the request of a voter that may campaign | `resumption` | Wiping one of two voters stops the group for good |
+| The limit of damaged disks counts demoted replicas | None: it limits the faults | `DemotionTest.oldDisksOfAVoterAndADemotedReplicaFormASecondGroup` shows the fork |
+
+## Decisions beyond the model
+
+These were argued and simulated, but not model-checked.
+
+- **Demotion is invisible to the control group.** The configuration keeps its epoch and lists all replicas in `members`,
+  so the assignment, placement and replacement do not change. Clock agreement uses all members too, as before.
+- **A promoted replica is not admitted by its promotion**, unlike a learner: it has voted before.
+- **Resumption uses a nonce.** The wiped node answers a vote request with it, and the voter's request must repeat it. A request
+  that was delayed since before the wipe could otherwise create a partner for an old disk.
+- **`continue-without` names the lost node**, and removes it from each set of exactly two voters, also within a joint
+  configuration. The first design named the survivor and made it the sole voter. That is wrong in a joint
+  configuration, where the lost node and the third may have committed more, and it forks a group if it is run for two survivors.
+- **A node in a joint configuration is not ready.** A rolling restart would otherwise stop an outgoing voter that the group still needs.
+- With five voters, one is demoted and a quorum is three of four.

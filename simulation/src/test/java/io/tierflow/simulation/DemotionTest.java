@@ -1,0 +1,223 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.invariant.Violation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A group with the leader A and the followers B and C, of which C falls silent. */
+class DemotionTest {
+  private static final int PARTITION_ID = 1;
+  private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Machine nodeA = scenario.getLeader(PARTITION_ID);
+  private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
+  private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
+  private final long registerKey = scenario.createRegister();
+
+  enum Restart {
+    INTACT_DISK,
+    OLD_COPY,
+    EMPTY_DISK,
+    BOTH_VOTERS
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void groupServesAfterASecondVoterRestarts(Restart restart) {
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(60_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+
+    nodeB.stop(Termination.POWER_LOSS);
+    switch (restart) {
+      case INTACT_DISK -> {}
+      case OLD_COPY -> nodeB.getDisk().restoreFrom(backup);
+      case EMPTY_DISK -> nodeB.getDisk().wipe();
+      case BOTH_VOTERS -> restartMachine(nodeA);
+    }
+    nodeB.start();
+    scenario.runForMillis(1_000);
+    waitForLeaders();
+
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+    for (int step = 0; step < 1_000; step++) {
+      scenario.runForMillis(20);
+      assertThat(getVoterIds()).containsExactlyInAnyOrder(nodeA.getNodeId(), nodeB.getNodeId());
+    }
+    nodeC.start();
+    scenario.finishAndVerify();
+    assertThat(getVoterIds()).hasSize(3);
+  }
+
+  @Test
+  void votersRestartDirectlyAfterTheDemotionHasCommitted() {
+    nodeC.stop(Termination.KILL);
+    waitForVoterCount(2);
+    scenario.runForMillis(10);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    Stream.of(nodeA, nodeB).forEach(Machine::start);
+
+    scenario.cluster.waitUntil(
+        "a leader", () -> scenario.cluster.findLeader(PARTITION_ID) != null, RECOVERY_LIMIT);
+  }
+
+  @Test
+  void secondSilentVoterIsNotDemoted() {
+    nodeC.stop(Termination.KILL);
+    waitForVoterCount(2);
+    scenario.runForMillis(1_000);
+    nodeB.stop(Termination.KILL);
+    scenario.runForMillis(60_000);
+
+    assertThat(scenario.cluster.findLeader(PARTITION_ID)).isNull();
+    assertThat(getReplica(nodeA).voters()).hasSize(2);
+  }
+
+  @Test
+  void oldDiskLearnsFromTheReplicaThatItBelievesToBeDemoted() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeC.start();
+    scenario.waitForConvergence();
+    nodeA.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    scenario.writeRegister(nodeC, registerKey, 1);
+
+    nodeB.stop(Termination.POWER_LOSS);
+    nodeB.getDisk().restoreFrom(backup);
+    // Without a vote request or an entry of C, only B's own query can reach it.
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(
+            envelope -> envelope.getRaft().hasVoteRequest() || envelope.getRaft().hasAppend());
+    nodeB.start();
+    scenario.runForMillis(2_000);
+
+    assertThat(getReplica(nodeB).admitted()).isTrue();
+    scenario.network.removeFilter(filter);
+    assertThat(scenario.readRegister(nodeC, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify(nodeA);
+  }
+
+  @Test
+  void oldDiskAndAWipedFormerPartnerFormNoSecondGroup() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    MachineDisk backup = nodeA.getDisk().createCopy();
+    nodeC.start();
+    scenario.waitForConvergence();
+    Machine nodeD = scenario.cluster.addMachine();
+    nodeD.start();
+    scenario.addNode(nodeD);
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(nodeB.getNodeId()));
+    scenario.runForMillis(1_000);
+    scenario.waitForConvergence();
+    scenario.writeRegister(nodeC, registerKey, 1);
+
+    scenario.network.isolateNodes(List.of(nodeA.getNodeId(), nodeB.getNodeId()));
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    nodeA.getDisk().restoreFrom(backup);
+    nodeB.getDisk().wipe();
+    Stream.of(nodeA, nodeB).forEach(Machine::start);
+    scenario.runForMillis(10_000);
+
+    assertThat(getReplica(nodeA).admitted()).isFalse();
+    scenario.network.healLinks();
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify();
+  }
+
+  /** This is why the limit of damaged disks counts demoted replicas too. */
+  @Test
+  void oldDisksOfAVoterAndADemotedReplicaFormASecondGroup() {
+    nodeA.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    MachineDisk backupB = nodeB.getDisk().createCopy();
+    MachineDisk backupC = nodeC.getDisk().createCopy();
+    nodeA.start();
+    scenario.waitForConvergence();
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+
+    scenario.isolateMachine(nodeA);
+    nodeB.stop(Termination.POWER_LOSS);
+    nodeB.getDisk().restoreFrom(backupB);
+    nodeC.getDisk().restoreFrom(backupC);
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+
+    assertThatThrownBy(
+            () -> {
+              scenario.writeRegister(nodeB, registerKey, 2);
+              scenario.runForMillis(5_000);
+            })
+        .isInstanceOf(Violation.class);
+  }
+
+  @Test
+  void operatorContinuesFromTheSurvivorOfTwoVoters() {
+    scenario.isolateMachine(nodeC);
+    scenario.runForMillis(15_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeB.stop(Termination.KILL);
+    scenario.network.healLinks();
+    scenario.runForMillis(10_000);
+    assertThat(scenario.cluster.findLeader(PARTITION_ID)).isNull();
+
+    scenario.cluster.getRunningNodes().forEach(node -> node.continueWithout(nodeB.getNodeId()));
+    waitForLeaders();
+
+    assertThat(scenario.readRegister(nodeC, registerKey)).isEqualTo(1);
+    scenario.runForMillis(2_000);
+    assertThat(getVoterIds()).containsExactlyInAnyOrder(nodeA.getNodeId(), nodeC.getNodeId());
+    nodeB.start();
+    scenario.finishAndVerify();
+  }
+
+  private static void restartMachine(Machine machine) {
+    machine.stop(Termination.POWER_LOSS);
+    machine.start();
+  }
+
+  private static ReplicaStatus getReplica(Machine machine) {
+    return machine.getNode().findReplica(PARTITION_ID);
+  }
+
+  private List<Integer> getVoterIds() {
+    return getReplica(scenario.getLeader(PARTITION_ID)).voters().stream()
+        .map(ReplicaId::getNodeId)
+        .toList();
+  }
+
+  private void waitForVoterCount(int voterCount) {
+    scenario.scheduler.waitUntil(
+        voterCount + " voters",
+        () -> getReplica(nodeA).voters().size() == voterCount,
+        Scenario.TIMEOUT);
+  }
+
+  private void waitForLeaders() {
+    scenario.cluster.waitUntil(
+        "both groups have a leader",
+        () ->
+            scenario.cluster.findLeader(Scenario.CONTROL_GROUP_ID) != null
+                && scenario.cluster.findLeader(PARTITION_ID) != null,
+        RECOVERY_LIMIT);
+  }
+}
