@@ -3,6 +3,7 @@ package io.tierflow.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tierflow.gateway.connections.BufferBudget;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
@@ -112,9 +113,10 @@ public final class ClientServer {
             new DefaultThreadFactory("gateway-io", true),
             EpollIoHandler.newFactory(0, ClientServer::createSelectStrategy));
     bridge = new CoreBridge(core, context.loop(), ioThreads);
+    BufferBudget responseBudget = new BufferBudget(System::nanoTime);
     ClientApi api =
         new ClientApi(
-            bridge, new InstancePlacement(processCache, deployments), context.compilerPool());
+            bridge, new InstancePlacement(processCache, deployments), context.compilerPool(), responseBudget);
     Deployer deployer = new Deployer(processCache, context.deploymentPool(), control::submit);
     feed = new FeedService(bridge);
     NettyServerBuilder builder =
@@ -133,7 +135,7 @@ public final class ClientServer {
             .sslContext(settings.grpcSslContext())
             .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-            .addStreamTracerFactory(new MessageLimiter())
+            .addStreamTracerFactory(new MessageLimiter(responseBudget, connectionLimiter))
             .addStreamTracerFactory(connectionLimiter)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_CLIENT_PING_SECONDS, SECONDS)
@@ -148,7 +150,7 @@ public final class ClientServer {
     List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, deployer));
     routes.addAll(settings.httpRoutes());
     httpServer =
-        new HttpServer(ioThreads, settings.httpSslContext(), routes, settings.httpFilter());
+        new HttpServer(ioThreads, settings.httpSslContext(), routes, settings.httpFilter(), responseBudget);
   }
 
   /**

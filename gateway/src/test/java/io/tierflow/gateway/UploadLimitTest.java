@@ -5,6 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.Response;
+import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
@@ -14,7 +18,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.tierflow.gateway.http.HttpRoute;
-import io.tierflow.gateway.http.UploadBudget;
+import io.tierflow.gateway.connections.BufferBudget;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -54,7 +58,7 @@ class UploadLimitTest {
       assertThat(statusesByCode)
           .containsOnlyKeys(Status.Code.RESOURCE_EXHAUSTED, Status.Code.INVALID_ARGUMENT);
       assertThat(statusesByCode.get(Status.Code.RESOURCE_EXHAUSTED))
-          .allMatch(status -> UploadBudget.REFUSAL.equals(status.getDescription()));
+          .allMatch(status -> BufferBudget.REFUSAL.equals(status.getDescription()));
 
       // 20 requests of 3 MiB fit only if all earlier bytes were released.
       assertThat(IntStream.range(0, 20).mapToObj(_ -> startCall(fixture, LARGE_REQUEST)).toList())
@@ -129,6 +133,37 @@ class UploadLimitTest {
 
       assertThatThrownBy(() -> upload.get(2, SECONDS)).isInstanceOf(TimeoutException.class);
     }
+  }
+
+  @Test
+  void refusesLargeQueriesWhileEarlierResponsesAreUnread() throws Exception {
+    try (ServerFixture fixture = new ServerFixture()) {
+      ByteString variables = ByteString.copyFromUtf8("{\"a\":\"" + "x".repeat(15 << 20) + "\"}");
+      fixture.cluster.responder =
+          _ -> Response.newBuilder().setInstance(InstanceView.newBuilder().setVariables(variables));
+      List<Socket> sockets = new ArrayList<>();
+      List<String> statusLines = new ArrayList<>();
+      for (int index = 0; index < 5; index++) {
+        statusLines.add(readStatusLine(fixture, sockets));
+      }
+      assertThat(statusLines).startsWith("HTTP/1.1 200").endsWith("HTTP/1.1 503");
+
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+      while (!readStatusLine(fixture, sockets).equals("HTTP/1.1 200")) {
+        sockets.getLast().close();
+      }
+      sockets.getLast().close();
+    }
+  }
+
+  /** Queries an instance on a new connection, and leaves the rest of the response unread. */
+  private static String readStatusLine(ServerFixture fixture, List<Socket> sockets) throws IOException {
+    Socket socket = new Socket("127.0.0.1", fixture.server.getHttpPort());
+    sockets.add(socket);
+    socket.getOutputStream().write("GET /v2/process-instances/1 HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+    return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
   }
 
   private static CompletableFuture<Status> startCall(

@@ -1,5 +1,7 @@
 package io.tierflow.gateway.api;
 
+import io.tierflow.gateway.core.ResultCallback;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
@@ -46,6 +48,7 @@ public final class ClientApi {
   private static final int CREATION_OVERHEAD_BYTES = 1024;
 
   private final CoreBridge bridge;
+  private final ResponseLimiter responseLimiter;
   private final InstancePlacement placement;
   private final Executor compilerPool;
 
@@ -55,10 +58,11 @@ public final class ClientApi {
   /** The compilation in progress. There is one at a time, however many creations need it. */
   private final AtomicBoolean isCompiling = new AtomicBoolean();
 
-  public ClientApi(CoreBridge bridge, InstancePlacement placement, Executor compilerPool) {
+  public ClientApi(CoreBridge bridge, InstancePlacement placement, Executor compilerPool, BufferBudget responseBudget) {
     this.bridge = bridge;
     this.compilerPool = compilerPool;
     this.placement = placement;
+    responseLimiter = new ResponseLimiter(responseBudget);
   }
 
   public ReplyQueue getReplyQueue() {
@@ -67,16 +71,12 @@ public final class ClientApi {
 
   public void submitCommand(Request request, CallOptions options, Consumer<CallResult> callback) {
     Request keyed = IdempotencyKeys.applyKey(request, options.idempotencyKey());
-    callCore(
-        keyed,
-        callback,
+    callCore(keyed, options, callback,
         (core, reply) -> core.submitRequest(keyed, options.timeoutMillis(), null, reply));
   }
 
   public void listRecords(Request request, CallOptions options, Consumer<CallResult> callback) {
-    callCore(
-        request,
-        callback,
+    callCore(request, options, callback,
         (core, reply) -> core.listRecords(request, options.timeoutMillis(), reply));
   }
 
@@ -133,9 +133,12 @@ public final class ClientApi {
 
   private void callCore(
       Request request,
+      CallOptions options,
       Consumer<CallResult> callback,
-      BiConsumer<GatewayCore, Consumer<CallResult>> operation) {
-    Consumer<CallResult> reply = bridge.getReplyQueue().wrapCallback(callback);
+      BiConsumer<GatewayCore, ResultCallback> operation) {
+    ResultCallback reply =
+        ResultCallback.create(
+            responseLimiter.wrapCallback(request, bridge.getReplyQueue(), callback), options.isCancelled());
     if (!bridge.offerCall(request.getSerializedSize(), core -> operation.accept(core, reply))) {
       callback.accept(QUEUE_FULL);
     }
@@ -176,14 +179,10 @@ public final class ClientApi {
             timeoutMillis > 0 && waitedMillis < DEFINITION_WAIT_MILLIS,
             UNKNOWN_DEFINITION);
       } else if (withResult) {
-        callCore(
-            request,
-            callback,
+        callCore(request, options, callback,
             (core, reply) -> core.createWithResult(request, timeoutMillis, reply));
       } else {
-        callCore(
-            request,
-            callback,
+        callCore(request, options, callback,
             (core, reply) -> core.submitRequest(request, timeoutMillis, null, reply));
       }
     }

@@ -7,7 +7,6 @@ import io.tierflow.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,11 +44,6 @@ public final class ReplyQueue {
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels the task.
   void scheduleOnIoThread(long delayMillis, Runnable task) {
     ioThread.schedule(task, delayMillis, MILLISECONDS);
-  }
-
-  /** Returns a callback for the core's loop that runs {@code callback} on the I/O thread. */
-  <T> Consumer<T> wrapCallback(Consumer<T> callback) {
-    return value -> addReply(() -> callback.accept(value));
   }
 
   private void flushReplies() {

@@ -19,7 +19,7 @@ final class Call {
   final int sizeBytes;
   final long submittedNanos;
   final long deadlineNanos;
-  final Consumer<CallResult> callback;
+  final ResultCallback callback;
   PartitionChannel channel;
   boolean isInFlight;
 
@@ -53,7 +53,7 @@ final class Call {
       int sizeBytes,
       long submittedNanos,
       long deadlineNanos,
-      Consumer<CallResult> callback,
+      ResultCallback callback,
       PartitionChannel channel) {
     this.number = number;
     this.request = request;
@@ -93,6 +93,11 @@ final class Call {
     return getPriority() == Priority.COMPLETION
         ? 0
         : (int) NANOSECONDS.toMillis(deadlineNanos - nowNanos) + 1;
+  }
+
+  /** A command that ends accepted work runs even if its client has gone. */
+  boolean isCancelled() {
+    return getPriority() != Priority.COMPLETION && callback.isCancelled();
   }
 
   boolean hasAttempts() {

@@ -87,7 +87,7 @@ public final class GatewayCore {
       Request request,
       long timeoutMillis,
       @Nullable String idempotencyKey,
-      Consumer<CallResult> callback) {
+      ResultCallback callback) {
     if (request.hasGetInstance()) {
       instanceQueries.submitQuery(request, timeoutMillis, callback);
       return;
@@ -100,7 +100,7 @@ public final class GatewayCore {
   }
 
   /** Returns {@code callback}, extended to free the lease that {@code request} ends. */
-  private Consumer<CallResult> trackJobEnd(Request request, Consumer<CallResult> callback) {
+  private ResultCallback trackJobEnd(Request request, ResultCallback callback) {
     Consumer<JobHost.CommandResult> tracker =
         request.hasCompleteJob() || request.hasFailJob() || request.hasThrowError()
             ? jobs.trackJobEnd(request, Requests.getTargetKey(request))
@@ -115,23 +115,23 @@ public final class GatewayCore {
   }
 
   /** Submits a creation, and answers when the instance has ended or the timeout has expired. */
-  public void createWithResult(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+  public void createWithResult(Request request, long timeoutMillis, ResultCallback callback) {
     long deadlineMillis = getMonotonicMillis() + Math.min(timeoutMillis, MAX_WAIT_MILLIS);
     Request.Builder creation = request.toBuilder();
     creation.getCreateInstanceBuilder().setStoreResult(true);
     router.submitCall(
         creation.build(),
         timeoutMillis,
-        result -> {
+        callback.deriveCallback(result -> {
           if (result.isOk() && !result.response().getInstance().getCompleted()) {
             awaitResult(result.response().getInstance().getInstanceKey(), deadlineMillis, callback);
           } else {
             callback.accept(checkResultIsComplete(result));
           }
-        });
+        }));
   }
 
-  private void awaitResult(long instanceKey, long deadlineMillis, Consumer<CallResult> callback) {
+  private void awaitResult(long instanceKey, long deadlineMillis, ResultCallback callback) {
     AwaitResult.Builder wait =
         AwaitResult.newBuilder()
             .setInstanceKey(instanceKey)
@@ -139,7 +139,7 @@ public final class GatewayCore {
     router.startCall(
         Requests.addressToSlot(Request.newBuilder().setAwaitResult(wait)),
         deadlineMillis - getMonotonicMillis(),
-        result -> callback.accept(translateAwaitFailure(instanceKey, result)));
+        callback.deriveCallback(result -> callback.accept(translateAwaitFailure(instanceKey, result))));
   }
 
   private static CallResult checkResultIsComplete(CallResult result) {
@@ -176,7 +176,7 @@ public final class GatewayCore {
    * Runs a list_incidents or list_user_tasks request across partitions, until its limit or the last
    * slot is reached. The result's page has {@code next_key} if more records may follow.
    */
-  public void listRecords(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+  public void listRecords(Request request, long timeoutMillis, ResultCallback callback) {
     continueListing(
         request,
         Page.newBuilder(),
@@ -185,11 +185,11 @@ public final class GatewayCore {
   }
 
   private void continueListing(
-      Request request, Page.Builder page, long deadlineMillis, Consumer<CallResult> callback) {
+      Request request, Page.Builder page, long deadlineMillis, ResultCallback callback) {
     router.submitCall(
         Requests.addressToSlot(request.toBuilder()),
         deadlineMillis - getMonotonicMillis(),
-        result -> {
+        callback.deriveCallback(result -> {
           if (!result.isOk()) {
             callback.accept(result);
             return;
@@ -209,7 +209,7 @@ public final class GatewayCore {
             callback.accept(
                 new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
           }
-        });
+        }));
   }
 
   /** Opens a stream that survives leader changes. Returns null if there are too many workers. */

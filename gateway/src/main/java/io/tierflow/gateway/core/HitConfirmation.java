@@ -21,7 +21,7 @@ final class HitConfirmation {
   private final CoreContext context;
   private final RequestRouter router;
   private final long deadlineNanos;
-  private final Consumer<CallResult> callback;
+  private final ResultCallback callback;
   private final CallResult search;
   private final Iterator<ConfirmHit> remainingHits;
   private final Set<Long> refutedKeys = new HashSet<>();
@@ -33,7 +33,7 @@ final class HitConfirmation {
       RequestRouter router,
       long deadlineNanos,
       CallResult search,
-      Consumer<CallResult> callback) {
+      ResultCallback callback) {
     this.context = context;
     this.router = router;
     this.deadlineNanos = deadlineNanos;
@@ -43,19 +43,19 @@ final class HitConfirmation {
   }
 
   /** Returns a callback for a call that starts now, which confirms the hits of its result first. */
-  static Consumer<CallResult> wrapCallback(
+  static ResultCallback wrapCallback(
       CoreContext context,
       RequestRouter router,
       long timeoutMillis,
-      Consumer<CallResult> callback) {
+      ResultCallback callback) {
     long deadlineNanos = context.getNanos() + MILLISECONDS.toNanos(timeoutMillis);
-    return result -> {
+    return callback.deriveCallback(result -> {
       if (result.response().getPage().getUnconfirmedHitsCount() == 0) {
         callback.accept(result);
       } else {
         new HitConfirmation(context, router, deadlineNanos, result, callback).continueCalls();
       }
-    };
+    });
   }
 
   /** The search has passed overload control, so these calls are exempt. */

@@ -26,7 +26,7 @@ final class InstanceQueries {
           Outcome.OVERLOADED, "Too many queries of large instances wait on this node; retry later");
 
   private record LargeQuery(
-      long number, Request request, long deadlineNanos, Consumer<CallResult> callback) {}
+      long number, Request request, long deadlineNanos, ResultCallback callback) {}
 
   private final CoreContext context;
   private final RequestRouter router;
@@ -40,7 +40,7 @@ final class InstanceQueries {
     this.router = router;
   }
 
-  void submitQuery(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+  void submitQuery(Request request, long timeoutMillis, ResultCallback callback) {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Limits.MAX_RETRY_MILLIS));
     Request.Builder small = request.toBuilder();
@@ -48,7 +48,7 @@ final class InstanceQueries {
     router.submitCall(
         small.build(),
         timeoutMillis,
-        result -> {
+        callback.deriveCallback(result -> {
           if (!result.response().getInstance().getExceedsMaxBytes()) {
             callback.accept(result);
           } else if (timeoutByWaitingQuery.size() >= MAX_WAITING_COUNT) {
@@ -56,7 +56,7 @@ final class InstanceQueries {
           } else {
             enqueueQuery(new LargeQuery(++lastNumber, request, deadlineNanos, callback));
           }
-        });
+        }));
   }
 
   private void enqueueQuery(LargeQuery query) {
@@ -80,11 +80,11 @@ final class InstanceQueries {
       router.submitCall(
           query.request(),
           NANOSECONDS.toMillis(query.deadlineNanos() - context.getNanos()),
-          result -> {
+          query.callback().deriveCallback(result -> {
             runningCount--;
             startQueries();
             query.callback().accept(result);
-          });
+          }));
     }
   }
 }

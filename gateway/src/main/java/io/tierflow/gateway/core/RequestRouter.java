@@ -88,7 +88,7 @@ final class RequestRouter {
   }
 
   /** Starts a client's call, or refuses it for overload. */
-  void submitCall(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+  void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
     context.submittedCallCount++;
     if (routingTable.getPartitionId(request.getSlot()) == RoutingTable.UNKNOWN_PARTITION
         && context.getNanos() - startNanos > JOIN_TIMEOUT_NANOS) {
@@ -113,7 +113,7 @@ final class RequestRouter {
   }
 
   /** Starts a call that is exempt from overload control. The caller bounds their number. */
-  void startCall(Request request, long timeoutMillis, Consumer<CallResult> callback) {
+  void startCall(Request request, long timeoutMillis, ResultCallback callback) {
     long number = ++lastCallNumber;
     Request.Builder builder = request.toBuilder();
     if (!request.hasRequestId() && !isIdempotent(request)) {
@@ -408,6 +408,12 @@ final class RequestRouter {
     long resendNanos = MILLISECONDS.toNanos(context.settings.resendTimeoutMillis());
     for (Call call : List.copyOf(calls.values())) {
       if (nowNanos >= call.deadlineNanos) {
+        expireCall(call);
+      } else if (nowNanos - call.submittedNanos >= TICK_NANOS && call.isCancelled()) {
+        // A client that sends a request and closes its connection at once is normally served.
+        if (call.isInFlight) {
+          call.channel.cancelAttempt(call);
+        }
         expireCall(call);
       } else if (call.isInFlight
           && call.channel.link.isServing()

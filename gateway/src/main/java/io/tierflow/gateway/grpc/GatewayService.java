@@ -179,7 +179,7 @@ public final class GatewayService {
     api.createInstance(
         Commands.createInstance(request.getRequest(), request.getFetchVariablesList()),
         true,
-        new CallOptions(timeoutMillis, options.idempotencyKey()),
+        options.withTimeoutMillis(timeoutMillis),
         result -> GrpcCalls.sendResult(call, result, Responses::describeResult));
   }
 

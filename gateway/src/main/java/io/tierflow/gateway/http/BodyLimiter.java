@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
@@ -8,12 +9,12 @@ import io.netty.util.ReferenceCountUtil;
 
 /** Bounds what the aggregator behind it buffers, which happens before any filter sees a request. */
 final class BodyLimiter extends ChannelDuplexHandler {
-  private final UploadBudget.Upload upload;
+  private final BufferBudget.Transfer upload;
   private final HttpConnection connection;
   private boolean isRefused;
 
-  BodyLimiter(UploadBudget budget, HttpConnection connection) {
-    this.upload = budget.createUpload();
+  BodyLimiter(BufferBudget budget, HttpConnection connection) {
+    this.upload = budget.createTransfer(connection::resetChannel);
     this.connection = connection;
   }
 
@@ -25,7 +26,7 @@ final class BodyLimiter extends ChannelDuplexHandler {
         && !isRefused
         && !upload.reserveBytes(part.content().readableBytes())) {
       isRefused = true;
-      connection.refuseAndClose(503, "RESOURCE_EXHAUSTED", UploadBudget.REFUSAL);
+      connection.refuseAndClose(503, "RESOURCE_EXHAUSTED", BufferBudget.REFUSAL);
     }
     if (isRefused) {
       ReferenceCountUtil.release(message);

@@ -16,7 +16,7 @@ public final class HttpCall {
   private final String method;
   private final String path;
   private final HttpHeaders headers;
-  private final byte[] body;
+  private byte[] body;
   private final AtomicBoolean isAnswered = new AtomicBoolean();
   boolean isKeepAlive;
   List<String> pathParameters = List.of();
@@ -52,9 +52,14 @@ public final class HttpCall {
     return headers.get(name);
   }
 
-  /** Returns the body, which the caller must not modify. */
+  /** Returns the body, which the caller must not modify. Call before the route's handler returns. */
   public byte[] getBody() {
     return body;
+  }
+
+  /** A call can wait for its response for hours. */
+  void releaseBody() {
+    body = new byte[0];
   }
 
   /** Returns false once a response can no longer be written. */

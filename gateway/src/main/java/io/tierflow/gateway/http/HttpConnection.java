@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,9 +31,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** The first call is being served. More are present only if the client pipelines. */
   private final Deque<HttpCall> calls = new ArrayDeque<>();
 
+  private final BufferBudget.Transfer pipelinedBodies;
+  private final BufferBudget.Transfer unsentResponse;
+
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
+    pipelinedBodies = server.uploadBudget.createTransfer(this::resetChannel);
+    unsentResponse = server.responseBudget.createTransfer(this::resetChannel);
   }
 
   boolean isOpen() {
@@ -58,6 +64,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     } else {
       // Reading goes on during a lone call, so that a poll learns of its client's disconnection.
       channel.config().setAutoRead(false);
+      if (call.getBody().length > 0 && !pipelinedBodies.reserveBytes(call.getBody().length)) {
+        resetChannel();
+      }
     }
   }
 
@@ -91,9 +100,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     FullHttpResponse response = createResponse(reply);
     boolean isKeepAlive = call.isKeepAlive && server.isAccepting();
     HttpUtil.setKeepAlive(response, isKeepAlive);
+    if (reply.body().length >= BufferBudget.MIN_RESPONSE_BYTES) {
+      // It is too late to refuse this response, but it keeps later ones out.
+      unsentResponse.reserveBytes(reply.body().length);
+    }
     channel
         .writeAndFlush(response)
         .addListener(write -> {
+          unsentResponse.releaseBytes();
           call.writeListener.accept(write.isSuccess());
           finishCall(write.isSuccess() && isKeepAlive);
         });
@@ -108,6 +122,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (!isKeepAlive) {
       channel.close();
     } else if (next == null) {
+      pipelinedBodies.releaseBytes();
       channel.config().setAutoRead(true);
     } else {
       channel.eventLoop().execute(() -> server.serveCall(next));
@@ -134,6 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     server.countCalls(-calls.size());
     calls.forEach(call -> call.disconnectListener.run());
     calls.clear();
+    pipelinedBodies.releaseBytes();
     context.fireChannelInactive();
   }
 

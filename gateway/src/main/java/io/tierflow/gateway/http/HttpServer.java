@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -45,7 +46,8 @@ public final class HttpServer {
   private final List<CompiledRoute> routes;
   private final HttpFilter filter;
   private final AtomicInteger openCallCount = new AtomicInteger();
-  private final UploadBudget uploadBudget = new UploadBudget();
+  final BufferBudget uploadBudget = new BufferBudget(System::nanoTime);
+  final BufferBudget responseBudget;
   private volatile boolean isLoopback;
   private volatile boolean isAccepting = true;
   private @Nullable Channel listener;
@@ -55,11 +57,13 @@ public final class HttpServer {
       EventLoopGroup ioThreads,
       @Nullable SslContext sslContext,
       List<HttpRoute> routes,
-      HttpFilter filter) {
+      HttpFilter filter,
+      BufferBudget responseBudget) {
     this.ioThreads = ioThreads;
     this.sslContext = sslContext;
     this.routes = routes.stream().map(HttpServer::compileRoute).toList();
     this.filter = filter;
+    this.responseBudget = responseBudget;
   }
 
   private static CompiledRoute compileRoute(HttpRoute route) {
@@ -155,6 +159,8 @@ public final class HttpServer {
     } catch (RuntimeException e) {
       LOG.error("An HTTP handler failed", e);
       call.respondWithProblem(500, "INTERNAL", "The handler failed; see the node's log");
+    } finally {
+      call.releaseBody();
     }
   }
 

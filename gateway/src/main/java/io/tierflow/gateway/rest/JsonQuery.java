@@ -22,7 +22,7 @@ public record JsonQuery(
     if (spansPartitions) {
       api.listRecords(request, options, callback);
     } else {
-      api.submitCommand(request, new CallOptions(options.timeoutMillis(), null), callback);
+      api.submitCommand(request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), callback);
     }
   }
 }

@@ -113,7 +113,7 @@ public final class RestApi {
     api.createInstance(
         creation,
         withResult,
-        withResult ? new CallOptions(resultTimeoutMillis, options.idempotencyKey()) : options,
+        withResult ? options.withTimeoutMillis(resultTimeoutMillis) : options,
         RestCalls.createResponder(call, RestViews::describeCreation));
   }
 

@@ -144,6 +144,22 @@ class RequestRetryTest {
   }
 
   @Test
+  void dropsTheCallsOfAClientThatHasGoneExceptCompletions() {
+    cluster.deposeLeader(1);
+    cluster.responder = _ -> Response.newBuilder();
+    ResultCallback cancelled = ResultCallback.create(results::add, () -> true);
+    core.submitRequest(CoreFixture.createPublication(0, "gone"), TIMEOUT_MILLIS, null, cancelled);
+    core.submitRequest(CoreFixture.createCompletion(1), TIMEOUT_MILLIS, null, cancelled);
+    fixture.runMillis(200);
+    assertThat(getOutcomes()).containsExactly(Outcome.UNAVAILABLE);
+
+    core.onLeaderHint(cluster.electLeader(1));
+    fixture.runMillis(5);
+    assertThat(getOutcomes()).hasSize(2).last().isNotEqualTo(Outcome.UNAVAILABLE);
+    assertThat(fixture.getAppliedMessageIds()).doesNotContain("gone");
+  }
+
+  @Test
   void reportsUnavailableOnlyIfEveryAttemptWasRefused() {
     cluster.deposeLeader(1);
     publishMessages("refused");

@@ -2,6 +2,8 @@ package io.tierflow.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -14,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class BodyLimiterTest {
   private static final byte[] LARGE_PART = new byte[8 << 20];
 
-  private final UploadBudget budget = new UploadBudget();
+  private long nowNanos;
+  private final BufferBudget budget = new BufferBudget(() -> nowNanos);
 
   @Test
   void refusesLargeBodiesBeyondTheTotalUntilOthersHaveEnded() {
@@ -44,9 +47,22 @@ class BodyLimiterTest {
     assertThat(receivePart(smallPart).isOpen()).isFalse();
   }
 
+  @Test
+  void abortsStalledBodiesOnlyWhenAnotherNeedsTheSpace() {
+    List<EmbeddedChannel> stalled =
+        IntStream.range(0, 8).mapToObj(_ -> receivePart(LARGE_PART)).toList();
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    assertThat(receivePart(new byte[1_000]).isOpen()).isTrue();
+    assertThat(stalled).allMatch(EmbeddedChannel::isOpen);
+
+    assertThat(receivePart(LARGE_PART).isOpen()).isTrue();
+    assertThat(stalled).filteredOn(EmbeddedChannel::isOpen).hasSize(2);
+    assertThat(budget.getTotalBytes()).isEqualTo(3L * LARGE_PART.length + 1_000);
+  }
+
   private EmbeddedChannel receivePart(byte[] part) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    HttpServer server = new HttpServer(channel.eventLoop(), null, List.of(), _ -> null);
+    HttpServer server = new HttpServer(channel.eventLoop(), null, List.of(), _ -> null, new BufferBudget(System::nanoTime));
     channel.pipeline().addLast(new BodyLimiter(budget, new HttpConnection(server, channel)));
     channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(part)));
     return channel;

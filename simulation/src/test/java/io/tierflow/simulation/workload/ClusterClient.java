@@ -59,11 +59,11 @@ public final class ClusterClient {
           if (addressed == null) {
             onResult.accept(CallResult.createFailure(Outcome.UNAVAILABLE, "Unknown process"));
           } else if (addressed.getCreateInstance().getStoreResult()) {
-            node.core().getGateway().createWithResult(addressed, timeoutMillis, onResult);
+            node.core().getGateway().createWithResult(addressed, timeoutMillis, onResult::accept);
           } else {
             node.core()
                 .getGateway()
-                .submitRequest(addressed, timeoutMillis, idempotencyKey, onResult);
+                .submitRequest(addressed, timeoutMillis, idempotencyKey, onResult::accept);
           }
         },
         CallResult.createFailure(Outcome.UNKNOWN, "The gateway did not answer"),

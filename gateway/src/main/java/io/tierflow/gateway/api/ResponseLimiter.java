@@ -1,0 +1,55 @@
+package io.tierflow.gateway.api;
+
+import io.tierflow.gateway.connections.BufferBudget;
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.function.Consumer;
+
+/** Replaces a large response by a failure while clients have not read enough of the earlier ones. */
+final class ResponseLimiter {
+  private static final String CAUSE = "this node has too many bytes that clients have not read";
+
+  private final BufferBudget budget;
+
+  ResponseLimiter(BufferBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns a callback for the core's loop that runs {@code callback} on the I/O thread. */
+  Consumer<CallResult> wrapCallback(Request request, ReplyQueue replies, Consumer<CallResult> callback) {
+    boolean isCommand = request.hasCreateInstance();
+    return result -> {
+      Response response = result.response();
+      int sizeBytes = response.hasInstance() || response.hasPage() ? response.getSerializedSize() : 0;
+      if (sizeBytes < BufferBudget.MIN_RESPONSE_BYTES || (isCommand && !response.getInstance().getCompleted())) {
+        replies.addReply(() -> callback.accept(result));
+        return;
+      }
+      // Once the callback has written the response, its connection counts the bytes.
+      BufferBudget.Transfer transfer = budget.createTransfer(() -> {});
+      if (transfer.reserveBytes(sizeBytes)) {
+        replies.addReply(() -> {
+          transfer.releaseBytes();
+          callback.accept(result);
+        });
+      } else {
+        transfer.releaseBytes();
+        CallResult failure = isCommand ? createResultFailure(response) : createQueryFailure();
+        replies.addReply(() -> callback.accept(failure));
+      }
+    };
+  }
+
+  private static CallResult createResultFailure(Response response) {
+    return CallResult.createFailure(
+        Outcome.RESULT_TOO_LARGE,
+        "Process instance %d completed, but %s".formatted(response.getInstance().getInstanceKey(), CAUSE));
+  }
+
+  private static CallResult createQueryFailure() {
+    return CallResult.createFailure(
+        Outcome.OVERLOADED, "The response was not sent, because " + CAUSE + "; retry later");
+  }
+}
