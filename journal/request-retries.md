@@ -135,7 +135,7 @@ A key's commands were prefetched once on arrival, when the mailbox was still mis
 first command prefetches the next 128. In `RequestQueueTest`, 700 messages with two dependent reads each need fewer than 56 rounds of reads.
 
 Refusing a busy key at the leader was rejected: the gateway would send the whole backlog again after each backoff. The gateways limit the
-calls in flight per slot to 2,048 in all, and searches to 8 per partition, and keep the rest.
+calls in flight per slot ([credit.md](credit.md)), and searches to 8 per partition, and keep the rest.
 
 Removing the timer changed the seed of the one-way cut test, which then missed its progress timeout. The cause was older: a gateway that can
 reach nobody held every call until its deadline. Keeping the test's clients away from that gateway made it pass, and was reverted. Such a gateway now refuses at once after 5 s of unanswered probes.

@@ -324,7 +324,7 @@ class TextIdentityTest extends ClusterTest {
     } finally {
       channel.shutdownNow();
     }
-    assertThatThrownBy(() -> new io.tierflow.gateway.api.CallOptions(1, "key\uFFFD"))
+    assertThatThrownBy(() -> new io.tierflow.gateway.api.CallOptions(1, "key\uFFFD", () -> false))
         .hasMessageContaining("ASCII");
   }
 

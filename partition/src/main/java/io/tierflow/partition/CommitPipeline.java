@@ -1,5 +1,7 @@
 package io.tierflow.partition;
 
+import io.tierflow.protocol.CreditGrants;
+import java.util.function.IntSupplier;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Mutation;
@@ -22,6 +24,8 @@ final class CommitPipeline {
   private final LeaderSession session;
   private final PartitionCounters counters;
   private final LeaderHint leader;
+  private final IntSupplier queuedCommandCount;
+  private final CreditGrants creditGrants = new CreditGrants();
   private final List<Consumer<MutationBatch>> commitListeners = new ArrayList<>();
   private final List<Runnable> unproposedApplyActions = new ArrayList<>();
   private final ArrayDeque<ApplyWaiter> applyWaiters = new ArrayDeque<>();
@@ -35,11 +39,13 @@ final class CommitPipeline {
       PartitionEnvironment environment,
       LeaderSession session,
       PartitionCounters counters,
-      LeaderHint leader) {
+      LeaderHint leader,
+      IntSupplier queuedCommandCount) {
     this.environment = environment;
     this.session = session;
     this.counters = counters;
     this.leader = leader;
+    this.queuedCommandCount = queuedCommandCount;
   }
 
   /** Returns the next entry, which will be proposed without a further call. */
@@ -141,9 +147,11 @@ final class CommitPipeline {
     for (Consumer<MutationBatch> listener : List.copyOf(commitListeners)) {
       listener.accept(mutations);
     }
-    long commitNanos = environment.context.loop().getMonotonicNanos() - proposalNanos;
+    long nowNanos = environment.context.loop().getMonotonicNanos();
+    long commitNanos = nowNanos - proposalNanos;
     environment.congestion.recordCommit(commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
-    batchEffects.releaseEffects(environment, leader, counters);
+    batchEffects.releaseEffects(environment, leader, counters,
+        (nodeId, responseCount) -> creditGrants.grantCredit(nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
   }
 }

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import java.util.function.IntBinaryOperator;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
@@ -58,14 +59,16 @@ final class EffectBatch {
     return gatewayEffects.isEmpty() && slotCommands.isEmpty() && actions.isEmpty();
   }
 
+  /** {@code grantCredit} takes a gateway's node id and its number of responses. */
   void releaseEffects(
-      PartitionEnvironment environment, LeaderHint leader, PartitionCounters counters) {
+      PartitionEnvironment environment, LeaderHint leader, PartitionCounters counters, IntBinaryOperator grantCredit) {
     for (GatewayEffects effects : gatewayEffects) {
       effects
           .batch
           .setPartitionId(leader.getGroupId())
           .setGatewayIncarnation(effects.gateway.incarnation())
           .setLeader(leader)
+          .setCredit(grantCredit.applyAsInt(effects.gateway.nodeId(), effects.batch.getResponsesCount()))
           .setPartitionTimeMillis(counters.timeMillis)
           .addAllTimeOffsets(counters.timeOffsets.ranges());
       environment

@@ -45,8 +45,12 @@ final class PartitionState {
     clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
     directory = new SlotDirectory(session.getGroupId(), slots);
     overlay = new StateOverlay(session.getStore(), environment.recordLoader);
-    pipeline = new CommitPipeline(environment, session, counters, leader);
+    pipeline = new CommitPipeline(environment, session, counters, leader, this::getQueuedCommandCount);
     scheduler = new CommandScheduler(environment, overlay, counters, clock, pipeline, directory);
+  }
+
+  int getQueuedCommandCount() {
+    return scheduler.getCommandCount();
   }
 
   int getPartitionId() {

@@ -3,19 +3,25 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.Comparator;
+import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.CallIds;
-import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.Request;
 import java.util.function.Consumer;
 
 /** One client call across its attempts. */
 final class Call {
+  static final Comparator<Call> SEND_ORDER =
+      Comparator.comparingLong(call ->
+          call.priority == Priority.COMPLETION ? Long.MIN_VALUE + call.number : call.number);
+
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(2);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
 
   /** Grows in submission order, from 1. */
   final long number;
 
+  final Priority priority;
   final int sizeBytes;
   final long submittedNanos;
   final long deadlineNanos;
@@ -25,9 +31,6 @@ final class Call {
 
   /** The attempt in flight counts toward its channel's window and its concurrency limit. */
   boolean isInWindow;
-
-  /** An attempt has waited for another slot, so the call's latency is not its leader's. */
-  boolean wasHeld;
 
   /** When the attempt in flight was sent, or the leader was last asked about it. */
   long lastContactNanos;
@@ -57,6 +60,7 @@ final class Call {
       PartitionChannel channel) {
     this.number = number;
     this.request = request;
+    this.priority = Priority.getPriority(request);
     this.sizeBytes = sizeBytes;
     this.submittedNanos = submittedNanos;
     this.deadlineNanos = deadlineNanos;
@@ -66,10 +70,6 @@ final class Call {
 
   Request.CommandCase getCommand() {
     return request.getCommandCase();
-  }
-
-  Priority getPriority() {
-    return Priority.getPriority(request);
   }
 
   int getSlot() {
@@ -82,7 +82,7 @@ final class Call {
   }
 
   boolean isSearch() {
-    return RequestKinds.isSearch(request);
+    return priority == Priority.SEARCH;
   }
 
   /**
@@ -90,14 +90,21 @@ final class Call {
    * accepted work. Dropping a completion would make a worker repeat the job.
    */
   int getTimeoutMillis(long nowNanos) {
-    return getPriority() == Priority.COMPLETION
+    return priority == Priority.COMPLETION
         ? 0
         : (int) NANOSECONDS.toMillis(deadlineNanos - nowNanos) + 1;
   }
 
   /** A command that ends accepted work runs even if its client has gone. */
   boolean isCancelled() {
-    return getPriority() != Priority.COMPLETION && callback.isCancelled();
+    return priority != Priority.COMPLETION && callback.isCancelled();
+  }
+
+  /** Returns whether the call has used most of its time, and would miss its deadline behind a queue. */
+  boolean isNearDeadline(long nowNanos) {
+    long remainingNanos = deadlineNanos - nowNanos;
+    return priority != Priority.COMPLETION
+        && remainingNanos < Math.min(nowNanos - submittedNanos, 3 * CreditGrants.TARGET_DELAY_NANOS);
   }
 
   boolean hasAttempts() {

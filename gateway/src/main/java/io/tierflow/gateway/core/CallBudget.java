@@ -19,7 +19,7 @@ final class CallBudget {
   }
 
   /** Returns whether this gateway-wide budget has room for another call to one partition. */
-  boolean hasRoomFor(CallBudget partition, Priority priority, GatewaySettings settings) {
+  boolean hasCapacity(CallBudget partition, Priority priority, GatewaySettings settings) {
     double freeCalls = settings.maxPendingCalls() * priority.share - callCount;
     double freeBytes = (double) settings.maxPendingBytes() * priority.share - (double) sizeBytes;
     return partition.callCount < PARTITION_FACTOR * freeCalls

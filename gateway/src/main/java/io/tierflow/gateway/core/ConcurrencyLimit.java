@@ -2,10 +2,8 @@ package io.tierflow.gateway.core;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ final class ConcurrencyLimit {
       return true;
     }
     if (waiting == null) {
-      waiting = new TreeSet<>(Comparator.comparingLong((Call each) -> each.number));
+      waiting = new TreeSet<>(Call.SEND_ORDER);
     }
     waiting.add(call);
     return false;
@@ -39,15 +37,15 @@ final class ConcurrencyLimit {
     requireNonNull(waiting).remove(call);
   }
 
-  Stream<Call> streamWaiting() {
-    return waiting == null ? Stream.empty() : waiting.stream();
+  boolean hasWaiting() {
+    return waiting != null && !waiting.isEmpty();
   }
 
-  @Nullable Call pollWaiting() {
-    return waiting == null ? null : waiting.pollFirst();
+  Call removeFirstWaiting() {
+    return requireNonNull(waiting).removeFirst();
   }
 
   boolean isUnused() {
-    return inFlightCount == 0 && (waiting == null || waiting.isEmpty());
+    return inFlightCount == 0 && !hasWaiting();
   }
 }

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.core;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
@@ -11,7 +12,6 @@ final class CoreContext {
   final LoopContext node;
   final GatewaySettings settings;
   final long incarnation;
-  int gatewayCount = 1;
   long submittedCallCount;
   long refusedCallCount;
   long resentCallCount;
@@ -19,6 +19,7 @@ final class CoreContext {
   CallObserver callObserver = (_, _, _) -> {};
 
   private final BatchTrigger flushTrigger;
+  private long failoverEndNanos;
   private List<Runnable> callbacks = new ArrayList<>();
 
   CoreContext(LoopContext node, GatewaySettings settings, Runnable flush) {
@@ -26,6 +27,15 @@ final class CoreContext {
     this.settings = settings;
     incarnation = node.random().nextLong() | 1;
     flushTrigger = new BatchTrigger(node.loop(), settings.batchIntervalNanos(), flush);
+  }
+
+  /** A leader has changed or a node has failed, which may also move clients to this gateway. */
+  void recordFailover() {
+    failoverEndNanos = getNanos() + SECONDS.toNanos(OverloadDetector.MAX_STALL_SECONDS);
+  }
+
+  boolean hasRecentFailover(long nowNanos) {
+    return nowNanos < failoverEndNanos;
   }
 
   long getNanos() {

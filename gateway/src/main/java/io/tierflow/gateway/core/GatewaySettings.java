@@ -8,7 +8,6 @@ package io.tierflow.gateway.core;
  *     it
  * @param maxPendingCalls the most calls that are held or in flight
  * @param maxPendingBytes the total size of those calls
- * @param targetLatencyMillis the latency at which a persistently overloaded partition is kept
  * @param maxJobsPerStream the most unfinished jobs that one stream holds
  * @param maxWorkers the most open job streams and polls
  * @param maxRememberedLeases the most delivered leases, and returned leases, that are remembered
@@ -18,12 +17,11 @@ public record GatewaySettings(
     long resendTimeoutMillis,
     int maxPendingCalls,
     long maxPendingBytes,
-    long targetLatencyMillis,
     int maxJobsPerStream,
     int maxWorkers,
     int maxRememberedLeases) {
 
   public static GatewaySettings createDefault() {
-    return new GatewaySettings(1_000_000, 1_000, 80_000, 128 << 20, 100, 64, 50_000, 200_000);
+    return new GatewaySettings(1_000_000, 1_000, 80_000, 128 << 20, 64, 50_000, 200_000);
   }
 }

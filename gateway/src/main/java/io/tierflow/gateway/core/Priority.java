@@ -1,9 +1,11 @@
 package io.tierflow.gateway.core;
 
+import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.RequestOrBuilder;
 
 /** The order in which calls are refused under overload. */
 enum Priority {
+  SEARCH(0.25),
   CREATION(0.7),
   NORMAL(0.9),
   /** Ends work that the cluster has already accepted. */
@@ -21,7 +23,7 @@ enum Priority {
       case CREATE_INSTANCE -> CREATION;
       case COMPLETE_JOB, FAIL_JOB, THROW_ERROR, UPDATE_JOB, RETURN_JOB, COMPLETE_USER_TASK ->
           COMPLETION;
-      default -> NORMAL;
+      default -> RequestKinds.isSearch(request) ? SEARCH : NORMAL;
     };
   }
 }

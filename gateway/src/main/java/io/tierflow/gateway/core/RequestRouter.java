@@ -1,5 +1,11 @@
 package io.tierflow.gateway.core;
 
+import static io.tierflow.gateway.core.RoutingFailures.UNREACHABLE;
+import static io.tierflow.gateway.core.RoutingFailures.NOT_JOINED;
+import static io.tierflow.gateway.core.RoutingFailures.UNKNOWN;
+import static io.tierflow.gateway.core.RoutingFailures.UNAVAILABLE;
+import static io.tierflow.gateway.core.RoutingFailures.DISK_FULL;
+import static io.tierflow.gateway.core.RoutingFailures.OVERLOADED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.CallIds;
@@ -24,35 +30,8 @@ final class RequestRouter {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_RESEND_DOUBLINGS = 2;
 
-  // Messages of outcomes that are safe to retry avoid the word "partition", which makes the Node.js
-  // SDK give up.
-  private static final CallResult OVERLOADED =
-      CallResult.createFailure(
-          Outcome.OVERLOADED,
-          "The cluster is overloaded. The request was not applied; retry later");
-  private static final CallResult DISK_FULL =
-      CallResult.createFailure(
-          Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");
-  private static final CallResult UNAVAILABLE =
-      CallResult.createFailure(
-          Outcome.UNAVAILABLE,
-          "No leader answered before the timeout. The request was not applied");
-  private static final CallResult UNKNOWN =
-      CallResult.createFailure(
-          Outcome.UNKNOWN,
-          "The outcome is unknown: the partition did not confirm the request in time, and may have"
-              + " applied it. A retry is safe only if both calls have the same idempotency-key");
-
   /** Until then a gateway without a slot map holds calls. Later, other nodes serve them sooner. */
   private static final long JOIN_TIMEOUT_NANOS = 5_000_000_000L;
-
-  private static final CallResult NOT_JOINED =
-      CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
-
-  private static final CallResult UNREACHABLE =
-      CallResult.createFailure(
-          Outcome.UNAVAILABLE,
-          "This node cannot reach the replicas for this request. It was not applied; try another node");
 
   private final CoreContext context;
   private final long startNanos;
@@ -65,6 +44,7 @@ final class RequestRouter {
 
   private final CallBudget pending = new CallBudget();
   private final DeadlineTimer tickTimer;
+  private final Consumer<Call> lateCallHandler = this::refuseLateCall;
 
   /** The clock of the partition that answered last, for partitions that have not answered yet. */
   private PartitionClock latestClock = new PartitionClock();
@@ -87,25 +67,17 @@ final class RequestRouter {
     return routingTable.getLeader(partitionId);
   }
 
-  /** Starts a client's call, or refuses it for overload. */
+  /** Starts a client's call, or refuses it at once. */
   void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
     context.submittedCallCount++;
-    if (routingTable.getPartitionId(request.getSlot()) == RoutingTable.UNKNOWN_PARTITION
-        && context.getNanos() - startNanos > JOIN_TIMEOUT_NANOS) {
+    Call call = createCall(request, timeoutMillis, callback);
+    if (call.channel.partitionId == RoutingTable.UNKNOWN_PARTITION
+        && call.submittedNanos - startNanos > JOIN_TIMEOUT_NANOS) {
       context.deferCallback(() -> callback.accept(NOT_JOINED));
-      return;
-    }
-    PartitionChannel channel = getChannelOfSlot(request.getSlot());
-    if (channel.link.isUnreachable()) {
+    } else if (call.channel.link.isUnreachable()) {
       context.deferCallback(() -> callback.accept(UNREACHABLE));
-      return;
-    }
-    Priority priority = Priority.getPriority(request);
-    boolean addsResultWait = request.getCreateInstance().getStoreResult();
-    if (pending.hasRoomFor(channel.pending, priority, context.settings)
-        && channel.adaptiveLimit.admitCall(channel.getLoadCallCount(), priority)
-        && !(addsResultWait && calls.size() >= context.settings.maxPendingCalls() / 2)) {
-      startCall(request, timeoutMillis, callback);
+    } else if (call.channel.admitCall(call) && hasMemoryFor(call, request)) {
+      addCall(call);
     } else {
       context.refusedCallCount++;
       context.deferCallback(() -> callback.accept(OVERLOADED));
@@ -114,6 +86,16 @@ final class RequestRouter {
 
   /** Starts a call that is exempt from overload control. The caller bounds their number. */
   void startCall(Request request, long timeoutMillis, ResultCallback callback) {
+    addCall(createCall(request, timeoutMillis, callback));
+  }
+
+  private boolean hasMemoryFor(Call call, Request request) {
+    boolean addsResultWait = request.getCreateInstance().getStoreResult();
+    return pending.hasCapacity(call.channel.calls.pending, call.priority, context.settings)
+        && !(addsResultWait && calls.size() >= context.settings.maxPendingCalls() / 2);
+  }
+
+  private Call createCall(Request request, long timeoutMillis, ResultCallback callback) {
     long number = ++lastCallNumber;
     Request.Builder builder = request.toBuilder();
     if (!request.hasRequestId() && !isIdempotent(request)) {
@@ -122,22 +104,22 @@ final class RequestRouter {
     long retryMillis =
         request.hasAwaitResult() ? timeoutMillis : Math.min(timeoutMillis, Limits.MAX_RETRY_MILLIS);
     long nowNanos = context.getNanos();
-    long deadlineNanos = nowNanos + MILLISECONDS.toNanos(retryMillis);
-    PartitionChannel channel = getChannelOfSlot(request.getSlot());
-    Call call =
-        new Call(
-            number,
-            builder,
-            request.getSerializedSize(),
-            nowNanos,
-            deadlineNanos,
-            callback,
-            channel);
-    calls.put(number, call);
+    return new Call(
+        number,
+        builder,
+        request.getSerializedSize(),
+        nowNanos,
+        nowNanos + MILLISECONDS.toNanos(retryMillis),
+        callback,
+        getChannelOfSlot(request.getSlot()));
+  }
+
+  private void addCall(Call call) {
+    calls.put(call.number, call);
     if (!call.isResultWait()) {
       pending.addCall(call);
     }
-    channel.addCall(call);
+    call.channel.calls.addCall(call);
     tickTimer.runWithin(TICK_NANOS);
   }
 
@@ -170,7 +152,7 @@ final class RequestRouter {
             ? latestClock.getMillis(nowNanos)
             : context.node.loop().getWallClockMillis();
     for (PartitionChannel channel : channels.values()) {
-      channel.flushRequests(nowNanos, fallbackMillis);
+      channel.flushRequests(nowNanos, fallbackMillis, lateCallHandler);
       if (channel.link.isAwaitingAnswer()) {
         tickTimer.runWithin(TICK_NANOS);
       }
@@ -178,7 +160,6 @@ final class RequestRouter {
   }
 
   void mergeMetadata(Metadata metadata) {
-    context.gatewayCount = Math.max(1, metadata.getMembersCount());
     boolean hasChanged = routingTable.mergeMetadata(metadata);
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() != RoutingTable.UNKNOWN_PARTITION) {
@@ -208,6 +189,7 @@ final class RequestRouter {
   }
 
   void handleConnectionReset(int nodeId) {
+    context.recordFailover();
     for (PartitionChannel channel : channels.values()) {
       if (channel.link.isLeader(nodeId)) {
         channel.abandonAttempts();
@@ -226,7 +208,7 @@ final class RequestRouter {
     }
     boolean isEngineAnswer = batch.getPartitionTimeMillis() != 0 || batch.getResponsesCount() > 0;
     boolean isStaleProbeAnswer = false;
-    boolean isOverloaded = false;
+    int callCountBefore = calls.size();
     boolean hasSlotMoved = false;
     // Refusals come before the hint: an attempt that was refused must not count as abandoned.
     for (Response response : batch.getResponsesList()) {
@@ -234,7 +216,6 @@ final class RequestRouter {
         isEngineAnswer = false;
         isStaleProbeAnswer = response.getCallId() == LeaderLink.PROBE_CALL_ID;
       }
-      isOverloaded |= response.getStatus() == Response.Status.OVERLOADED;
       if (response.getSlotOwner().getPartitionId() != RoutingTable.UNKNOWN_PARTITION) {
         hasSlotMoved |= routingTable.mergeSlotOwner(response.getSlotOwner());
       }
@@ -257,7 +238,10 @@ final class RequestRouter {
         suspendLink(channel);
       }
     }
-    channel.adjustWindow(batch.getResponsesCount(), isOverloaded);
+    if (batch.getCredit() > 0 && channel.link.isLeader(fromNodeId)) {
+      channel.calls.setCredit(batch.getCredit());
+    }
+    channel.finishBatch(callCountBefore - calls.size(), nowNanos);
     if (hasSlotMoved) {
       rerouteCalls();
     }
@@ -268,7 +252,7 @@ final class RequestRouter {
     if (outcome == null) {
       if (call.isInFlight && response.getCallId() == call.getLatestCallId()) {
         switch (response.getStatus()) {
-          case HELD -> call.channel.holdCall(call);
+          case HELD -> call.channel.calls.holdCall(call);
           case INTERRUPTED -> {
             call.delayNextAttempt(nowNanos);
             repeatLostCall(call);
@@ -277,22 +261,12 @@ final class RequestRouter {
         }
       }
     } else if (outcome == Outcome.OK || call.isFinalRejection(response.getCallId())) {
-      PartitionChannel channel = call.channel;
-      boolean hasOverloadBegun =
-          !call.isResultWait()
-              && !call.wasHeld
-              && !call.isSearch()
-              && channel.adaptiveLimit.recordAnswer(
-                  nowNanos - call.submittedNanos, context.submittedCallCount, nowNanos);
       // A failure is not recorded, so it says nothing about an attempt that went unanswered.
       finishCall(
           call,
           outcome == Outcome.INTERNAL && call.mayBeApplied()
               ? UNKNOWN
               : new CallResult(outcome, response));
-      if (hasOverloadBegun) {
-        refuseBacklog(channel);
-      }
     }
   }
 
@@ -300,15 +274,16 @@ final class RequestRouter {
   private static void repeatLostCall(Call call) {
     call.lostAttemptCount++;
     call.abandonAttempt();
-    call.channel.requeueCall(call);
+    call.channel.calls.requeueCall(call);
   }
 
-  /** These calls would otherwise be sent just before their deadlines. */
-  private void refuseBacklog(PartitionChannel channel) {
-    for (Call call : channel.listRefusableCalls()) {
+  /** Sending {@code call} would only take the leader's time from calls that can still succeed. */
+  private void refuseLateCall(Call call) {
+    if (call.channel.calls.getBacklogCount() > 0) {
+      call.refusalOutcome = Outcome.OVERLOADED;
       context.refusedCallCount++;
-      finishCall(call, OVERLOADED);
     }
+    expireCall(call);
   }
 
   /** Returns null for a refusal. */
@@ -342,13 +317,13 @@ final class RequestRouter {
       if (status != Response.Status.NOT_LEADER) {
         call.delayNextAttempt(nowNanos);
       }
-      call.channel.requeueCall(call);
+      call.channel.calls.requeueCall(call);
     }
   }
 
   private void finishCall(Call call, CallResult result) {
     calls.remove(call.number);
-    call.channel.removeCall(call);
+    call.channel.calls.removeCall(call);
     if (!call.isResultWait()) {
       pending.removeCall(call);
     }
@@ -366,7 +341,8 @@ final class RequestRouter {
     }
     channel.abandonAttempts();
     channel.link.setLeader(leader);
-    channel.adaptiveLimit.resetForNewLeader(context.getNanos());
+    channel.overload.resetForNewLeader();
+    context.recordFailover();
     notifyLinkChange(channel);
     return true;
   }
@@ -397,8 +373,9 @@ final class RequestRouter {
         if (call.isInFlight) {
           call.abandonAttempt();
         }
-        call.channel.removeCall(call);
-        getChannelOfSlot(call.getSlot()).addCall(call);
+        call.channel.calls.removeCall(call);
+        call.channel = getChannelOfSlot(call.getSlot());
+        call.channel.calls.addCall(call);
       }
     }
   }

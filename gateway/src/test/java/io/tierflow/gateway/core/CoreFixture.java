@@ -64,9 +64,13 @@ final class CoreFixture {
       long startNanos = Math.max(busyUntilNanos, scheduler.getNowNanos());
       double factor = startNanos < slowdownEndNanos ? slowdownFactor : 1;
       busyUntilNanos = startNanos + (long) (factor * serviceNanos * requests.size());
+      cluster.queuedRequestCount += requests.size();
       scheduler.schedule(
           busyUntilNanos - scheduler.getNowNanos(),
-          () -> cluster.receiveBatch(nodeId, gatewayNodeId, part));
+          () -> {
+            cluster.queuedRequestCount -= requests.size();
+            cluster.receiveBatch(nodeId, gatewayNodeId, part);
+          });
     }
     if (serviceNanos == 0) {
       cluster.receiveBatch(nodeId, gatewayNodeId, batch);
@@ -78,6 +82,10 @@ final class CoreFixture {
               cluster.receiveBatch(
                   nodeId, gatewayNodeId, batch.toBuilder().clearRequests().build()));
     }
+  }
+
+  void pauseService(int durationMillis) {
+    busyUntilNanos = scheduler.getNowNanos() + durationMillis * 1_000_000L;
   }
 
   /** Multiplies {@link #serviceNanos} for the requests whose service starts within the duration. */

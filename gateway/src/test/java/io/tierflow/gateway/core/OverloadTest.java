@@ -2,6 +2,7 @@ package io.tierflow.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Request;
@@ -21,6 +22,7 @@ class OverloadTest {
   private final GatewayCore core = fixture.addGateway();
   private final Map<Outcome, Integer> counts = new TreeMap<>();
   private long maxLatencyMillis;
+  private long maxRefusalMillis;
 
   @BeforeEach
   void skipRequestRecords() {
@@ -38,7 +40,9 @@ class OverloadTest {
             null,
             result -> {
               counts.merge(result.outcome(), 1, Integer::sum);
-              maxLatencyMillis = Math.max(maxLatencyMillis, fixture.getTimeMillis() - startMillis);
+              long latencyMillis = fixture.getTimeMillis() - startMillis;
+              maxLatencyMillis = Math.max(maxLatencyMillis, latencyMillis);
+              maxRefusalMillis = Math.max(maxRefusalMillis, result.isOk() ? 0 : latencyMillis);
             });
       }
       fixture.runMillis(1);
@@ -131,6 +135,78 @@ class OverloadTest {
     counts.clear();
     offerLoad(4, 1_000);
     assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
+  void twiceTheCapacityIsRefusedOnArrivalWithinHalfASecond() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    offerLoad(10, 500);
+    assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
+
+    offerLoad(10, 3_000);
+    assertThat(maxRefusalMillis).isLessThan(5);
+    assertThat(maxLatencyMillis).isLessThan(600);
+  }
+
+  @Test
+  void aBurstIsQueuedAtTheGatewayAndNotRefused() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(1, 4_000);
+    for (int slot = 0; slot < 20_000; slot++) {
+      core.submitRequest(
+          CoreFixture.createPublication(slot % 1_000, "m"), 10_000, null,
+          result -> counts.merge(result.outcome(), 1, Integer::sum));
+    }
+    int maxQueuedCount = 0;
+    for (int step = 0; step < 600; step++) {
+      offerLoad(1, 10);
+      maxQueuedCount = Math.max(maxQueuedCount, fixture.cluster.queuedRequestCount);
+    }
+    fixture.runMillis(100);
+
+    assertThat(counts).isEqualTo(Map.of(Outcome.OK, 30_000));
+    assertThat(maxQueuedCount).as("a quarter of a second of work").isLessThan(1_250);
+  }
+
+  @Test
+  void goodputStaysAtTheCapacityAfterAPauseWithClientsThatRetry() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    int[] successCount = {0};
+    int successCountAtResumption = 0;
+    for (int millis = 0; millis < 30_000; millis++) {
+      if (millis == 4_000) {
+        fixture.pauseService(10_000);
+      } else if (millis == 14_000) {
+        successCountAtResumption = successCount[0];
+      }
+      for (int index = 0; index < 3 + millis % 2; index++) {
+        int slot = millis % 20 == 0 ? 0 : fixture.scheduler.getRandom().nextInt(1_000);
+        callUntilSuccess(CoreFixture.createPublication(slot, "m"), () -> successCount[0]++);
+      }
+      fixture.runMillis(1);
+    }
+
+    // The backlog of 35,000 calls lasts for longer than these 16 s.
+    assertThat(successCount[0] - successCountAtResumption).isGreaterThan(16 * 5_000 * 95 / 100);
+  }
+
+  /** Starts an attempt with a timeout of 2 s every 2 s. */
+  private void callUntilSuccess(Request request, Runnable onSuccess) {
+    long retryMillis = fixture.getTimeMillis() + 2_000;
+    core.submitRequest(
+        request,
+        1_800,
+        null,
+        result -> {
+          if (result.isOk()) {
+            onSuccess.run();
+          } else {
+            fixture.scheduler.schedule(
+                Duration.ofMillis(Math.max(0, retryMillis - fixture.getTimeMillis())),
+                () -> callUntilSuccess(request, onSuccess));
+          }
+        });
   }
 
   @Test

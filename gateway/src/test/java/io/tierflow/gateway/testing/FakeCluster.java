@@ -2,6 +2,7 @@ package io.tierflow.gateway.testing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.Slots;
@@ -51,6 +52,9 @@ public final class FakeCluster {
   public boolean isRecordingRequests = true;
   public int demandCount;
 
+  /** The requests that have arrived but not been passed to {@link #receiveBatch}. */
+  public int queuedRequestCount;
+
   private final Sender sender;
   private final Supplier<Long> clockMillis;
   private final List<LeaderHint> leaders = new ArrayList<>();
@@ -58,6 +62,7 @@ public final class FakeCluster {
   private final RoutingTable slots = new RoutingTable();
   private final List<SlotAssignment> initialSlotMap = new ArrayList<>();
   private final Map<RequestId, Response> records = new HashMap<>();
+  private final Map<LeaderHint, CreditGrants> creditGrants = new HashMap<>();
   private long slotEpoch;
 
   public FakeCluster(int partitionCount, Supplier<Long> clockMillis, Sender sender) {
@@ -160,6 +165,10 @@ public final class FakeCluster {
       }
     }
     if (isLeader) {
+      answer.setCredit(
+          creditGrants
+              .computeIfAbsent(getLeader(partitionId), _ -> new CreditGrants())
+              .grantCredit(gatewayNodeId, answer.getResponsesCount(), queuedRequestCount, 0, clockMillis.get() * 1_000_000));
       // Every attempt that has arrived has been executed.
       answer.addAllUnknownCallIds(batch.getQueriedCallIdsList());
     }

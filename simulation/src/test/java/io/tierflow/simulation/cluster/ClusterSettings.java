@@ -77,7 +77,6 @@ public record ClusterSettings(
             pickValue(random, 100, 1_000, 1_000),
             pickValue(random, 16, 80_000, 80_000),
             defaults.maxPendingBytes(),
-            defaults.targetLatencyMillis(),
             pickValue(random, 2, 64),
             defaults.maxWorkers(),
             pickValue(random, 8, 200_000, 200_000));

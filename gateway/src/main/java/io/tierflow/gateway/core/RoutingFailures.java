@@ -1,0 +1,33 @@
+package io.tierflow.gateway.core;
+
+/** The results of calls that no partition has answered. */
+final class RoutingFailures {
+  // Messages of outcomes that are safe to retry avoid the word "partition", which makes the Node.js
+  // SDK give up.
+  static final CallResult OVERLOADED =
+      CallResult.createFailure(
+          Outcome.OVERLOADED,
+          "The cluster is overloaded. The request was not applied; retry later");
+  static final CallResult DISK_FULL =
+      CallResult.createFailure(
+          Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");
+  static final CallResult UNAVAILABLE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "No leader answered before the timeout. The request was not applied");
+  static final CallResult UNKNOWN =
+      CallResult.createFailure(
+          Outcome.UNKNOWN,
+          "The outcome is unknown: the partition did not confirm the request in time, and may have"
+              + " applied it. A retry is safe only if both calls have the same idempotency-key");
+
+  static final CallResult NOT_JOINED =
+      CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
+
+  static final CallResult UNREACHABLE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This node cannot reach the replicas for this request. It was not applied; try another node");
+
+  private RoutingFailures() {}
+}
