@@ -3,7 +3,6 @@ package io.tierflow.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tierflow.gateway.connections.BufferBudget;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
@@ -20,6 +19,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.CoreBridge;
 import io.tierflow.gateway.api.Deployer;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.InstancePlacement;
@@ -116,7 +116,10 @@ public final class ClientServer {
     BufferBudget responseBudget = new BufferBudget(System::nanoTime);
     ClientApi api =
         new ClientApi(
-            bridge, new InstancePlacement(processCache, deployments), context.compilerPool(), responseBudget);
+            bridge,
+            new InstancePlacement(processCache, deployments),
+            context.compilerPool(),
+            responseBudget);
     Deployer deployer = new Deployer(processCache, context.deploymentPool(), control::submit);
     feed = new FeedService(bridge);
     NettyServerBuilder builder =
@@ -150,7 +153,8 @@ public final class ClientServer {
     List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, deployer));
     routes.addAll(settings.httpRoutes());
     httpServer =
-        new HttpServer(ioThreads, settings.httpSslContext(), routes, settings.httpFilter(), responseBudget);
+        new HttpServer(
+            ioThreads, settings.httpSslContext(), routes, settings.httpFilter(), responseBudget);
   }
 
   /**

@@ -3,10 +3,10 @@ package io.tierflow.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpRoute;
@@ -30,7 +30,12 @@ class ConnectionLimiterTest {
   private final BlockingQueue<HttpCall> calls = new LinkedBlockingQueue<>();
   private final ConnectionLimiter limiter = new ConnectionLimiter(2);
   private final HttpServer server =
-      new HttpServer(threads, null, List.of(new HttpRoute("GET", "/", calls::add)), _ -> null, new BufferBudget(System::nanoTime));
+      new HttpServer(
+          threads,
+          null,
+          List.of(new HttpRoute("GET", "/", calls::add)),
+          _ -> null,
+          new BufferBudget(System::nanoTime));
 
   @AfterEach
   void stopThreads() {

@@ -5,9 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import io.tierflow.protocol.schema.InstanceView;
-import io.tierflow.protocol.schema.Response;
 import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
@@ -17,8 +14,11 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.connections.BufferBudget;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.Response;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -159,10 +159,13 @@ class UploadLimitTest {
   }
 
   /** Queries an instance on a new connection, and leaves the rest of the response unread. */
-  private static String readStatusLine(ServerFixture fixture, List<Socket> sockets) throws IOException {
+  private static String readStatusLine(ServerFixture fixture, List<Socket> sockets)
+      throws IOException {
     Socket socket = new Socket("127.0.0.1", fixture.server.getHttpPort());
     sockets.add(socket);
-    socket.getOutputStream().write("GET /v2/process-instances/1 HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+    socket
+        .getOutputStream()
+        .write("GET /v2/process-instances/1 HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
     return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
   }
 

@@ -1,7 +1,6 @@
 package io.tierflow.partition;
 
 import io.tierflow.protocol.CreditGrants;
-import java.util.function.IntSupplier;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Mutation;
@@ -12,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * Collects mutations and effects into batches, and holds each effect until its batch has committed
@@ -151,7 +151,12 @@ final class CommitPipeline {
     long commitNanos = nowNanos - proposalNanos;
     environment.congestion.recordCommit(commitNanos);
     environment.observer.onEffectsReleased(leader.getGroupId(), leader.getTerm(), commitNanos);
-    batchEffects.releaseEffects(environment, leader, counters,
-        (nodeId, responseCount) -> creditGrants.grantCredit(nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
+    batchEffects.releaseEffects(
+        environment,
+        leader,
+        counters,
+        (nodeId, responseCount) ->
+            creditGrants.grantCredit(
+                nodeId, responseCount, queuedCommandCount.getAsInt(), commitNanos, nowNanos));
   }
 }

@@ -1,6 +1,5 @@
 package io.tierflow.partition;
 
-import java.util.function.IntBinaryOperator;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntBinaryOperator;
 
 /** The effects that wait for one commit. */
 final class EffectBatch {
@@ -61,14 +61,18 @@ final class EffectBatch {
 
   /** {@code grantCredit} takes a gateway's node id and its number of responses. */
   void releaseEffects(
-      PartitionEnvironment environment, LeaderHint leader, PartitionCounters counters, IntBinaryOperator grantCredit) {
+      PartitionEnvironment environment,
+      LeaderHint leader,
+      PartitionCounters counters,
+      IntBinaryOperator grantCredit) {
     for (GatewayEffects effects : gatewayEffects) {
       effects
           .batch
           .setPartitionId(leader.getGroupId())
           .setGatewayIncarnation(effects.gateway.incarnation())
           .setLeader(leader)
-          .setCredit(grantCredit.applyAsInt(effects.gateway.nodeId(), effects.batch.getResponsesCount()))
+          .setCredit(
+              grantCredit.applyAsInt(effects.gateway.nodeId(), effects.batch.getResponsesCount()))
           .setPartitionTimeMillis(counters.timeMillis)
           .addAllTimeOffsets(counters.timeOffsets.ranges());
       environment

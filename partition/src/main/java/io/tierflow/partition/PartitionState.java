@@ -45,7 +45,8 @@ final class PartitionState {
     clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
     directory = new SlotDirectory(session.getGroupId(), slots);
     overlay = new StateOverlay(session.getStore(), environment.recordLoader);
-    pipeline = new CommitPipeline(environment, session, counters, leader, this::getQueuedCommandCount);
+    pipeline =
+        new CommitPipeline(environment, session, counters, leader, this::getQueuedCommandCount);
     scheduler = new CommandScheduler(environment, overlay, counters, clock, pipeline, directory);
   }
 

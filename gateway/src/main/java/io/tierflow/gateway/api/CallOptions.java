@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMillis how long the gateway may hold and retry the call
  * @param isCancelled thread-safe; true once the client has gone
  */
-public record CallOptions(long timeoutMillis, @Nullable String idempotencyKey, BooleanSupplier isCancelled) {
+public record CallOptions(
+    long timeoutMillis, @Nullable String idempotencyKey, BooleanSupplier isCancelled) {
   /** The name of the gRPC metadata entry and the HTTP header. */
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
 

@@ -1,15 +1,15 @@
 package io.tierflow.gateway.api;
 
-import io.tierflow.gateway.core.ResultCallback;
-import io.tierflow.gateway.connections.BufferBudget;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.IdempotencyKeys;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.core.ResultCallback;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.CreateInstance;
@@ -58,7 +58,11 @@ public final class ClientApi {
   /** The compilation in progress. There is one at a time, however many creations need it. */
   private final AtomicBoolean isCompiling = new AtomicBoolean();
 
-  public ClientApi(CoreBridge bridge, InstancePlacement placement, Executor compilerPool, BufferBudget responseBudget) {
+  public ClientApi(
+      CoreBridge bridge,
+      InstancePlacement placement,
+      Executor compilerPool,
+      BufferBudget responseBudget) {
     this.bridge = bridge;
     this.compilerPool = compilerPool;
     this.placement = placement;
@@ -71,12 +75,18 @@ public final class ClientApi {
 
   public void submitCommand(Request request, CallOptions options, Consumer<CallResult> callback) {
     Request keyed = IdempotencyKeys.applyKey(request, options.idempotencyKey());
-    callCore(keyed, options, callback,
+    callCore(
+        keyed,
+        options,
+        callback,
         (core, reply) -> core.submitRequest(keyed, options.timeoutMillis(), null, reply));
   }
 
   public void listRecords(Request request, CallOptions options, Consumer<CallResult> callback) {
-    callCore(request, options, callback,
+    callCore(
+        request,
+        options,
+        callback,
         (core, reply) -> core.listRecords(request, options.timeoutMillis(), reply));
   }
 
@@ -138,7 +148,8 @@ public final class ClientApi {
       BiConsumer<GatewayCore, ResultCallback> operation) {
     ResultCallback reply =
         ResultCallback.create(
-            responseLimiter.wrapCallback(request, bridge.getReplyQueue(), callback), options.isCancelled());
+            responseLimiter.wrapCallback(request, bridge.getReplyQueue(), callback),
+            options.isCancelled());
     if (!bridge.offerCall(request.getSerializedSize(), core -> operation.accept(core, reply))) {
       callback.accept(QUEUE_FULL);
     }
@@ -179,10 +190,16 @@ public final class ClientApi {
             timeoutMillis > 0 && waitedMillis < DEFINITION_WAIT_MILLIS,
             UNKNOWN_DEFINITION);
       } else if (withResult) {
-        callCore(request, options, callback,
+        callCore(
+            request,
+            options,
+            callback,
             (core, reply) -> core.createWithResult(request, timeoutMillis, reply));
       } else {
-        callCore(request, options, callback,
+        callCore(
+            request,
+            options,
+            callback,
             (core, reply) -> core.submitRequest(request, timeoutMillis, null, reply));
       }
     }

@@ -7,7 +7,9 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Consumer;
 
-/** Replaces a large response by a failure while clients have not read enough of the earlier ones. */
+/**
+ * Replaces a large response by a failure while clients have not read enough of the earlier ones.
+ */
 final class ResponseLimiter {
   private static final String CAUSE = "this node has too many bytes that clients have not read";
 
@@ -18,12 +20,15 @@ final class ResponseLimiter {
   }
 
   /** Returns a callback for the core's loop that runs {@code callback} on the I/O thread. */
-  Consumer<CallResult> wrapCallback(Request request, ReplyQueue replies, Consumer<CallResult> callback) {
+  Consumer<CallResult> wrapCallback(
+      Request request, ReplyQueue replies, Consumer<CallResult> callback) {
     boolean isCommand = request.hasCreateInstance();
     return result -> {
       Response response = result.response();
-      int sizeBytes = response.hasInstance() || response.hasPage() ? response.getSerializedSize() : 0;
-      if (sizeBytes < BufferBudget.MIN_RESPONSE_BYTES || (isCommand && !response.getInstance().getCompleted())) {
+      int sizeBytes =
+          response.hasInstance() || response.hasPage() ? response.getSerializedSize() : 0;
+      if (sizeBytes < BufferBudget.MIN_RESPONSE_BYTES
+          || (isCommand && !response.getInstance().getCompleted())) {
         replies.addReply(() -> callback.accept(result));
         return;
       }
@@ -45,7 +50,8 @@ final class ResponseLimiter {
   private static CallResult createResultFailure(Response response) {
     return CallResult.createFailure(
         Outcome.RESULT_TOO_LARGE,
-        "Process instance %d completed, but %s".formatted(response.getInstance().getInstanceKey(), CAUSE));
+        "Process instance %d completed, but %s"
+            .formatted(response.getInstance().getInstanceKey(), CAUSE));
   }
 
   private static CallResult createQueryFailure() {

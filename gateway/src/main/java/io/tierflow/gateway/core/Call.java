@@ -3,11 +3,10 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.Comparator;
-import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.CallIds;
+import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.schema.Request;
-import java.util.function.Consumer;
+import java.util.Comparator;
 
 /** One client call across its attempts. */
 final class Call {
@@ -100,11 +99,14 @@ final class Call {
     return priority != Priority.COMPLETION && callback.isCancelled();
   }
 
-  /** Returns whether the call has used most of its time, and would miss its deadline behind a queue. */
+  /**
+   * Returns whether the call has used most of its time, and would miss its deadline behind a queue.
+   */
   boolean isNearDeadline(long nowNanos) {
     long remainingNanos = deadlineNanos - nowNanos;
     return priority != Priority.COMPLETION
-        && remainingNanos < Math.min(nowNanos - submittedNanos, 3 * CreditGrants.TARGET_DELAY_NANOS);
+        && remainingNanos
+            < Math.min(nowNanos - submittedNanos, 3 * CreditGrants.TARGET_DELAY_NANOS);
   }
 
   boolean hasAttempts() {

@@ -195,7 +195,10 @@ final class CallQueue {
     }
   }
 
-  /** Queues the first two calls that wait for the concurrency limit of {@code endedCall}. The second lets the concurrency grow with the credit. */
+  /**
+   * Queues the first two calls that wait for the concurrency limit of {@code endedCall}. The second
+   * lets the concurrency grow with the credit.
+   */
   private void queueWaitingCalls(Call endedCall) {
     ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(endedCall));
     if (limit == null) {

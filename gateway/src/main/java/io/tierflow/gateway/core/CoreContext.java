@@ -1,6 +1,7 @@
 package io.tierflow.gateway.core;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;

@@ -139,7 +139,8 @@ public final class GatewayCore {
     router.startCall(
         Requests.addressToSlot(Request.newBuilder().setAwaitResult(wait)),
         deadlineMillis - getMonotonicMillis(),
-        callback.deriveCallback(result -> callback.accept(translateAwaitFailure(instanceKey, result))));
+        callback.deriveCallback(
+            result -> callback.accept(translateAwaitFailure(instanceKey, result))));
   }
 
   private static CallResult checkResultIsComplete(CallResult result) {

@@ -9,7 +9,6 @@ import io.tierflow.protocol.schema.Request;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * Asks the instance behind each unconfirmed hit of a search, and removes the hits that do not hold.
@@ -44,10 +43,7 @@ final class HitConfirmation {
 
   /** Returns a callback for a call that starts now, which confirms the hits of its result first. */
   static ResultCallback wrapCallback(
-      CoreContext context,
-      RequestRouter router,
-      long timeoutMillis,
-      ResultCallback callback) {
+      CoreContext context, RequestRouter router, long timeoutMillis, ResultCallback callback) {
     long deadlineNanos = context.getNanos() + MILLISECONDS.toNanos(timeoutMillis);
     return callback.deriveCallback(result -> {
       if (result.response().getPage().getUnconfirmedHitsCount() == 0) {

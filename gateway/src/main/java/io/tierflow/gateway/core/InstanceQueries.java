@@ -9,7 +9,6 @@ import io.tierflow.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 
 /**
  * Bounds the bytes of the instance views that are on their way to this gateway. A query is tiny and
@@ -80,11 +79,13 @@ final class InstanceQueries {
       router.submitCall(
           query.request(),
           NANOSECONDS.toMillis(query.deadlineNanos() - context.getNanos()),
-          query.callback().deriveCallback(result -> {
-            runningCount--;
-            startQueries();
-            query.callback().accept(result);
-          }));
+          query
+              .callback()
+              .deriveCallback(result -> {
+                runningCount--;
+                startQueries();
+                query.callback().accept(result);
+              }));
     }
   }
 }

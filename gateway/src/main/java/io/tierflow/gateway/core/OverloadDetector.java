@@ -62,7 +62,8 @@ final class OverloadDetector {
 
   boolean canServeWithin(int callCount, long timeoutNanos) {
     // The first windows of a backlog understate the capacity, because the credit is still growing.
-    return backlogWindowCount < MIN_GROWTH_WINDOW_COUNT || callCount / capacity <= (double) timeoutNanos / NANOS_PER_SECOND;
+    return backlogWindowCount < MIN_GROWTH_WINDOW_COUNT
+        || callCount / capacity <= (double) timeoutNanos / NANOS_PER_SECOND;
   }
 
   /** Another leader has another capacity. */
@@ -99,7 +100,8 @@ final class OverloadDetector {
     double windowExcess = arrivalCount - capacity * windowSeconds;
     excessCallCount = Math.clamp(excessCallCount + windowExcess, 0, backlogCount);
     growthWindowCount = arrivalCount > answerCount ? growthWindowCount + 1 : 0;
-    if (excessCallCount > capacity * MAX_EXCESS_SECONDS && growthWindowCount >= MIN_GROWTH_WINDOW_COUNT) {
+    if (excessCallCount > capacity * MAX_EXCESS_SECONDS
+        && growthWindowCount >= MIN_GROWTH_WINDOW_COUNT) {
       recordRefusal();
     }
   }

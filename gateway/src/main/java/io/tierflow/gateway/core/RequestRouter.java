@@ -1,11 +1,11 @@
 package io.tierflow.gateway.core;
 
-import static io.tierflow.gateway.core.RoutingFailures.UNREACHABLE;
-import static io.tierflow.gateway.core.RoutingFailures.NOT_JOINED;
-import static io.tierflow.gateway.core.RoutingFailures.UNKNOWN;
-import static io.tierflow.gateway.core.RoutingFailures.UNAVAILABLE;
 import static io.tierflow.gateway.core.RoutingFailures.DISK_FULL;
+import static io.tierflow.gateway.core.RoutingFailures.NOT_JOINED;
 import static io.tierflow.gateway.core.RoutingFailures.OVERLOADED;
+import static io.tierflow.gateway.core.RoutingFailures.UNAVAILABLE;
+import static io.tierflow.gateway.core.RoutingFailures.UNKNOWN;
+import static io.tierflow.gateway.core.RoutingFailures.UNREACHABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.CallIds;

@@ -43,7 +43,10 @@ final class GrpcCalls {
           @Override
           void handleRequest(Q request) {
             handler.handleRequest(
-                request, new CallOptions(getTimeoutMillis(), headers.get(IDEMPOTENCY_KEY), call::isCancelled), call);
+                request,
+                new CallOptions(
+                    getTimeoutMillis(), headers.get(IDEMPOTENCY_KEY), call::isCancelled),
+                call);
           }
         };
   }

@@ -1,11 +1,11 @@
 package io.tierflow.gateway.http;
 
-import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.tierflow.gateway.connections.BufferBudget;
 
 /** Bounds what the aggregator behind it buffers, which happens before any filter sees a request. */
 final class BodyLimiter extends ChannelDuplexHandler {

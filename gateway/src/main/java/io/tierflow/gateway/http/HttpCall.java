@@ -52,7 +52,9 @@ public final class HttpCall {
     return headers.get(name);
   }
 
-  /** Returns the body, which the caller must not modify. Call before the route's handler returns. */
+  /**
+   * Returns the body, which the caller must not modify. Call before the route's handler returns.
+   */
   public byte[] getBody() {
     return body;
   }

@@ -1,6 +1,5 @@
 package io.tierflow.gateway.http;
 
-import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ClientConnection;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,6 +1,5 @@
 package io.tierflow.gateway.http;
 
-import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,6 +11,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.protocol.Limits;
 import java.io.IOException;

@@ -22,7 +22,8 @@ public record JsonQuery(
     if (spansPartitions) {
       api.listRecords(request, options, callback);
     } else {
-      api.submitCommand(request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), callback);
+      api.submitCommand(
+          request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), callback);
     }
   }
 }

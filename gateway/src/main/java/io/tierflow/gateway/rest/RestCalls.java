@@ -37,7 +37,8 @@ final class RestCalls {
   }
 
   static CallOptions getOptions(HttpCall call) {
-    return new CallOptions(TIMEOUT_MILLIS, call.getHeader(CallOptions.IDEMPOTENCY_KEY), () -> !call.isConnected());
+    return new CallOptions(
+        TIMEOUT_MILLIS, call.getHeader(CallOptions.IDEMPOTENCY_KEY), () -> !call.isConnected());
   }
 
   static long getPathKey(HttpCall call) {

@@ -2,10 +2,10 @@ package io.tierflow.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Request;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -155,7 +155,9 @@ class OverloadTest {
     offerLoad(1, 4_000);
     for (int slot = 0; slot < 20_000; slot++) {
       core.submitRequest(
-          CoreFixture.createPublication(slot % 1_000, "m"), 10_000, null,
+          CoreFixture.createPublication(slot % 1_000, "m"),
+          10_000,
+          null,
           result -> counts.merge(result.outcome(), 1, Integer::sum));
     }
     int maxQueuedCount = 0;

@@ -2,13 +2,13 @@ package io.tierflow.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import io.tierflow.gateway.connections.BufferBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.tierflow.gateway.connections.BufferBudget;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,9 @@ class BodyLimiterTest {
 
   private EmbeddedChannel receivePart(byte[] part) {
     EmbeddedChannel channel = new EmbeddedChannel();
-    HttpServer server = new HttpServer(channel.eventLoop(), null, List.of(), _ -> null, new BufferBudget(System::nanoTime));
+    HttpServer server =
+        new HttpServer(
+            channel.eventLoop(), null, List.of(), _ -> null, new BufferBudget(System::nanoTime));
     channel.pipeline().addLast(new BodyLimiter(budget, new HttpConnection(server, channel)));
     channel.writeInbound(new DefaultHttpContent(Unpooled.wrappedBuffer(part)));
     return channel;

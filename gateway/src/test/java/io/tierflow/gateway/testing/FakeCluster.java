@@ -168,7 +168,12 @@ public final class FakeCluster {
       answer.setCredit(
           creditGrants
               .computeIfAbsent(getLeader(partitionId), _ -> new CreditGrants())
-              .grantCredit(gatewayNodeId, answer.getResponsesCount(), queuedRequestCount, 0, clockMillis.get() * 1_000_000));
+              .grantCredit(
+                  gatewayNodeId,
+                  answer.getResponsesCount(),
+                  queuedRequestCount,
+                  0,
+                  clockMillis.get() * 1_000_000));
       // Every attempt that has arrived has been executed.
       answer.addAllUnknownCallIds(batch.getQueriedCallIdsList());
     }

@@ -28,6 +28,7 @@ public enum FaultType {
   PAUSE(ProcessFaults::pauseProcess),
   LOOP_STALL(ProcessFaults::stallLoop),
   CLOCK_SKEW(ProcessFaults::skewClock),
+  CLOCK_STEP(ProcessFaults::stepClocks),
   CLOCK_DRIFT(ProcessFaults::driftClock),
   TIME_LEAP(ProcessFaults::leapTime),
   SLOW_DISK(DiskFaults::slowDisk),

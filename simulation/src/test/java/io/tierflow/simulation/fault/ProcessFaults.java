@@ -173,11 +173,27 @@ final class ProcessFaults {
         });
   }
 
+  /** Steps the clocks of all running nodes, or of all but one, as a faulty time server would. */
+  static void stepClocks(FaultInjector injector) {
+    long magnitudeMillis =
+        injector.random.nextLong(2_000, 2_001 + injector.pickElement(MAX_SKEWS_MILLIS));
+    long stepMillis = injector.random.nextBoolean() ? magnitudeMillis : -magnitudeMillis;
+    Machine exempt = injector.random.nextBoolean() ? injector.pickMachine() : null;
+    List<Machine> machines = injector.cluster.getMachines();
+    machines.forEach(
+        machine -> machine.getClock().stepSystemClock(machine == exempt ? 0 : stepMillis));
+    injector.scheduleUndo(
+        "clock steps of " + stepMillis + " ms",
+        () -> machines.forEach(machine -> machine.getClock().stepSystemClock(0)));
+  }
+
   /** Lets request records and messages expire while calls and commands are still in flight. */
   static void leapTime(FaultInjector injector) {
     Scheduler scheduler = injector.cluster.getScheduler();
     long leapMillis = injector.random.nextLong(100_000, 800_000);
     if (scheduler.getWallClockLeapMillis() + leapMillis <= MAX_TOTAL_LEAP_MILLIS) {
+      // A step that lasted through the leap would rightly be followed.
+      injector.cluster.getMachines().forEach(machine -> machine.getClock().stepSystemClock(0));
       scheduler.shiftWallClocks(Duration.ofMillis(leapMillis));
     }
   }
