@@ -33,7 +33,7 @@ a few hundred deletions fit one block however much of the store they span. So al
 deletion cannot be cut at all; its step reserves only the inputs that still have a live record. If that estimate is wrong, or
 another program fills the disk, the compactions are aborted.
 
-One formula replaces a "nearly full" mode: garbage may take half as much as the space above `min-free-disk`. It approaches zero as
+One formula replaces a "nearly full" mode: garbage may take twice as much as the space above `min-free-disk`. It approaches zero as
 the disk fills, so a waiting move or a refusing node always gets all reclaimable space. The first version let moves keep a further
 tenth of the disk free, which the nodes did not know of; a resize could have waited for garbage that they tolerated.
 
@@ -43,6 +43,15 @@ Wrong guesses, each seen on three nodes with 1,200 MiB of tmpfs:
 - At the lowest CPU priority and a load average of 100, little came back in a minute. Urgent compactions now have normal priority.
 - Merging from the oldest run upward rewrote the whole store once per run before the newest deletions applied, so nothing came back for
   45 s after all instances were cancelled. A pass now starts with the newest run.
+
+The first factor was a half, and any compaction that it triggered got the higher rate. On three machines with 20 million instances
+(14 GB of state, 9 GB free) that was a regression: compaction took 1.1 to 1.6 cores instead of about 0.3, and capacity fell from 35,000 to 26,000
+messages/s. The formula tolerated 28% there, including an estimate of deletions, so it fired before the merge policy did. Small test disks had
+hidden that, since they were meant to be short of space. Now it first matters when the free space is 15% of the state, and only a node near
+`min-free-disk` raises the rate and the priority.
+
+That regression had a second cause, which a test of the first exposed: with `skip_stats_update_on_db_open`, tables report no entries after a
+restart. The deletions of the first flushes were then divided by those flushes' own records, and every store looked mostly deleted.
 
 Write buffers are disk use that no measurement shows, up to 512 MiB. They now shrink with the free space.
 

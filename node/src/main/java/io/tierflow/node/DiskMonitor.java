@@ -11,8 +11,6 @@ public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
   private static final long INTERVAL_NANOS = 200_000_000;
 
-  private record Usage(long usableBytes, long totalBytes) {}
-
   private final LoopContext context;
   private final DiskSpace space;
   private final LongSupplier totalBytes;
@@ -26,16 +24,12 @@ public final class DiskMonitor {
     this.core = core;
   }
 
-  /** Repeats itself until the loop stops. */
+  /**
+   * Repeats itself until the loop stops. It reads two counters of the file system on the loop: in a
+   * pool, a stalled disk would leave a live node reporting its last state for ever.
+   */
   public void measureUsage() {
-    context
-        .bindExecutor(context.backgroundPool())
-        .submit(
-            () -> new Usage(space.getUsableBytes(), totalBytes.getAsLong()), this::publishUsage);
-  }
-
-  private void publishUsage(Usage usage) {
-    long usableBytes = usage.usableBytes();
+    long usableBytes = space.getUsableBytes();
     // The margin keeps compactions, which use temporary space, from toggling the state.
     long resumeBytes = space.getMinFreeBytes() + space.getMinFreeBytes() / 8;
     if (nearlyFull != (usableBytes < (nearlyFull ? resumeBytes : space.getMinFreeBytes()))) {
@@ -48,7 +42,7 @@ public final class DiskMonitor {
     // The control group plans with what remains for new replicas and moved slots.
     long plannableBytes =
         usableBytes - resumeBytes - space.getReservedBytes(DiskSpace.Purpose.SNAPSHOT);
-    core.setDiskUsage(Math.max(0, plannableBytes), usage.totalBytes(), nearlyFull);
+    core.setDiskUsage(Math.max(0, plannableBytes), totalBytes.getAsLong(), nearlyFull);
     context.loop().schedule(INTERVAL_NANOS, this::measureUsage);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,8 +39,10 @@ final class CompactionScheduler implements AutoCloseable {
 
   private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
   private int runningCount;
-  private long reservedBytes;
   private boolean aborting;
+
+  /** The node is about to refuse work, or does. Reclaiming space then precedes serving fast. */
+  private boolean urgent;
 
   /** Half of what the reservations of the running compactions leave free. */
   private long abortBelowBytes;
@@ -84,7 +87,8 @@ final class CompactionScheduler implements AutoCloseable {
             .toList();
     long bytesPerSecond =
         CompactionPacer.computeBytesPerSecond(candidates.stream().mapToInt(Candidate::runCount));
-    if (compactors.values().stream().anyMatch(StoreCompactor::isReclaimingUrgently)) {
+    urgent = computeSpareBytes() < diskSpace.getMinFreeBytes();
+    if (urgent && isReclaiming()) {
       bytesPerSecond = Math.max(bytesPerSecond, CompactionPacer.URGENT_BYTES_PER_SECOND);
     }
     database.options().compactionLimiter.setBytesPerSecond(bytesPerSecond);
@@ -93,13 +97,25 @@ final class CompactionScheduler implements AutoCloseable {
     if (abortIfDiskIsFull()) {
       return;
     }
+    startCompactions(candidates, () -> urgent);
+    // Otherwise space is reclaimed in one store at a time, by a thread that has nothing else to do.
+    startCompactions(candidates, () -> !isReclaiming());
+  }
+
+  private void startCompactions(List<Candidate> candidates, BooleanSupplier reclaimPermitted) {
     SpaceBudget budget = computeBudget();
+    boolean mayReclaim = reclaimPermitted.getAsBoolean();
     for (Candidate candidate : candidates) {
       if (runningCount < database.options().compactionThreadCount
-          && startCompaction(candidate.compactor, budget)) {
+          && startCompaction(candidate.compactor, budget, mayReclaim)) {
         budget = computeBudget();
+        mayReclaim = reclaimPermitted.getAsBoolean();
       }
     }
+  }
+
+  private boolean isReclaiming() {
+    return compactors.values().stream().anyMatch(StoreCompactor::isReclaiming);
   }
 
   /**
@@ -124,19 +140,24 @@ final class CompactionScheduler implements AutoCloseable {
   private record Candidate(StoreCompactor compactor, int runCount) {}
 
   /**
-   * Garbage may take half as much space as is still free for new data. So none remains on a node
-   * that refuses work, which resumes at an eighth above the minimum of free space.
+   * Garbage may take twice as much space as is still free for new data. That is less than the merge
+   * policy leaves only once the free space is below about 15% of the stores' size, and it is zero
+   * on a node that refuses work.
    */
   private double computeToleratedFraction() {
-    long spareBytes =
-        diskSpace.getAvailableBytes(Purpose.SLOT_MOVE)
-            + reservedBytes
-            - database.options().minFreeDiskBytes / 8;
     long storedBytes =
         compactors.values().stream()
             .mapToLong(compactor -> compactor.tables.getLayout().getSizeBytes())
             .sum();
-    return Math.max(0, spareBytes) / 2.0 / Math.max(1, storedBytes);
+    return 2.0 * computeSpareBytes() / Math.max(1, storedBytes);
+  }
+
+  /** A node that refuses work resumes at an eighth above the minimum of free space. */
+  private long computeSpareBytes() {
+    long otherReservedBytes =
+        diskSpace.getReservedBytes() - diskSpace.getReservedBytes(Purpose.COMPACTION);
+    long resumeBytes = diskSpace.getMinFreeBytes() + diskSpace.getMinFreeBytes() / 8;
+    return Math.max(0, diskSpace.getUsableBytes() - otherReservedBytes - resumeBytes);
   }
 
   private SpaceBudget computeBudget() {
@@ -146,8 +167,9 @@ final class CompactionScheduler implements AutoCloseable {
         diskSpace.getMinFreeBytes());
   }
 
-  private boolean startCompaction(StoreCompactor compactor, SpaceBudget budget) {
-    Compaction compaction = compactor.startCompaction(budget);
+  private boolean startCompaction(
+      StoreCompactor compactor, SpaceBudget budget, boolean mayReclaim) {
+    Compaction compaction = compactor.startCompaction(budget, mayReclaim);
     if (compaction == null) {
       return false;
     }
@@ -157,14 +179,12 @@ final class CompactionScheduler implements AutoCloseable {
       return true;
     }
     runningCount++;
-    reservedBytes += compaction.requiredBytes();
-    Executor pool = compactor.isReclaimingUrgently() ? urgentWorkers : workers;
+    Executor pool = urgent && compactor.isReclaiming() ? urgentWorkers : workers;
     pool.execute(() -> {
       boolean succeeded = runCompaction(compactor.tables, compaction);
       maintenanceThread.execute(() -> {
         reservation.close();
         runningCount--;
-        reservedBytes -= compaction.requiredBytes();
         compactor.finishCompaction(compaction, succeeded);
         scheduleCompactions();
       });

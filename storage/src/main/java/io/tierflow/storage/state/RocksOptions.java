@@ -81,7 +81,8 @@ final class RocksOptions implements AutoCloseable {
         .setCompactionReadaheadSize(512 << 10)
         .setAvoidUnnecessaryBlockingIO(true)
         .setAllowFAllocate(false)
-        .setSkipStatsUpdateOnDbOpen(true)
+        // The estimate of deleted records needs the entry counts of all tables.
+        .setSkipStatsUpdateOnDbOpen(false)
         .setMaxManifestFileSize(16 << 20)
         .setMaxLogFileSize(8 << 20)
         .setKeepLogFileNum(4);

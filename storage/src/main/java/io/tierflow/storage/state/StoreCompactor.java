@@ -34,7 +34,7 @@ final class StoreCompactor {
   private long retryNanos = System.nanoTime();
   private long nextFullCompactionNanos = System.nanoTime();
   private boolean reclaimDue;
-  private boolean shortOfSpace;
+  private boolean reclaiming;
   private boolean damageSeen;
 
   StoreCompactor(BufferedStore store, long maxFileBytes) {
@@ -59,10 +59,8 @@ final class StoreCompactor {
         layout.estimateDeletedBytes(buffered.count())
             + buffered.rangeBytes()
             + tables.getRangeDeletedBytes();
-    shortOfSpace =
-        deletedBytes + layout.getUpperBytes() > layout.getSizeBytes() * toleratedFraction;
     reclaimDue =
-        shortOfSpace
+        deletedBytes + layout.getUpperBytes() > layout.getSizeBytes() * toleratedFraction
             || deletedBytes
                 >= Math.max(MIN_DELETED_BYTES, layout.getSizeBytes() / DELETED_SIZE_DIVISOR);
     if (reclaimDue && buffered.count() > 0) {
@@ -70,13 +68,16 @@ final class StoreCompactor {
     }
   }
 
-  /** Whether a full compaction is running whose space the node needs. */
-  boolean isReclaimingUrgently() {
-    return shortOfSpace && fullCompaction != null;
+  /** Whether a full compaction that {@link #checkGarbage} has planned is running. */
+  boolean isReclaiming() {
+    return reclaiming && fullCompaction != null;
   }
 
-  /** Returns a compaction that fits {@code budget}, and marks its files busy. */
-  @Nullable Compaction startCompaction(SpaceBudget budget) {
+  /**
+   * Returns a compaction that fits {@code budget}, and marks its files busy. With {@code
+   * mayReclaim}, it may start a full compaction that only {@link #checkGarbage} has planned.
+   */
+  @Nullable Compaction startCompaction(SpaceBudget budget, boolean mayReclaim) {
     if (System.nanoTime() - retryNanos < 0) {
       return null;
     }
@@ -90,7 +91,9 @@ final class StoreCompactor {
     if (fullCompaction == null
         && busyFiles.isEmpty()
         && System.nanoTime() - nextFullCompactionNanos >= 0
-        && ((reclaimDue && !store.isFlushing()) || MergePolicy.isFullCompactionDue(layout))) {
+        && ((mayReclaim && reclaimDue && !store.isFlushing())
+            || MergePolicy.isFullCompactionDue(layout))) {
+      reclaiming = reclaimDue;
       reclaimDue = false;
       fullCompaction = new FullCompaction(maxFileBytes, tables::hasLiveRecords);
     }

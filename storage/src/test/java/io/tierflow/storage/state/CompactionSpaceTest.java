@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,29 @@ class CompactionSpaceTest {
     capacityBytes.set(initialBytes + 6 * MIB);
     waitUntil("space is free", () -> measureTableBytes(directory) < initialBytes - MIB);
     assertThat(getFiles(store)).contains(oldestFiles.get(oldestFiles.size() / 2));
+  }
+
+  /** The free space is 40% of the store, and the newer runs are 20% of it. */
+  @Test
+  void diskWithModerateFreeSpaceCompactsNoSoonerThanAnEmptyOne() {
+    fillStore();
+    putRecords(store, range(0, RECORD_COUNT / 4), 1, VALUE_BYTES);
+    store.flush();
+    List<TableFile> files = getFiles(store);
+    storage.close();
+    capacityBytes.set(measureTableBytes(directory) + 19 * MIB);
+    // The first check of the garbage follows the opening at once.
+    openStorage();
+    assertThat(getFiles(store)).as("the entry counts survive a restart").isEqualTo(files);
+    assertThat(CompletableFuture.runAsync(() -> waitForNewFile(files)))
+        .failsWithin(Duration.ofSeconds(1))
+        .withThrowableOfType(TimeoutException.class);
+    capacityBytes.addAndGet(-9 * MIB);
+    waitForNewFile(files);
+  }
+
+  private void waitForNewFile(List<TableFile> files) {
+    waitUntil("a compaction ends", () -> !files.containsAll(getFiles(store)));
   }
 
   @Test

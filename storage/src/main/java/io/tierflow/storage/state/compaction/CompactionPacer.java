@@ -13,7 +13,7 @@ public final class CompactionPacer {
   /** Counts reads and writes. About a tenth of a core. */
   public static final long MIN_BYTES_PER_SECOND = 24 << 20;
 
-  /** The minimum while new work or a resize waits for space. */
+  /** The minimum while a node is close to its minimum of free space. */
   public static final long URGENT_BYTES_PER_SECOND = 4 * MIN_BYTES_PER_SECOND;
 
   /** The backlog up to which the minimum applies. */
