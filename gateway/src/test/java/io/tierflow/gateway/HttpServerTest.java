@@ -211,6 +211,19 @@ class HttpServerTest {
   }
 
   @Test
+  void aStoppingServerRefusesTheNextRequestOfAnIdleConnection() throws Exception {
+    String request = formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}");
+    try (Socket socket = writeRequests(request)) {
+      fixture.waitUntil(() -> socket.getInputStream().available() > 0);
+
+      fixture.server.shutdown(5_000);
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 503", "connection: close");
+    }
+  }
+
+  @Test
   void aPollEndsWhenItsClientDisconnects() throws Exception {
     Socket socket =
         writeRequests(

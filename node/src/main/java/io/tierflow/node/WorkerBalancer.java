@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.LoopContext;
@@ -55,14 +56,26 @@ final class WorkerBalancer {
     if (readyCheckCount == 1) {
       // In a new cluster there is no surplus yet. Whatever develops later, the clients have chosen.
       previousWorkerCount = -1;
-      viewSource.accept(view -> isBalancing = !computeSurpluses(view).isEmpty());
+      viewSource.accept(
+          view -> isBalancing = !isComplete(view) || !computeSurpluses(view).isEmpty());
     } else if (isBalancing && readyCheckCount > 0 && readyCheckCount % CHECKS_PER_ROUND == 0) {
       viewSource.accept(this::runRound);
     }
     context.loop().schedule(CHECK_INTERVAL_NANOS, this::checkReadiness);
   }
 
+  /** Returns whether every member that is not down has answered in time. */
+  private static boolean isComplete(ClusterView view) {
+    return view.getNodesCount()
+        >= view.getMetadata().getMembersList().stream()
+            .filter(member -> member.getState() != Member.State.DOWN)
+            .count();
+  }
+
   private void runRound(ClusterView view) {
+    if (!isComplete(view)) {
+      return;
+    }
     Map<Integer, WorkerCounts> surpluses = computeSurpluses(view);
     int workerCount =
         view.getNodesList().stream()

@@ -27,6 +27,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   private final HttpServer server;
   private final Channel channel;
+  private boolean hasRefusedNextCall;
 
   /** The first call is being served. More are present only if the client pipelines. */
   private final Deque<HttpCall> calls = new ArrayDeque<>();
@@ -45,12 +46,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return channel.isActive();
   }
 
+  /**
+   * Answers the next request of an idle connection in advance. If the server only closed it, a
+   * request on its way would have an unknown outcome, and the stock worker would run its job again.
+   * After a 503 it repeats the request. Thread-safe.
+   */
+  void refuseNextCall() {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (calls.isEmpty()) {
+            hasRefusedNextCall = true;
+            FullHttpResponse response =
+                createResponse(
+                    HttpReply.createProblem(503, "UNAVAILABLE", "The node is shutting down", "/"));
+            HttpUtil.setKeepAlive(response, false);
+            channel.writeAndFlush(response);
+          }
+        });
+  }
+
   void resetChannel() {
     channel.close();
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    if (hasRefusedNextCall) {
+      return;
+    }
     HttpCall call = parseCall(request);
     if (call == null) {
       refuseAndClose(400, "INVALID_ARGUMENT", "The HTTP request is malformed");

@@ -17,6 +17,8 @@ import io.tierflow.protocol.Limits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +37,9 @@ public final class HttpServer {
   /** Longer than clients keep a pooled connection, so that they don't write to a closed one. */
   private static final int IDLE_SECONDS = 600;
 
+  /** A stopping server waits this long for clients to read the 503 on their idle connections. */
+  private static final long LINGER_NANOS = 300_000_000;
+
   private static final int ACCEPT_BACKLOG = 4096;
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1\\])(:\\d+)?");
@@ -52,6 +57,8 @@ public final class HttpServer {
   private volatile boolean isAccepting = true;
   private @Nullable Channel listener;
   private int port;
+  private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
+  private volatile long stoppedNanos;
 
   public HttpServer(
       EventLoopGroup ioThreads,
@@ -113,6 +120,8 @@ public final class HttpServer {
             new BodyLimiter(uploadBudget, connection),
             new HttpObjectAggregator(MAX_BODY_BYTES),
             connection);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
   }
 
   public int getPort() {
@@ -125,10 +134,14 @@ public final class HttpServer {
     if (listener != null) {
       listener.close().awaitUninterruptibly();
     }
+    stoppedNanos = System.nanoTime();
+    connections.forEach(HttpConnection::refuseNextCall);
   }
 
+  /** Call after {@link #stopAccepting}. */
   public boolean isIdle() {
-    return openCallCount.get() == 0;
+    return openCallCount.get() == 0
+        && (connections.isEmpty() || System.nanoTime() - stoppedNanos > LINGER_NANOS);
   }
 
   boolean isAccepting() {

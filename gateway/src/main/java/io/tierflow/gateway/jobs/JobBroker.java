@@ -34,6 +34,7 @@ public final class JobBroker {
   final LeaseLedger ledger;
   final Deliveries deliveries;
   final WriteBudget writeBudget;
+  final StallDetector stalls = new StallDetector();
 
   private final JobHost host;
   private final JobSettings settings;
@@ -415,6 +416,7 @@ public final class JobBroker {
     if (earliestTimeMillis != Long.MAX_VALUE) {
       ledger.removeExpiredLeases(earliestTimeMillis);
     }
+    stalls.recordTick(nowNanos, isActive);
     if (isActive) {
       tickTimer.runWithin(TICK_NANOS);
     }

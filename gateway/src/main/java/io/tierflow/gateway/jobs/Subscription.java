@@ -222,7 +222,9 @@ final class Subscription {
         updateCapacity(stream);
       }
     }
-    while (!heldJobs.isEmpty() && pool.getWorkerCount() > 0) {
+    while (!heldJobs.isEmpty()
+        && pool.getWorkerCount() > 0
+        && !broker.stalls.isRecovering(host.getNanos())) {
       if (!pool.selectWorker().takeJobs()) {
         deadlineTimer.runWithin(GATHER_NANOS - heldJobs.getOldestHoldNanos());
         return;

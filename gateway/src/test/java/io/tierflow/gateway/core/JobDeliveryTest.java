@@ -236,6 +236,23 @@ class JobDeliveryTest {
   }
 
   @Test
+  void aJobPushedDuringAPauseIsNotWrittenToAStreamThatWasClosedMeanwhile() {
+    startCluster(1, 1);
+    JobHandle stream = core.openJobStream(SELECTION, delivered::addAll);
+    fixture.runMillis(500);
+    fixture.gatewayProcesses.getFirst().setPaused(true);
+    createJobs(1, 1);
+    fixture.runMillis(4_000);
+    fixture.gatewayProcesses.getFirst().setPaused(false);
+    fixture.runMillis(50);
+    stream.close();
+    assertThat(delivered).isEmpty();
+    core.pollJobs(SELECTION, 1, 10_000, delivered::addAll);
+    fixture.runMillis(200);
+    assertThat(delivered).hasSize(1);
+  }
+
+  @Test
   void aStreamRespectsFlowControlAndItsWindow() {
     startCluster(1, 4);
     int windowSize = 4;
