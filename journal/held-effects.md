@@ -93,6 +93,7 @@ because the old subscription's batch was already reserved; an undrained subscrip
 - `FailoverTest.messagesCorrelateOnceWhenHalfOfTheSlotCommandsAreLost` stopped finishing: each publication now waited for resends at
   500 ms. The first resend now follows after four round trips to that partition, at least 40 ms. A fixed short timeout would have multiplied
   the load of a slow partition. This also shortens the wait after a slot move.
+- Only 1 of 32 random seeds noticed `live-answer-waits`, so it has a scripted scenario too.
 - 32 random seeds noticed neither `ended-subscriber-stays`, which needs sustained publishers, nor `clock-free-expiry`, because the partitions of a
   small cluster share their voters. Each has a scripted scenario. The former passed without the rule until commands between slots were delayed:
   sooner or later an open arrived before the previous close, which kept the channel's messages live by chance.

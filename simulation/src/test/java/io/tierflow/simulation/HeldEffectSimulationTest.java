@@ -18,12 +18,16 @@ import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.StateGraphCaseType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random models and histories, which must be linearizable whichever slots their keys are in. */
 class HeldEffectSimulationTest {
+  /** The slots of each of two partitions. */
+  private static final int HALF = Slots.COUNT / 2;
+
   private static final List<FaultType> FAULT_TYPES =
       List.of(
           FaultType.LINK_DELAY,
@@ -65,6 +69,38 @@ class HeldEffectSimulationTest {
     }
 
     assertThat(created).extracting(CallResult::outcome).containsExactly(Outcome.OK);
+  }
+
+  /** The boundary event stays subscribed, so the answer to its delivery is not a close. */
+  @Test
+  void publicationWaitsForTheWaitThatItsDeliveryOpens() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.submitOperation(Commands.deployModels(List.of("forking"), "").toBuilder());
+    int rightSlot = Slots.getSlotOfCorrelationKey("right");
+    // The delivery stays within the instance's partition, and the open leaves it.
+    String leftKey =
+        Stream.iterate("left", key -> key + "+")
+            .filter(key -> Slots.getSlotOfCorrelationKey(key) / HALF != rightSlot / HALF)
+            .findFirst()
+            .orElseThrow();
+    createInOtherPartition(
+        scenario,
+        Commands.createInstance("forking", Commands.createVariables("").put("leftKey", leftKey)),
+        "right");
+    scenario.network.addFilter((_, _, envelope) ->
+        envelope.getSlotCommands().getCommandsList().stream()
+                .anyMatch(command -> command.getSlot() == rightSlot)
+            ? 200_000_000
+            : SimulatedNetwork.Filter.PASS);
+    Machine gateway = scenario.cluster.getMachine(0);
+    Request.Builder correlation =
+        Commands.publishMessage("event", "right", 0, Commands.createVariables(""));
+    correlation.getPublishMessageBuilder().setRequireCorrelation(true);
+
+    scenario.callGateway(
+        gateway, Commands.publishMessage("event", leftKey, 0, Commands.createVariables("")));
+
+    assertThat(scenario.callGateway(gateway, correlation).outcome()).isEqualTo(Outcome.OK);
   }
 
   @Test
@@ -119,22 +155,28 @@ class HeldEffectSimulationTest {
     assertThat(isConsumedByALaterWait(scenario, "buffered", 300)).isTrue();
   }
 
+  /** Returns the key of an instance in the partition that does not own {@code correlationKey}. */
+  private static long createInOtherPartition(
+      Scenario scenario, Request.Builder creation, String correlationKey) {
+    Request request =
+        creation
+            .setSlot((Slots.getSlotOfCorrelationKey(correlationKey) + HALF) % Slots.COUNT)
+            .build();
+    List<CallResult> created = new ArrayList<>();
+    RunningNode node = scenario.cluster.getMachine(0).getNode();
+    node.loop()
+        .execute(() -> node.core().getGateway().submitRequest(request, 5_000, null, created::add));
+    return scenario.waitForResult(created).response().getKey();
+  }
+
   private static boolean isConsumedByALaterWait(Scenario scenario, String key, long ttlMillis) {
     Machine gateway = scenario.cluster.getMachine(0);
     scenario.callGateway(
         gateway, Commands.publishMessage("event", key, ttlMillis, Commands.createVariables("")));
     scenario.runForMillis(5);
-    // The instance is in the other half of the slots, and so in the other partition.
-    Request creation =
-        Commands.createInstance("child", Commands.createVariables("").put("key", key))
-            .setSlot((Slots.getSlotOfCorrelationKey(key) + Slots.COUNT / 2) % Slots.COUNT)
-            .build();
-    List<CallResult> created = new ArrayList<>();
-    RunningNode node = gateway.getNode();
-    node.loop()
-        .execute(() -> node.core().getGateway().submitRequest(creation, 5_000, null, created::add));
-    Request.Builder query =
-        Commands.getInstance(scenario.waitForResult(created).response().getKey());
+    Request.Builder creation =
+        Commands.createInstance("child", Commands.createVariables("").put("key", key));
+    Request.Builder query = Commands.getInstance(createInOtherPartition(scenario, creation, key));
     return scenario.callGateway(gateway, query).outcome() == Outcome.NOT_FOUND;
   }
 
