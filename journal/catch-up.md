@@ -23,7 +23,8 @@ Mutations do not depend on old values, so repeating some is harmless, and the re
 The sender needs only the entries since its last step. Forwarded changes bypass `snapshot-rate`, or a load above that rate
 would never let the copy end. At 20 MB/s of writes, 128 KiB/s and a 64 MiB log, one transfer of 246 s ended while 5 GB were appended.
 
-The log then peaked at 104 MiB: the setting did not count preallocated and recycled segments, nor those that wait for a flush. It now leaves six segments for them.
+The log then peaked at 104 MiB: the setting did not count preallocated and recycled segments, nor those that wait for a flush. It now leaves six of sixteen segments for them.
+The same run then peaked at 70 MiB: a flush that is slow enough still exceeds the setting.
 
 ## Not copying what the node has
 

@@ -44,3 +44,11 @@ These were argued and simulated, but not model-checked.
   configuration, where the lost node and the third may have committed more, and it forks a group if it is run for two survivors.
 - **A node in a joint configuration is not ready.** A rolling restart would otherwise stop an outgoing voter that the group still needs.
 - With five voters, one is demoted and a quorum is three of four.
+
+## What a stress run found
+
+Few seeds keep a node down for 9 s, so 600 seeds of the module and 401 of the simulator also ran with a demotion after one election timeout. None broke a safety rule.
+
+- Seven stopped as the model predicts: one of two voters was wiped, and the other restarted.
+- Two stopped because one of two voters had a stalled disk but still responded. The leader then stays, so `continue-without` has no effect until that node is stopped.
+  The simulator's operator now stops it, and only if some group has no quorum without it.

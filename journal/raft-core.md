@@ -24,6 +24,17 @@ Read-only inputs (the monotonic clock, a stalled disk, the campaign delay of a n
 - `TimeoutNow` leaves in the flush that ends the loop iteration. Sent within the step, it could precede a
   last proposal that the listener makes when it learns of the transfer.
 
+## Cost
+
+Three replicas in one thread of the module's test cluster, per committed entry, in three runs on an overloaded machine:
+
+| | CPU time in µs | Allocation in KB |
+| --- | --- | --- |
+| Before | 24.5, 18.2, 15.6 | 13.0, 12.8, 13.4 |
+| After | 20.6, 22.2, 14.1 | 13.8, 13.8, 13.9 |
+
+The times do not differ beyond their noise. An entry holds the commands of about 2 ms, so the added allocation is per batch, not per message.
+
 ## A mistake
 
 The transfer first counted its own ticks, after the leader's check for an overdue transfer instead of before it. The
