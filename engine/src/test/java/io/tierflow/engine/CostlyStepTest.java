@@ -136,6 +136,46 @@ class CostlyStepTest extends EngineFixture {
   }
 
   @Test
+  void evaluatesManySmallMappingsOffTheEventLoop() {
+    String[] mappings =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "output order.a" + index + "=count(for i in 1..size return i)")
+            .toArray(String[]::new);
+    long key =
+        deployAndStart(
+            "{'size':200,'order':{'id':7}}",
+            connectItems(START, createTask("work", createMappings(mappings))));
+
+    client.completeJob("work", "{}");
+
+    assertThat(client.awaitResult(key).get("order")).contains("'id':7", "'a0':200", "'a99':200");
+    assertCostIsOffTheEventLoop();
+  }
+
+  @Test
+  void evaluatesAMappingThatReadsATypedOneOffTheEventLoop() {
+    String mappings =
+        createMappings(
+            "input day=date(text)", "input total=sum(for i in 1..20000 return day.month)");
+
+    deployAndStart("{'text':'2020-03-01'}", connectItems(START, createTask("work", mappings)));
+
+    assertThat(client.completeJob("work", "{}")).containsEntry("total", "60000");
+    assertCostIsOffTheEventLoop();
+  }
+
+  @Test
+  void splitsACollectionOffTheEventLoop() {
+    String loop = createScript("script", "copy", "=item", createLoop(true, "", "=true"));
+
+    long key =
+        deployAndStart("{'items':[" + "0,".repeat(299_999) + "0]}", connectItems(START, loop));
+
+    assertThat(client.awaitResult(key)).containsKey("items");
+    assertThat(cluster.statistics.maxWork - cluster.statistics.maxLoopWork).isGreaterThan(500_000);
+  }
+
+  @Test
   void fitsTheDocumentedWorkIntoOneStep() {
     String[] paths =
         IntStream.range(0, 11)
@@ -319,6 +359,11 @@ class CostlyStepTest extends EngineFixture {
     assertThat(client.getVariables(key)).containsOnlyKeys("a", "b", "c");
     resolveIncident(key, "writes more than 50000", "{'a':'y','b':1,'c':1}");
     assertThat(client.awaitResult(key)).containsEntry("d", "'yy'");
+  }
+
+  private void assertCostIsOffTheEventLoop() {
+    assertThat(cluster.statistics.maxWork).isGreaterThan(10L * Expression.MAX_TRIAL_COST);
+    assertThat(cluster.statistics.maxLoopWork).isLessThan(2L * Expression.MAX_TRIAL_COST);
   }
 
   private void failWrites(RecordKind kind) {

@@ -21,6 +21,7 @@ final class Statistics {
   long maxMutationCount;
   long scannedRangeCount;
   long maxWork;
+  long maxLoopWork;
   long maxReadBytes;
 
   private long elapsedNanos;
@@ -32,7 +33,7 @@ final class Statistics {
   void resetCounters() {
     transactionCount = readCount = putCount = deleteCount = 0;
     writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
-    scannedRangeCount = maxWork = maxReadBytes = 0;
+    scannedRangeCount = maxWork = maxLoopWork = maxReadBytes = 0;
     countsByKind.clear();
   }
 
@@ -48,6 +49,7 @@ final class Statistics {
   void addTransaction(MemoryTransaction transaction) {
     transactionCount++;
     maxWork = Math.max(maxWork, transaction.getWorkMeter().getWork());
+    maxLoopWork = Math.max(maxLoopWork, transaction.getWorkMeter().getLoopWork());
     maxReadBytes = Math.max(maxReadBytes, transaction.getWorkMeter().getReadBytes());
     readCount += transaction.readKeys.size();
     maxMutationCount = Math.max(maxMutationCount, transaction.writes.size());

@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  * their results may be exchanged, apart from the time and the random bits.
  */
 public final class DetachedEvaluation {
-  private final FeelSyntax syntax;
+  private final Object key;
   private final List<JsonVariable> variables;
-  private final Function<CostMeter, FeelEvaluation.Outcome> evaluator;
+  private final Function<CostMeter, Object> evaluator;
 
   /** The result of {@link #run}. */
   public static final class Result {
-    final FeelEvaluation.Outcome outcome;
+    final Object outcome;
     private final long cost;
 
-    private Result(FeelEvaluation.Outcome outcome, long cost) {
+    private Result(Object outcome, long cost) {
       this.outcome = outcome;
       this.cost = cost;
     }
@@ -31,11 +31,10 @@ public final class DetachedEvaluation {
     }
   }
 
+  /** {@code key} identifies what {@code evaluator} computes from {@code variables}. */
   DetachedEvaluation(
-      FeelSyntax syntax,
-      List<JsonVariable> variables,
-      Function<CostMeter, FeelEvaluation.Outcome> evaluator) {
-    this.syntax = syntax;
+      Object key, List<JsonVariable> variables, Function<CostMeter, Object> evaluator) {
+    this.key = key;
     this.variables = variables;
     this.evaluator = evaluator;
   }
@@ -57,22 +56,20 @@ public final class DetachedEvaluation {
                 return random.nextLong();
               }
             });
-    FeelEvaluation.Outcome outcome = evaluator.apply(meter);
+    Object outcome = evaluator.apply(meter);
     // One that fails early still costs its caller a round trip, which must count towards a yield.
     return new Result(outcome, Math.max(meter.getSpentCost(), Expression.MAX_TRIAL_COST));
   }
 
   @Override
-  @SuppressWarnings(
-      "ReferenceEquality") // Comparing syntax trees would cost as much as parsing them.
   public boolean equals(@Nullable Object other) {
     return other instanceof DetachedEvaluation evaluation
-        && syntax == evaluation.syntax
+        && key.equals(evaluation.key)
         && variables.equals(evaluation.variables);
   }
 
   @Override
   public int hashCode() {
-    return System.identityHashCode(syntax);
+    return key.hashCode();
   }
 }

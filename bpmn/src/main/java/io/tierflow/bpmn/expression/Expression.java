@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierflow.bpmn.json.UnicodeText;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Ref;
@@ -126,9 +127,13 @@ public final class Expression {
   /** Returns the raw items of the result, which must be a list. */
   public List<byte[]> evaluateList(VariableLookup lookup, long nowMillis)
       throws EvaluationException {
+    byte[] array = evaluateAs(RawJson.Type.LIST, lookup, nowMillis);
     try {
-      return RawJson.splitArray(
-          evaluateAs(RawJson.Type.LIST, lookup, nowMillis), new CostMeter(lookup));
+      TrialEvaluation.Body<List<byte[]>> body = meter -> RawJson.splitArray(array, meter);
+      return TrialEvaluation.evaluateOrDetach(
+          lookup,
+          body,
+          () -> new TrialEvaluation.Snapshot<>(ByteBuffer.wrap(array), List.of(), body));
     } catch (LimitExceededException e) {
       throw createFailure("failed: " + e.getMessage());
     }
@@ -165,7 +170,8 @@ public final class Expression {
 
   /**
    * Starts on the caller's thread, and starts again detached if that proves costly. Typed
-   * assignments hold values that charge the caller's lookup, so they cannot be detached.
+   * assignments hold values that charge the caller's lookup, so only all mappings together can be
+   * detached.
    */
   private FeelEvaluation.Outcome evaluateOutcome(
       VariableLookup lookup,
@@ -179,12 +185,13 @@ public final class Expression {
       return outcome;
     }
     try {
-      return lookup.runDetached(
-              new DetachedEvaluation(
-                  syntax,
-                  FeelEvaluation.fetchVariables(syntax, lookup),
-                  detachedMeter -> computeOutcome(detachedMeter, null, direct, nowMillis)))
-          .outcome;
+      return (FeelEvaluation.Outcome)
+          lookup.runDetached(
+                  new DetachedEvaluation(
+                      this,
+                      FeelEvaluation.fetchVariables(syntax.variableNames(), lookup),
+                      detachedMeter -> computeOutcome(detachedMeter, null, direct, nowMillis)))
+              .outcome;
     } catch (LimitExceededException e) {
       return FeelEvaluation.Outcome.createFailure(e.getMessage());
     }

@@ -43,7 +43,7 @@ final class FeelEvaluation extends EvaluationFailureCollector {
   static Outcome evaluateExpression(
       FeelSyntax syntax, CostMeter meter, @Nullable TypedAssignments typed, long nowMillis) {
     // All lookups come first: an exception from the lookup must not pass through feel-engine.
-    List<JsonVariable> variables = fetchVariables(syntax, meter);
+    List<JsonVariable> variables = fetchVariables(syntax.variableNames(), meter);
     try {
       return new FeelEvaluation(meter).interpretExpression(syntax, variables, typed, nowMillis);
     } catch (LimitExceededException e) {
@@ -54,9 +54,9 @@ final class FeelEvaluation extends EvaluationFailureCollector {
     }
   }
 
-  static List<JsonVariable> fetchVariables(FeelSyntax syntax, VariableLookup lookup) {
+  static List<JsonVariable> fetchVariables(Iterable<String> names, VariableLookup lookup) {
     List<JsonVariable> variables = new ArrayList<>();
-    for (String name : syntax.variableNames()) {
+    for (String name : names) {
       byte[] value = lookup.getVariable(name);
       if (value != null) {
         variables.add(new JsonVariable(name, value));

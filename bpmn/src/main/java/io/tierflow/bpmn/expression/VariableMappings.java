@@ -7,6 +7,7 @@ import io.tierflow.bpmn.json.JsonVariable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.camunda.feel.syntaxtree.ValFunction;
@@ -52,6 +53,42 @@ public final class VariableMappings {
    * @param destination the objects that dotted targets extend; empty for input mappings
    */
   public List<JsonVariable> evaluateMappings(
+      VariableLookup lookup, VariableLookup destination, long nowMillis)
+      throws EvaluationException {
+    try {
+      return TrialEvaluation.evaluateOrDetach(
+          lookup,
+          sources -> applyMappings(sources, destination, nowMillis),
+          () -> createSnapshot(lookup, destination, nowMillis));
+    } catch (LimitExceededException e) {
+      throw new EvaluationException("The mappings failed: " + e.getMessage());
+    }
+  }
+
+  private TrialEvaluation.Snapshot<List<JsonVariable>> createSnapshot(
+      VariableLookup lookup, VariableLookup destination, long nowMillis) {
+    Set<String> sourceNames = new LinkedHashSet<>();
+    Set<String> extendedNames = new LinkedHashSet<>();
+    Set<String> replacedNames = new HashSet<>();
+    for (Mapping mapping : mappings) {
+      mapping.source().getVariableNames().stream()
+          .filter(name -> !replacedNames.contains(name))
+          .forEach(sourceNames::add);
+      String name = mapping.targetPath().getFirst();
+      if (mapping.targetPath().size() == 1) {
+        replacedNames.add(name);
+      } else if (!replacedNames.contains(name)) {
+        extendedNames.add(name);
+      }
+    }
+    List<JsonVariable> extended = FeelEvaluation.fetchVariables(extendedNames, destination);
+    return new TrialEvaluation.Snapshot<>(
+        List.of(this, extended),
+        FeelEvaluation.fetchVariables(sourceNames, lookup),
+        sources -> applyMappings(sources, VariableLookup.of(extended), nowMillis));
+  }
+
+  private List<JsonVariable> applyMappings(
       VariableLookup lookup, VariableLookup destination, long nowMillis)
       throws EvaluationException {
     List<JsonVariable> results = new ArrayList<>(mappings.size());
