@@ -68,3 +68,17 @@ That takes at most about twice the work, and nothing when no step fails. What fa
 
 This also exposed a duplicate: a result that was too large was a rejection, rejections are not recorded, and so the gateway's
 retry of such a creation would have started a second instance. It is now a success that the gateway reports as `OUT_OF_RANGE`.
+
+## Failed events
+
+Triggering a timer, message or signal event preceded all steps, so its failure had no element to blame, and the task or
+delivery was repeated for ever. It is now a step of the waiting element. On failure the element stores the event and closes
+that wait. Leaving a message in its channel instead would lose one with TTL 0 and every signal. Keeping the wait open would
+let a later message overtake the stored one. Other slot commands and start timers still only show in `status`.
+
+## Mappings as one evaluation
+
+Each expression had its own trial of 40,000 units, so many small mappings stayed on the event loop, and so did one that
+reads a typed result, whose values charge the caller's meter. An element's mappings now share one trial, and beyond it run
+together on the other thread, where the typed values never leave. Splitting a collection uses the same code. Encoding
+its chunks still runs on the event loop.

@@ -1,6 +1,5 @@
 package io.tierflow.engine.execution;
 
-import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.LatestDefinition;
 import io.tierflow.engine.schema.OpenSubscription;
@@ -8,9 +7,7 @@ import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
-import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Definitions;
-import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.MessageLog;
 import io.tierflow.engine.state.RecordKind;
@@ -18,11 +15,13 @@ import io.tierflow.engine.state.Subscriber;
 import io.tierflow.engine.state.SubscriberGroup;
 import io.tierflow.protocol.Keys;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channel's side of messages and signals: which subscriber or start event gets which message.
@@ -40,6 +39,9 @@ public final class Correlator {
   /** The message that this transaction published. */
   private long publishedKey;
 
+  /** The start events of that message, by process id. */
+  private Map<String, StartSubscription> publishedStarts = Map.of();
+
   /** Set if the response names the started instance, which must then be in this slot. */
   private boolean startsLocally;
 
@@ -56,24 +58,24 @@ public final class Correlator {
     publishedKey = execution.getTransaction().generateKey();
 
     long position = channel.getLog().getEndPosition();
-    List<String> startProcessIds = new ArrayList<>();
     List<StartSubscription> starts = readStartSubscriptions(channel);
-    if (starts.size() > 1) {
-      execution.getState().getDefinitions().loadDefinitions(starts);
-    }
-    for (StartSubscription start : starts) {
-      if (channel.isSignal()) {
-        startInstance(start, channel, publishedKey, message.getVariables());
-      } else {
-        startProcessIds.add(start.getProcessId());
+    execution.getEventStarts().loadDefinitions(starts);
+    publishedStarts = starts.isEmpty() ? Map.of() : new LinkedHashMap<>();
+    if (!channel.isSignal()) {
+      for (StartSubscription start : starts) {
+        publishedStarts.put(start.getProcessId(), start);
         SubscriberGroup group = channel.getGroup(start.getProcessId());
         if (group.getStartPosition() == 0) {
           group.setStartPosition(position);
         }
       }
     }
-    message.setStartProcessIds(startProcessIds);
+    message.setStartProcessIds(List.copyOf(publishedStarts.keySet()));
     channel.getLog().appendMessage(publishedKey, message);
+    if (channel.isSignal()) {
+      starts.forEach(
+          start -> execution.getEventStarts().startOrDefer(start, channel, message, false));
+    }
     new ExpiredMessages(execution, channel).onPublished(position);
     execution.getState().getBudget().chargeBytes(message.getVariables().size());
     for (SubscriberGroup group : channel.getGroups()) {
@@ -188,12 +190,24 @@ public final class Correlator {
     }
   }
 
-  /** Serves one queued request. Returns false if there was none. */
+  /**
+   * Serves one queued request, and the next ones while they defer starts, which leave no step to
+   * run. Returns false if there was none.
+   */
   boolean matchNext() {
-    MatchRequest request = requests.poll();
-    if (request == null) {
+    if (requests.isEmpty()) {
       return false;
     }
+    EventStarts starts = execution.getEventStarts();
+    int deferredCount;
+    do {
+      deferredCount = starts.getDeferredCount();
+      serveRequest(requests.remove());
+    } while (starts.getDeferredCount() > deferredCount && !requests.isEmpty());
+    return true;
+  }
+
+  private void serveRequest(MatchRequest request) {
     Channel channel = request.channel();
     SubscriberGroup group = request.group();
     matchedChannels.add(channel);
@@ -205,7 +219,6 @@ public final class Correlator {
       channel.getAttributes().setMatchScheduled(true);
       execution.getDueTasks().scheduleMatch(channel);
     }
-    return true;
   }
 
   private boolean matchMessages(Channel channel, SubscriberGroup group) {
@@ -280,10 +293,11 @@ public final class Correlator {
         log.searchMessages(
             Math.max(group.getStartPosition(), group.getCursor().getPosition()),
             message ->
-                message.getStartProcessIds().contains(processId)
-                    && (message.getKey() == publishedKey
-                        || message.getExpiryMillis() > nowMillis
-                        || (livePosition != 0 && message.getPosition() >= livePosition)));
+                message.getKey() == publishedKey
+                    ? publishedStarts.containsKey(processId)
+                    : (message.getExpiryMillis() > nowMillis
+                            || (livePosition != 0 && message.getPosition() >= livePosition))
+                        && message.getStartProcessIds().contains(processId));
     BufferedMessage message = result.message();
     group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);
     if (message == null) {
@@ -293,12 +307,14 @@ public final class Correlator {
       return false;
     }
     group.setStartPosition(message.getPosition() + 1);
-    for (StartSubscription start : readStartSubscriptions(channel)) {
-      if (start.getProcessId().equals(processId)) {
-        consumeStartMessage(channel, group, message);
-        new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
-        startByMessage(start, channel, message);
-      }
+    StartSubscription start =
+        message.getKey() == publishedKey
+            ? publishedStarts.get(processId)
+            : findStart(channel, processId);
+    if (start != null) {
+      consumeStartMessage(channel, group, message);
+      new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
+      startByMessage(start, channel, message);
     }
     if (group.getStartPosition() == log.getEndPosition()) {
       group.setStartPosition(0);
@@ -319,31 +335,18 @@ public final class Correlator {
 
   private void startByMessage(StartSubscription start, Channel channel, BufferedMessage message) {
     Mailbox mailbox = channel.getMailbox();
-    if (mailbox.getCorrelationKey().isEmpty() && !startsLocally) {
-      execution.getPendingStarts().addStart(channel, message.getKey());
-      new Signals(execution).startInOtherSlot(start, message);
-      return;
-    }
-    Instance instance = startInstance(start, channel, message.getKey(), message.getVariables());
-    if (!mailbox.getCorrelationKey().isEmpty()) {
+    boolean hasKey = !mailbox.getCorrelationKey().isEmpty();
+    if (hasKey) {
       mailbox.lockStart(start.getProcessId());
-      instance.getAttributes().setHoldsStartLock(true);
     }
-    PendingCorrelations.onStarted(channel, message.getKey(), instance.getKey());
+    execution.getEventStarts().startOrDefer(start, channel, message, !hasKey && !startsLocally);
   }
 
-  /** Starts an instance for the message or signal with {@code messageKey} in {@code channel}. */
-  Instance startInstance(
-      StartSubscription start, Channel channel, long messageKey, ByteString variables) {
-    Definition definition =
-        execution.getState().getDefinitions().getDefinition(start.getDefinitionKey());
-    String placementKey = channel.isSignal() ? "" : channel.getMailbox().getCorrelationKey();
-    Instance instance =
-        execution
-            .getLifecycle()
-            .startInstance(definition, start.getEventIndex(), placementKey, variables);
-    execution.getPendingStarts().addLocalStart(channel, messageKey, instance);
-    return instance;
+  private @Nullable StartSubscription findStart(Channel channel, String processId) {
+    return readStartSubscriptions(channel).stream()
+        .filter(start -> start.getProcessId().equals(processId))
+        .findFirst()
+        .orElse(null);
   }
 
   private List<StartSubscription> readStartSubscriptions(Channel channel) {

@@ -54,6 +54,14 @@ public final class DueTasks {
     }
   }
 
+  /** Continues the deferred starts of a message or signal at {@code startIndex}. */
+  void scheduleStarts(long messageKey, int startIndex) {
+    ByteString key =
+        createKey(execution.getTimeMillis(), execution.getTransaction().generateKey(), UNOWNED);
+    putTask(key, DueTask.newBuilder().setDeferredStarts(messageKey).setIndex(startIndex));
+    runSoon(key);
+  }
+
   /** Writes a record that is deleted after {@code retentionMillis}. */
   public void putExpiring(ByteString key, MessageLite value, long retentionMillis) {
     execution.getTransaction().put(key, value.toByteString());
@@ -88,6 +96,8 @@ public final class DueTasks {
           runOnElement(task.getContinuation(), execution.getInterpreter()::resumeElement);
       case JOB_BACKOFF -> runOnLiveElement(task.getJobBackoff(), execution.getJobs()::activateJob);
       case MATCH -> execution.getCorrelator().continueMatching(getChannel(task.getMatch()));
+      case DEFERRED_STARTS ->
+          execution.getEventStarts().resumeStarts(task.getDeferredStarts(), eventIndex);
       case CLEANUP -> new Retention(execution).runCleanup(getChannel(task.getCleanup()), dueMillis);
       case PAGE_EXPIRY ->
           new Retention(execution).expirePage(getChannel(task.getPageExpiry()), task.getIndex());

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CatchEvent;
@@ -13,6 +14,7 @@ import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementDetails;
+import io.tierflow.engine.schema.FailedEvent;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
@@ -129,7 +131,38 @@ public final class Events {
         }
       }
     }
+    if (owner.getDetails().getFailedEventsCount() > 0) {
+      List<FailedEvent> remaining =
+          owner.getDetails().getFailedEventsList().stream()
+              .filter(failed -> !filter.test(owner.getDefinition().getNode(failed.getEventIndex())))
+              .toList();
+      owner.editDetails().clearFailedEvents().addAllFailedEvents(remaining);
+    }
     execution.getSubscriptions().detachSubscriptions(owner, filter);
+  }
+
+  /** Carries out a message or signal event as a step, which raises an incident if it fails. */
+  void receiveMessage(Element owner, FlowNode event, ByteString variables) {
+    try {
+      execution.getStepGuard().beginStep(execution, owner);
+      triggerEvent(owner, event, Records.splitVariables(variables));
+    } catch (StepFailure failure) {
+      FailedEvent.Builder failed = FailedEvent.newBuilder().setEventIndex(event.getIndex());
+      suspendEvent(owner, failed.setVariables(variables).build(), failure);
+    }
+    execution.getStepGuard().endStep();
+  }
+
+  /** Carries out the events that {@code owner} has kept for the resolution of its incident. */
+  void retryFailedEvents(Element owner) {
+    for (FailedEvent failed : List.copyOf(owner.getDetails().getFailedEventsList())) {
+      // An earlier event may have ended this one's wait.
+      int index = owner.getDetails().getFailedEventsList().indexOf(failed);
+      if (index >= 0 && owner.isLive()) {
+        owner.editDetails().removeFailedEvents(index);
+        retryEvent(owner, failed);
+      }
+    }
   }
 
   /** Carries out {@code event}, which the live element {@code owner} was waiting for. */
@@ -154,14 +187,52 @@ public final class Events {
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
-        Timers calculator = new Timers(execution.getTransaction());
-        TimerRecord postponed = calculator.tryPostpone(timer);
-        startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
-        if (postponed == null) {
-          triggerEvent(owner, owner.getDefinition().getNode(eventIndex), List.of());
-        }
+        runTimerStep(owner, timer);
         return;
       }
+    }
+  }
+
+  private void runTimerStep(Element owner, TimerRecord timer) {
+    try {
+      execution.getStepGuard().beginStep(execution, owner);
+      Timers calculator = new Timers(execution.getTransaction());
+      TimerRecord postponed = calculator.tryPostpone(timer);
+      startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
+      if (postponed == null) {
+        triggerEvent(owner, owner.getDefinition().getNode(timer.getEventIndex()), List.of());
+      }
+    } catch (StepFailure failure) {
+      FailedEvent.Builder failed = FailedEvent.newBuilder().setEventIndex(timer.getEventIndex());
+      suspendEvent(owner, failed.setTimer(timer).build(), failure);
+    }
+    execution.getStepGuard().endStep();
+  }
+
+  private void retryEvent(Element owner, FailedEvent failed) {
+    if (failed.hasTimer()) {
+      runTimerStep(owner, failed.getTimer());
+      return;
+    }
+    FlowNode event = owner.getDefinition().getNode(failed.getEventIndex());
+    try {
+      execution.getStepGuard().beginStep(execution, owner);
+      if (event instanceof CatchEvent catchEvent && !catchEvent.isInterrupting()) {
+        subscribeEvent(owner, event, catchEvent.getDefinition());
+      }
+      triggerEvent(owner, event, Records.splitVariables(failed.getVariables()));
+    } catch (StepFailure failure) {
+      suspendEvent(owner, failed, failure);
+    }
+    execution.getStepGuard().endStep();
+  }
+
+  /** Ends the wait for the event, so that later messages stay buffered or reach other instances. */
+  private void suspendEvent(Element owner, FailedEvent failed, StepFailure failure) {
+    unsubscribeEvents(owner, event -> event.getIndex() == failed.getEventIndex());
+    owner.editDetails().addFailedEvents(failed);
+    if (owner.getDetails().getIncidentKey() == 0) {
+      execution.getIncidents().raiseIncident(owner, failure.getType(), failure.getMessage());
     }
   }
 

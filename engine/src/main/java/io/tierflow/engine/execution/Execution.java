@@ -24,6 +24,7 @@ public final class Execution {
   private final Jobs jobs = new Jobs(this);
   private final Settlement settlement = new Settlement(this);
   private final PendingStarts pendingStarts = new PendingStarts(this);
+  private final EventStarts eventStarts = new EventStarts(this);
 
   private Execution(EngineServices services, Transaction transaction, StepGuard stepGuard) {
     this.stepGuard = stepGuard;
@@ -110,6 +111,10 @@ public final class Execution {
     return pendingStarts;
   }
 
+  EventStarts getEventStarts() {
+    return eventStarts;
+  }
+
   public Incidents getIncidents() {
     return new Incidents(this);
   }
@@ -133,6 +138,7 @@ public final class Execution {
   public void finishExecution() {
     runUntilIdle();
     pendingStarts.countLocalStarts();
+    eventStarts.storeDeferredStarts();
     subscriptions.storeDetached();
     interpreter.saveRemainingWork();
     jobs.dispatchActivatableJobs();

@@ -3,13 +3,14 @@ package io.tierflow.engine.execution;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.json.UnicodeText;
 import io.tierflow.engine.schema.IncidentRecord;
+import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.protocol.schema.IncidentView;
 import org.jspecify.annotations.Nullable;
 
-/** An element has at most one incident, which suspends its step or its job until resolution. */
+/** An element has at most one incident, which suspends its step, job or events until resolution. */
 public final class Incidents {
   private static final int MAX_MESSAGE_LENGTH = 10_000;
 
@@ -25,17 +26,25 @@ public final class Incidents {
     return state.readRecord(key, IncidentRecord.parser());
   }
 
+  /** Returns whether the element's incident belongs to its job. */
+  public static boolean hasFailedJob(Element element) {
+    return element.getDetails().getJob().getState() == JobRecord.State.FAILED;
+  }
+
   /** Deletes the element's incident and retries what had failed. */
   public void resolveIncident(Element element) {
     deleteIncident(element);
-    if (element.getDetails().hasJob()) {
+    if (hasFailedJob(element)) {
       execution.getJobs().activateJob(element);
-    } else {
+    } else if (!element.getDetails().hasJob()) {
       execution.getInterpreter().scheduleElement(element);
     }
+    execution.getEvents().retryFailedEvents(element);
   }
 
   void raiseIncident(Element element, ErrorType type, @Nullable String message) {
+    // A job can fail while its element has the incident of a failed event.
+    deleteIncident(element);
     long incidentKey = execution.getTransaction().generateKey();
     String text = String.valueOf(message);
     IncidentView.Builder view =
@@ -45,7 +54,7 @@ public final class Incidents {
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
             .setElementInstanceKey(element.getKey())
-            .setJobKey(element.getDetails().hasJob() ? element.getKey() : 0)
+            .setJobKey(hasFailedJob(element) ? element.getKey() : 0)
             .setErrorType(type.name())
             .setErrorMessage(UnicodeText.truncateText(text, MAX_MESSAGE_LENGTH))
             .setCreationTimeMillis(execution.getCalendarMillis());

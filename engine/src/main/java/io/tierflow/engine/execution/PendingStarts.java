@@ -3,8 +3,8 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.PendingStartRecord;
-import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.RecordKind;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ public final class PendingStarts {
   /** Until this transaction writes a record, the message that it published has none. */
   private boolean hasWrittenRecord;
 
-  private record LocalStart(Channel channel, long messageKey, Instance instance) {}
+  private record LocalStart(ChannelRef channel, long messageKey, Instance instance) {}
 
   PendingStarts(Execution execution) {
     this.execution = execution;
@@ -34,17 +34,17 @@ public final class PendingStarts {
     return findRecord(messageKey) != null;
   }
 
-  void addLocalStart(Channel channel, long messageKey, Instance instance) {
+  void addLocalStart(ChannelRef channel, long messageKey, Instance instance) {
     uncountedStarts.add(new LocalStart(channel, messageKey, instance));
   }
 
-  /** Counts an instance until {@link #removeStart}. */
-  void addStart(Channel channel, long messageKey) {
+  /** Counts an instance, or all deferred starts, until {@link #removeStart}. */
+  void addStart(ChannelRef channel, long messageKey) {
     PendingStartRecord stored = findRecord(messageKey);
     putRecord(
         messageKey,
         PendingStartRecord.newBuilder()
-            .setChannel(channel.getRef())
+            .setChannel(channel)
             .setInstanceCount(stored == null ? 1 : stored.getInstanceCount() + 1));
   }
 

@@ -79,15 +79,15 @@ public final class Signals {
    * share one slot, and their instances must not. The start travels as a signal whose name no model
    * can contain, and which therefore needs no barrier.
    */
-  void startInOtherSlot(StartSubscription start, BufferedMessage message) {
+  void startInOtherSlot(StartSubscription start, long messageKey, ByteString variables) {
     long outboxId = execution.getTransaction().generateKey();
     sendSignal(
         ThrownSignal.newBuilder()
             .setOutboxId(outboxId)
             .setName("\0" + outboxId)
             .setStart(start)
-            .setStartMessageKey(message.getKey()),
-        message.getVariables());
+            .setStartMessageKey(messageKey),
+        variables);
   }
 
   /**
@@ -103,8 +103,8 @@ public final class Signals {
         long key = publishThrown(signal, ByteString.EMPTY);
         Channel channel = getChannel(signal.getName());
         execution
-            .getCorrelator()
-            .startInstance(signal.getStart(), channel, key, signal.getVariables());
+            .getEventStarts()
+            .startInstance(signal.getStart(), channel.getRef(), key, signal.getVariables());
       }
     } else if (hasPassedBarrier) {
       if (PendingSignals.hasCapacity(getChannel(signal.getName()))) {

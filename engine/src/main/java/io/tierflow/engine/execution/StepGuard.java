@@ -46,7 +46,7 @@ final class StepGuard {
       return;
     }
     budget.close();
-    if (knownFailure == null) {
+    if (knownFailure == null || stepCount > maxStepCount) {
       return;
     }
     if (knownFailure instanceof LimitExceededException limit) {

@@ -15,7 +15,6 @@ import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
-import io.tierflow.engine.state.Records;
 import io.tierflow.engine.state.Subscription;
 import io.tierflow.protocol.Slots;
 import java.util.ArrayList;
@@ -247,9 +246,7 @@ public final class Subscriptions {
       subscription.setLastAppliedMessageKey(message.getKey());
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
-      execution
-          .getEvents()
-          .triggerEvent(owner, event, Records.splitVariables(message.getVariables()));
+      execution.getEvents().receiveMessage(owner, event, message.getVariables());
     } else {
       detachSubscriptions(owner, _ -> true);
     }

@@ -8,6 +8,7 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Incidents;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.Definition;
@@ -143,7 +144,7 @@ final class InstanceCommands {
     if (element == null) {
       throw Rejection.createNotFound("resolve", "incident", key);
     }
-    if (element.getDetails().hasJob() && element.getDetails().getJob().getRetries() <= 0) {
+    if (Incidents.hasFailedJob(element) && element.getDetails().getJob().getRetries() <= 0) {
       throw Rejection.createInvalidState(
           "resolve",
           "incident",

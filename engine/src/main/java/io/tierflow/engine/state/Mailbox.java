@@ -1,10 +1,11 @@
 package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The record of one correlation key: its channels, its start locks and one embedded instance. */
@@ -27,7 +28,7 @@ public final class Mailbox {
   private RecordSection channelSection;
 
   /** The processes with an active instance that a message with this key started. */
-  private List<String> lockedProcessIds;
+  private Set<String> lockedProcessIds;
 
   private @Nullable SpillMap<String, Channel> channels;
 
@@ -42,7 +43,8 @@ public final class Mailbox {
     this.instanceKey = reader.readKey();
     this.instanceSection = reader.readSection();
     this.channelSection = reader.readSection();
-    this.lockedProcessIds = reader.readStrings();
+    List<String> processIds = reader.readStrings();
+    this.lockedProcessIds = processIds.isEmpty() ? Set.of() : new LinkedHashSet<>(processIds);
   }
 
   public static ByteString createStorageKey(int slot, String correlationKey) {
@@ -92,13 +94,16 @@ public final class Mailbox {
   }
 
   public void lockStart(String processId) {
-    lockedProcessIds = new ArrayList<>(lockedProcessIds);
+    if (lockedProcessIds.isEmpty()) {
+      lockedProcessIds = new LinkedHashSet<>(2);
+    }
     lockedProcessIds.add(processId);
   }
 
   public void unlockStart(String processId) {
-    lockedProcessIds = new ArrayList<>(lockedProcessIds);
-    lockedProcessIds.remove(processId);
+    if (isStartLocked(processId)) {
+      lockedProcessIds.remove(processId);
+    }
   }
 
   /** Starts the key of a record that belongs to this correlation key. */
@@ -130,7 +135,7 @@ public final class Mailbox {
     writer.writeKey(instanceKey);
     writer.writeSection(instanceSection);
     writer.writeSection(channelSection);
-    writer.writeStrings(lockedProcessIds);
+    writer.writeStrings(List.copyOf(lockedProcessIds));
     RecordSection updated = writer.toSection();
     if (!updated.hasSameBytes(stored)) {
       state.getTransaction().put(storageKey, updated.asByteString());
