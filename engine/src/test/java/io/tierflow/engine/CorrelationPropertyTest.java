@@ -36,7 +36,7 @@ import org.junit.jupiter.api.TestFactory;
 /**
  * Publishes numbered messages to competing instances while commands between slots are lost,
  * duplicated and reordered, terms change and slots move. Each process must consume each message
- * exactly once, and each instance in publication order.
+ * exactly once, and each instance in publication order. Each publication must be acknowledged.
  */
 class CorrelationPropertyTest {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 25);
@@ -113,6 +113,7 @@ class CorrelationPropertyTest {
     processIds.forEach(id -> remainingQuota.put(id, MESSAGE_COUNT));
     Map<Long, String> instances = new LinkedHashMap<>();
     Map<Long, Response> results = new HashMap<>();
+    List<Publication> publications = new ArrayList<>();
     int publishedCount = 0;
     for (int step = 0;
         publishedCount < MESSAGE_COUNT
@@ -132,9 +133,11 @@ class CorrelationPropertyTest {
             client.createPublishRequest(
                 "scan", "k", 3_600_000, "{'value':" + publishedCount++ + "}");
         // The answer waits for the racing model, whose waits can be shorter than a round trip.
-        client.submitRequest(request, 0);
+        Publication publication = new Publication(client, request);
+        publications.add(publication);
+        publication.submitAttempt(0);
         cluster.runPending();
-        client.submitRequest(request.setIsRetry(true), random.nextInt(5_000));
+        publication.submitAttempt(random.nextInt(5_000));
       } else if (choice < 50 && remainingQuota.containsKey(processId)) {
         int quota = 1 + random.nextInt(Math.min(30, remainingQuota.get(processId)));
         remainingQuota.compute(
@@ -146,8 +149,10 @@ class CorrelationPropertyTest {
             processId);
       } else if (choice == 99 && publishedCount < MESSAGE_COUNT) {
         cluster.restartPartition(random.nextInt(2));
+        publications.forEach(Publication::retryAfterFault);
       } else if (choice == 98 && publishedCount < MESSAGE_COUNT) {
         cluster.moveSlots(random.nextInt(2));
+        publications.forEach(Publication::retryAfterFault);
       } else {
         cluster.advanceTime(1 + random.nextInt(40));
       }
@@ -164,7 +169,49 @@ class CorrelationPropertyTest {
           MESSAGE_COUNT);
     }
     cluster.lossProbability = 0;
+    cluster.runFor(10_000);
+    publications.forEach(Publication::checkResponses);
     cluster.assertNoRecordRemains();
+  }
+
+  /** The attempts of one request. Only a new term or a slot move may drop a held attempt. */
+  private static final class Publication {
+    private final TestClient client;
+    private final Request.Builder request;
+    private final List<Long> callIds = new ArrayList<>();
+    private int attemptCountAtLastFault;
+
+    Publication(TestClient client, Request.Builder request) {
+      this.client = client;
+      this.request = request;
+    }
+
+    void submitAttempt(long delayMillis) {
+      callIds.add(client.submitRequest(request.setIsRetry(!callIds.isEmpty()), delayMillis));
+    }
+
+    void retryAfterFault() {
+      attemptCountAtLastFault = callIds.size();
+      if (getFinalResponses().isEmpty()) {
+        submitAttempt(0);
+      }
+    }
+
+    void checkResponses() {
+      List<Response> responses = getFinalResponses();
+      assertThat(responses).extracting(Response::getStatus).containsOnly(Response.Status.OK);
+      assertThat(responses).extracting(Response::getKey).containsOnly(responses.getFirst().getKey());
+      assertThat(responses)
+          .extracting(Response::getCallId)
+          .containsAll(callIds.subList(attemptCountAtLastFault, callIds.size()));
+    }
+
+    private List<Response> getFinalResponses() {
+      return callIds.stream()
+          .map(client.cluster.responses::get)
+          .filter(response -> response != null && response.getStatus() != Response.Status.INTERRUPTED)
+          .toList();
+    }
   }
 
   private static void collectResults(

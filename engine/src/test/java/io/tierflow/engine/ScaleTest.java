@@ -47,7 +47,8 @@ class ScaleTest extends EngineFixture {
                 "add"));
     long unpacedCount = Long.parseLong(client.getVariables(key).get("n"));
     cluster.runFor(200);
-    assertThat(unpacedCount).isLessThan(100_000);
+    // Pacing begins after the work of 300,000 steps, of which an iteration takes about 8.
+    assertThat(unpacedCount).isLessThan(40_000);
     assertThat(Long.parseLong(client.getVariables(key).get("n")) - unpacedCount)
         .isBetween(1_000L, 10_000L);
     client.cancelInstance(key);

@@ -105,7 +105,9 @@ class SignalTest extends EngineFixture {
     long lateKey = client.createInstance(PROCESS, "late", "");
 
     assertThat(cluster.countRecords().get(RecordKind.PUBLIC_KEY)).isGreaterThan(99_000);
+    long startMillis = cluster.nowMillis;
     assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(cluster.nowMillis - startMillis).isLessThanOrEqualTo(60_000);
     assertThat(cluster.countRecords()).containsEntry(RecordKind.PUBLIC_KEY, 1);
     assertThat(client.getActiveElementIds(lateKey)).containsExactly("wait");
   }

@@ -24,6 +24,7 @@ import io.tierflow.protocol.schema.UpdateJob;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
@@ -272,8 +273,11 @@ class JavaClientTest {
                     request.hasListIncidents()
                         ? Page.newBuilder().addIncidents(incident)
                         : Page.newBuilder()
-                            .addUserTasks(
-                                task.setInstanceKey(request.getListUserTasks().getInstanceKey())));
+                            .addAllUserTasks(
+                                filterTasks(
+                                    request.getListUserTasks().getInstanceKey(),
+                                    task.build(),
+                                    task.clone().setInstanceKey(5).build())));
     assertThat(client.newProcessInstanceGetRequest(LARGE_KEY).execute().getHasIncident()).isTrue();
     assertThat(client.newIncidentSearchRequest().execute().items())
         .extracting(item -> item.getIncidentKey())
@@ -297,5 +301,12 @@ class JavaClientTest {
     assertThatThrownBy(() ->
             client.newUserTaskSearchRequest().filter(filter -> filter.assignee("me")).execute())
         .hasMessageContaining("filter.assignee is not supported");
+  }
+
+  /** Filters as the engine does: an {@code instanceKey} of 0 selects all tasks. */
+  private static List<UserTaskView> filterTasks(long instanceKey, UserTaskView... tasks) {
+    return Stream.of(tasks)
+        .filter(task -> instanceKey == 0 || task.getInstanceKey() == instanceKey)
+        .toList();
   }
 }

@@ -54,6 +54,24 @@ class SnapshotTest {
   }
 
   @Test
+  void rateLimitAppliesToAllBytesSentWithoutConcurrentWrites() {
+    long bytesPerSecond = 200_000;
+    TestCluster cluster =
+        createClusterWithLaggingNode(
+            1, TestCluster.SETTINGS.withSnapshotBytesPerSecond(bytesPerSecond));
+    cluster.setLoadEnabled(false);
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    cluster.getNode(2).start();
+    cluster.waitUntil("the transfer starts", () -> !chunks.isEmpty());
+    long startNanos = cluster.scheduler.getNowNanos();
+    cluster.waitUntil("the last chunk is sent", () -> chunks.getLast().getLast());
+    long byteCount = chunks.stream().mapToLong(chunk -> chunk.getMutations().size()).sum();
+    assertThat(byteCount).isGreaterThan(1_000_000);
+    assertThat(cluster.scheduler.getNowNanos() - startNanos)
+        .isGreaterThan(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+  }
+
+  @Test
   void followerCatchesUpAfterCrashAtAnyStep() {
     for (int eventCount = 0; eventCount < 400; eventCount += 13) {
       TestCluster cluster = createClusterWithLaggingNode(eventCount, TestCluster.SETTINGS);

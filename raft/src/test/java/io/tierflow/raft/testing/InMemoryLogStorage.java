@@ -42,7 +42,7 @@ public final class InMemoryLogStorage implements LogStorage {
     disk = process.createSerialExecutor();
   }
 
-  /** A log with more entries requests a flush, and deletes the excess once it is flushed. */
+  /** A log with more entries requests a flush, and deletes all entries that are flushed. */
   public void setRetainedEntryCount(int retainedEntryCount) {
     this.retainedEntryCount = retainedEntryCount;
   }
@@ -210,7 +210,7 @@ public final class InMemoryLogStorage implements LogStorage {
     }
 
     void compactIfLarge() {
-      long index = Math.min(flushedIndex, getLastIndex() - retainedEntryCount);
+      long index = flushedIndex;
       if (state.entries.size() > retainedEntryCount && index > state.baseIndex) {
         executeOperation(target -> target.compactLog(index));
       } else if (state.entries.size() > retainedEntryCount) {
