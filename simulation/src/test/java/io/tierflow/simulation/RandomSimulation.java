@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -48,7 +49,10 @@ final class RandomSimulation {
   private boolean resized;
 
   private RandomSimulation(
-      long seed, List<FaultType> requiredFaultTypes, CaseFactory[] candidateCaseTypes) {
+      long seed,
+      List<FaultType> requiredFaultTypes,
+      CaseFactory[] candidateCaseTypes,
+      UnaryOperator<ClusterSettings> overrideSettings) {
     scheduler = new Scheduler(seed);
     random = scheduler.getRandom().split();
     faultTypes =
@@ -59,7 +63,8 @@ final class RandomSimulation {
       faultTypes.removeIf(FaultType.DUPLICATION::equals);
     }
     caseTypes = selectSubset(candidateCaseTypes, 0.5);
-    cluster = new SimulatedCluster(scheduler, ClusterSettings.createRandom(random));
+    cluster = 
+        new SimulatedCluster(scheduler, overrideSettings.apply(ClusterSettings.createRandom(random)));
     workload =
         new Workload(
             cluster,
@@ -95,7 +100,14 @@ final class RandomSimulation {
       List<FaultType> requiredFaultTypes,
       CaseFactory[] caseTypes,
       ControlRequest deployment) {
-    return new RandomSimulation(seed, requiredFaultTypes, caseTypes).run(deployment);
+    return new RandomSimulation(seed, requiredFaultTypes, caseTypes, UnaryOperator.identity())
+        .run(deployment);
+  }
+
+  /** {@code overrideSettings} changes the settings that {@code seed} selects. */
+  static Summary runSeedWithSettings(long seed, UnaryOperator<ClusterSettings> overrideSettings) {
+    return new RandomSimulation(seed, List.of(), CaseType.values(), overrideSettings)
+        .run(Commands.deployModels(Workload.PROCESS_IDS, ""));
   }
 
   private Summary run(ControlRequest deployment) {
