@@ -160,7 +160,15 @@ class CorrelationPropertyTest {
         collectResults(client, instances.keySet(), results);
       }
     }
-    for (String processId : processIds) {
+    checkResults(instances, results);
+    cluster.lossProbability = 0;
+    cluster.runFor(10_000);
+    publications.forEach(Publication::checkResponses);
+    cluster.assertNoRecordRemains();
+  }
+
+  private static void checkResults(Map<Long, String> instances, Map<Long, Response> results) {
+    for (String processId : MODELS.keySet()) {
       checkHistory(
           instances.keySet().stream()
               .filter(key -> instances.get(key).equals(processId))
@@ -168,10 +176,6 @@ class CorrelationPropertyTest {
               .toList(),
           MESSAGE_COUNT);
     }
-    cluster.lossProbability = 0;
-    cluster.runFor(10_000);
-    publications.forEach(Publication::checkResponses);
-    cluster.assertNoRecordRemains();
   }
 
   /** The attempts of one request. Only a new term or a slot move may drop a held attempt. */
@@ -200,7 +204,9 @@ class CorrelationPropertyTest {
     void checkResponses() {
       List<Response> responses = getFinalResponses();
       assertThat(responses).extracting(Response::getStatus).containsOnly(Response.Status.OK);
-      assertThat(responses).extracting(Response::getKey).containsOnly(responses.getFirst().getKey());
+      assertThat(responses)
+          .extracting(Response::getKey)
+          .containsOnly(responses.getFirst().getKey());
       assertThat(responses)
           .extracting(Response::getCallId)
           .containsAll(callIds.subList(attemptCountAtLastFault, callIds.size()));
@@ -209,7 +215,8 @@ class CorrelationPropertyTest {
     private List<Response> getFinalResponses() {
       return callIds.stream()
           .map(client.cluster.responses::get)
-          .filter(response -> response != null && response.getStatus() != Response.Status.INTERRUPTED)
+          .filter(
+              response -> response != null && response.getStatus() != Response.Status.INTERRUPTED)
           .toList();
     }
   }

@@ -64,7 +64,9 @@ class InstanceFilterTest extends EngineFixture {
     client.deployResource(createProcess(PROCESS, connectItems(START, activity)));
     String variables = "{'items':" + formatRange(itemCount) + "}";
     List<Long> keys =
-        IntStream.range(0, 3).mapToObj(_ -> client.createInstance(PROCESS, "k", variables)).toList();
+        IntStream.range(0, 3)
+            .mapToObj(_ -> client.createInstance(PROCESS, "k", variables))
+            .toList();
     assertThat(keys.stream().map(Keys::getSlot).distinct()).hasSize(1);
     return keys;
   }

@@ -63,8 +63,9 @@ final class RandomSimulation {
       faultTypes.removeIf(FaultType.DUPLICATION::equals);
     }
     caseTypes = selectSubset(candidateCaseTypes, 0.5);
-    cluster = 
-        new SimulatedCluster(scheduler, overrideSettings.apply(ClusterSettings.createRandom(random)));
+    cluster =
+        new SimulatedCluster(
+            scheduler, overrideSettings.apply(ClusterSettings.createRandom(random)));
     workload =
         new Workload(
             cluster,
