@@ -107,13 +107,40 @@ class SnapshotTest {
   @Test
   void toleratesLostDuplicatedAndReorderedChunks() {
     TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
+    // The follower needs the entries that are appended while the last chunk is retransmitted.
+    cluster.getNode(0).logStorage.setMinEntryCount(TestCluster.RETAINED_ENTRY_COUNT);
     List<SnapshotChunk> chunks = recordChunks(cluster);
-    cluster.network.setLossProbability(0.1);
-    cluster.network.setDuplicateProbability(1);
-    cluster.network.setReordering(0.2, Latency.ofMillis(0, 100));
+    injectNetworkFaults(cluster);
     cluster.getNode(2).start();
     cluster.verifyStores();
     assertThat(chunks).isNotEmpty();
+  }
+
+  @Test
+  void losesNoWriteIfTheLogDeletesTheEntriesThatFollowASnapshot() {
+    int maxTransferCount = 0;
+    for (int seed = 1; seed <= 10; seed++) {
+      TestCluster cluster = createClusterWithLaggingNode(seed, TestCluster.SETTINGS);
+      List<SnapshotChunk> chunks = recordChunks(cluster);
+      injectNetworkFaults(cluster);
+      cluster.getNode(2).start();
+      cluster.waitForConvergence();
+      cluster.setLoadEnabled(false);
+      cluster.runForMillis(TestCluster.TIMEOUT.toMillis());
+      cluster
+          .getGroup()
+          .checker
+          .checkCompleteness(Long.MAX_VALUE, cluster.getNode(2).stateStorage.openStore(0));
+      long transferCount = chunks.stream().map(SnapshotChunk::getTransferId).distinct().count();
+      maxTransferCount = Math.max(maxTransferCount, (int) transferCount);
+    }
+    assertThat(maxTransferCount).isGreaterThan(1);
+  }
+
+  private static void injectNetworkFaults(TestCluster cluster) {
+    cluster.network.setLossProbability(0.1);
+    cluster.network.setDuplicateProbability(1);
+    cluster.network.setReordering(0.2, Latency.ofMillis(0, 100));
   }
 
   @Test
