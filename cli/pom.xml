@@ -57,6 +57,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Each JVM starts clusters of several nodes. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <tierflow.home>${maven.multiModuleProjectDirectory}</tierflow.home>
           </systemPropertyVariables>

@@ -1,5 +1,7 @@
 package io.tierflow.cli;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.camunda.client.CamundaClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,6 +29,9 @@ final class TestCluster implements AutoCloseable {
   /** Below the ephemeral range, and spread by pid so that parallel builds do not collide. */
   private static final AtomicInteger NEXT_BASE_PORT =
       new AtomicInteger(10_000 + (int) (ProcessHandle.current().pid() % 80) * PORT_COUNT);
+
+  /** Each keeps other test JVMs out of a range, also while the nodes there are stopped. */
+  private static final Set<ServerSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
   final Path directory;
   final int basePort;
@@ -61,9 +66,18 @@ final class TestCluster implements AutoCloseable {
   static int findFreeBasePort() {
     while (true) {
       int basePort = NEXT_BASE_PORT.getAndAdd(PORT_COUNT);
-      if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(TestCluster::isPortFree)) {
+      int lastPort = basePort + PORT_COUNT - 1;
+      if (tryReservePort(lastPort) && IntStream.range(basePort, lastPort).allMatch(TestCluster::isPortFree)) {
         return basePort;
       }
+    }
+  }
+
+  private static boolean tryReservePort(int port) {
+    try {
+      return RESERVATIONS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException inUse) {
+      return false;
     }
   }
 
