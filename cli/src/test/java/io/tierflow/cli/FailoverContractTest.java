@@ -103,7 +103,11 @@ class FailoverContractTest extends LeaderKillTest {
         client
             .newStreamJobsCommand()
             .jobType(qualifyName("work"))
-            .consumer(job -> pushedKeys.add(job.getProcessInstanceKey()))
+            .consumer(job -> {
+              pushedKeys.add(job.getProcessInstanceKey());
+              // A stream holds few unfinished jobs until its worker has shown its capacity.
+              client.newCompleteCommand(job).send();
+            })
             .send();
     List<Long> expectedKeys = new ArrayList<>();
     for (ActivatedJob job : jobs) {

@@ -226,9 +226,10 @@ class SecurityTest {
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
       String address = HOST + ":" + (cluster.basePort + 92);
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.writeInt((1 << 24) | (24 + address.length()));
+      output.writeInt((1 << 24) | (28 + address.length()));
       output.writeBytes("TFLW");
-      output.writeInt(1);
+      output.writeInt(2);
+      output.writeInt(2);
       output.writeInt(9);
       output.writeInt(0);
       output.writeLong(0);
