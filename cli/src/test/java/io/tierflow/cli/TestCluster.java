@@ -1,7 +1,5 @@
 package io.tierflow.cli;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.camunda.client.CamundaClient;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,8 +10,10 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -67,7 +67,8 @@ final class TestCluster implements AutoCloseable {
     while (true) {
       int basePort = NEXT_BASE_PORT.getAndAdd(PORT_COUNT);
       int lastPort = basePort + PORT_COUNT - 1;
-      if (tryReservePort(lastPort) && IntStream.range(basePort, lastPort).allMatch(TestCluster::isPortFree)) {
+      if (tryReservePort(lastPort)
+          && IntStream.range(basePort, lastPort).allMatch(TestCluster::isPortFree)) {
         return basePort;
       }
     }
