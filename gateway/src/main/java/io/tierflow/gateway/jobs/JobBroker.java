@@ -225,6 +225,18 @@ public final class JobBroker {
     return false;
   }
 
+  /**
+   * Returns whether every partition has confirmed that it has no job for {@code subscription}. A
+   * leader that is slow or being replaced has not. A new partition has no job before its first
+   * term.
+   */
+  boolean isBacklogEmpty(Subscription subscription, long sequence) {
+    return !mayHaveBacklog(subscription, sequence)
+        && sessions.values().stream()
+            .allMatch(session ->
+                session.isServing() || session.link.isRetired() || session.link.getTerm() == 0);
+  }
+
   /** Returns whether a job that another subscription holds may come back to a partition. */
   boolean hasReturnableJobs(Subscription subscription) {
     return sessions.values().stream()

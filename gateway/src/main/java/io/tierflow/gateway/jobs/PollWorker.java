@@ -76,7 +76,7 @@ final class PollWorker extends Worker {
     List<LeasedJob> jobs = subscription.takeHeldJobs(getCapacity(), this);
     if (jobs.isEmpty()
         && request.isImmediate()
-        && subscription.broker.mayHaveBacklog(subscription, requiredSequence)) {
+        && !subscription.broker.isBacklogEmpty(subscription, requiredSequence)) {
       // An empty answer would claim that no job exists.
       close();
       host.deferCallback(receiver::onUnconfirmedBacklog);

@@ -235,7 +235,7 @@ final class Subscription {
       deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
     }
     while (!shortPolls.isEmpty()
-        && !broker.mayHaveBacklog(this, shortPolls.getFirst().requiredSequence)
+        && broker.isBacklogEmpty(this, shortPolls.getFirst().requiredSequence)
         && !broker.hasReturnableJobs(this)) {
       shortPolls.getFirst().answerPoll();
     }

@@ -354,6 +354,16 @@ class JobDeliveryTest {
   }
 
   @Test
+  void anImmediatePollWaitsForASlowLeader() {
+    startCluster(1, 1);
+    createJobs(1, 1);
+    fixture.network.addFilter((from, to, envelope) -> from == 0 ? MILLISECONDS.toNanos(400) : 0);
+    core.pollJobs(SELECTION, 1, -1, delivered::addAll);
+    fixture.runMillis(700);
+    assertThat(delivered).hasSize(1);
+  }
+
+  @Test
   void anImmediatePollFailsRatherThanDenyJobsThatItCannotGet() {
     startCluster(1, 1);
     createJobs(1, 1);
