@@ -72,7 +72,8 @@ An expired job first kept its age, like a returned one. A job that always times 
 A new type scanned every slot with a backlog. An exact map from type to slots grows with the types that models compute, so each slot has a
 Bloom filter. Testing 4,096 filters per new type took 389 of 642 samples on the event loops, and 227 of 10,000 immediate polls among
 100,000 types ran out of time and answered "no jobs". The filters are now stored by bit, and such a poll fails instead of answering wrongly.
-The next run still had 57 empty answers: a leader that was silent for 250 ms counted as absent, and was skipped. Such a poll now waits for it.
+The next run still had 57 empty answers: a leader that was silent for 250 ms counted as absent, and was skipped. Such a poll now waits for it,
+and all 10,000 found their job.
 
 An immediate poll also missed a job that another subscription held for 25 ms before returning it. Waiting a fixed time would only make that
 rarer. Gateways now report how many pushes they have settled, and the poll waits for the others.
