@@ -29,6 +29,7 @@ final class MetricDescriptions implements MeterFilter {
           entry(
               "purge.watermark.timestamp.seconds",
               "Unix time before which expired messages can be deleted"),
+          entry("deployment.lag", "Deployments and deletions that the partition has not installed"),
           entry("engine.starts", "Engines started on this node"),
           entry("engine.term", "Raft term of the engine; present only on the leader"),
           entry("engine.slots", "Slots that the engine serves; present only on the leader"),
