@@ -52,3 +52,14 @@ Few seeds keep a node down for 9 s, so 600 seeds of the module and 401 of the si
 - Seven stopped as the model predicts: one of two voters was wiped, and the other restarted.
 - Two stopped because one of two voters had a stalled disk but still responded. The leader then stays, so `continue-without` has no effect until that node is stopped.
   The simulator's operator now stops it, and only if some group has no quorum without it.
+
+## Two forks after `continue-without`
+
+A review found both, and `DemotionTest` reproduced each as two leaders with different logs.
+
+| History | Fix | Patch |
+| --- | --- | --- |
+| A's disk is copied while A is the sole voter, and restored after B and C have returned. A has no voter to query, and elects itself | A sole voter waits for the demoted replicas. Its restart thus needs them or `confirm-disk` | `sole-voter` |
+| A continues without B, promotes C and dies. B returns with the voters A and B, and gets `confirm-disk` and `continue-without`. B and C each elect themselves | A replica that knows a committed configuration newer than its log does not campaign as a survivor | `outdated-survivor` |
+
+The second fix needs C's answer. Without it, B cannot know that it was excluded, so the manual counts the named node as a restored disk.

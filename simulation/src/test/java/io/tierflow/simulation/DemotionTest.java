@@ -190,6 +190,65 @@ class DemotionTest {
     scenario.finishAndVerify();
   }
 
+  @Test
+  void oldDiskOfASoleVoterFormsNoSecondGroup() {
+    continueWithSoleVoterA();
+    MachineDisk backup = nodeA.getDisk().createCopy();
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.waitForConvergence();
+    scenario.writeRegister(nodeA, registerKey, 1);
+
+    nodeA.stop(Termination.POWER_LOSS);
+    nodeA.getDisk().restoreFrom(backup);
+    nodeA.start();
+
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void soleVoterServesAfterARestartOnceItsDiskIsConfirmed() {
+    continueWithSoleVoterA();
+    scenario.writeRegister(nodeA, registerKey, 1);
+    restartMachine(nodeA);
+    scenario.runForMillis(5_000);
+    assertThat(getReplica(nodeA).awaitedNodeIds())
+        .containsExactlyInAnyOrder(nodeB.getNodeId(), nodeC.getNodeId());
+
+    nodeA.getNode().confirmDisk();
+
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+  }
+
+  @Test
+  void excludedVoterDoesNotContinueFromItsOutdatedConfiguration() {
+    continueWithSoleVoterA();
+    nodeC.start();
+    scenario.runForMillis(15_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeA.stop(Termination.KILL);
+    nodeB.start();
+    scenario.runForMillis(5_000);
+
+    nodeB.getNode().confirmDisk();
+    scenario.cluster.getRunningNodes().forEach(node -> node.continueWithout(nodeA.getNodeId()));
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
+    nodeA.start();
+    scenario.finishAndVerify();
+  }
+
+  private void continueWithSoleVoterA() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    nodeB.stop(Termination.KILL);
+    scenario.runForMillis(5_000);
+    nodeA.getNode().continueWithout(nodeB.getNodeId());
+    waitForLeaders();
+    scenario.runForMillis(2_000);
+  }
+
   private static void restartMachine(Machine machine) {
     machine.stop(Termination.POWER_LOSS);
     machine.start();

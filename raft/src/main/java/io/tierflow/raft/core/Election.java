@@ -71,7 +71,14 @@ final class Election {
   boolean canCampaign() {
     return replica.conditions.canLead()
         && replica.isVoter()
+        && !isOutdatedSurvivor()
         && recovery.permitsVote(replica.getTerm() + 1, log.getLastPosition());
+  }
+
+  /** The lost node may itself have continued without this replica, and committed more entries. */
+  private boolean isOutdatedSurvivor() {
+    return replica.lostNodeId != null
+        && Configurations.isNewer(recovery.getNewestCommitted(), replica.getConfiguration());
   }
 
   long getElectionCount() {

@@ -128,13 +128,20 @@ final class VoterRecovery {
       return List.of();
     }
     return getPossibleConfigurations().stream()
-        .flatMap(configuration ->
-            Stream.concat(
-                Configurations.getAllVoters(configuration).stream(),
-                configuration.getAnnouncedList().stream()))
+        .flatMap(this::streamRequiredReplicas)
         .distinct()
         .filter(member -> !member.equals(replica.id))
         .toList();
+  }
+
+  /** A sole voter may have promoted any demoted replica, and no other voter can report that. */
+  private Stream<ReplicaId> streamRequiredReplicas(Configuration configuration) {
+    boolean isSoleVoter = Configurations.hasQuorum(configuration, replica.id::equals);
+    List<ReplicaId> members =
+        isSoleVoter
+            ? Configurations.getAllMembers(configuration)
+            : Configurations.getAllVoters(configuration);
+    return Stream.concat(members.stream(), configuration.getAnnouncedList().stream());
   }
 
   private List<ReplicaId> getAwaitedReplicas() {
