@@ -66,3 +66,12 @@ Messages and leases from before the error are not restored. They last minutes, s
 - The audit saw a timer fire 17 ms early with exact clocks. Samples lack their transit time, so 54 ms of delay into the leader made the median
   lag, and it jumped when the delay ended. Keeping the least delayed sample only postpones that. The leader now prefers its own clock
   when it is up to 1 s ahead of the median. The price is that such an error of the leader's clock is followed.
+
+## Two seeds that still fail
+
+Both step all clocks back by months, so soon after the nodes' start that the step has the longer history and is followed.
+
+- `RandomSimulationTest` 20677 at `625ee00`: a record went from a partition with the right calendar to one that had already gone back, and was kept
+  for 113 days. Clamping it to the target's time would let a resend apply twice, so the leak stays.
+- `ShortLogSimulationTest` 916 at `4e6a13c`: the step came 56 ms after the cluster's creation, and a started message never got its instance. By the log, two partitions took
+  their first time from the wrong clocks, so the correction expired their messages. A negative offset would keep durations, but make their date timers late by the whole error.

@@ -74,6 +74,8 @@ abstract class ClusterTest {
     public void close() throws IOException {
       cluster.close();
       Directories.deleteTree(cluster.directory);
+      // With several forks, each test class has its own root context in the same JVM.
+      ClusterTest.cluster = null;
     }
   }
 
