@@ -174,6 +174,7 @@ public final class Correlator {
 
   void continueMatching(Channel channel) {
     channel.getAttributes().setMatchScheduled(false);
+    execution.getSuccessions().resumePredecessors(channel);
     for (SubscriberGroup group : channel.getGroups()) {
       requestMatch(channel, group, 0);
       SiblingOrder.resumeSiblings(this, channel, group.getProcessId());

@@ -25,6 +25,7 @@ public final class Execution {
   private final Settlement settlement = new Settlement(this);
   private final PendingStarts pendingStarts = new PendingStarts(this);
   private final EventStarts eventStarts = new EventStarts(this);
+  private final Successions successions = new Successions(this);
 
   private Execution(EngineServices services, Transaction transaction, StepGuard stepGuard) {
     this.stepGuard = stepGuard;
@@ -115,6 +116,10 @@ public final class Execution {
     return eventStarts;
   }
 
+  Successions getSuccessions() {
+    return successions;
+  }
+
   public Incidents getIncidents() {
     return new Incidents(this);
   }
@@ -131,7 +136,7 @@ public final class Execution {
   public void runUntilIdle() {
     do {
       runSteps();
-    } while (correlator.matchNext());
+    } while (correlator.matchNext() || successions.advanceNext());
   }
 
   /** Runs what is queued, leases or enqueues the new jobs, and writes all changes. */

@@ -65,7 +65,9 @@ public final class Lifecycle {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
       Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
-      execution.getCorrelator().releaseStartLock(mailbox, root.getDefinition().getProcessId());
+      String processId = root.getDefinition().getProcessId();
+      execution.getCorrelator().releaseStartLock(mailbox, processId);
+      execution.getSuccessions().onLockReleased(instance, processId);
     }
     for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
       execution

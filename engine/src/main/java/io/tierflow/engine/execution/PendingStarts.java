@@ -69,9 +69,22 @@ public final class PendingStarts {
       if (!execution.getSettlement().isSettled(start.instance())) {
         start.instance().getAttributes().setStartMessageKey(start.messageKey());
         addStart(start.channel(), start.messageKey());
+        extendHeldAnswers(start);
       }
     }
     uncountedStarts.clear();
+  }
+
+  /** A live message starts an instance if it loses its last subscriber, after its publication. */
+  private void extendHeldAnswers(LocalStart start) {
+    HeldAnswers answers = execution.getServices().holds().getAnswers();
+    HeldAnswers.ChannelId channelId =
+        new HeldAnswers.ChannelId(start.channel().getName(), start.channel().getCorrelationKey());
+    execution
+        .getTransaction()
+        .runAfterSuccess(() -> answers.addCondition(
+            new HeldAnswers.MessageResolved(channelId, start.messageKey()),
+            new HeldAnswers.StartsSettled(start.messageKey())));
   }
 
   void onInstanceSettled(Instance instance) {

@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
+import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.state.Instance;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a step and the registration of its waits in other slots appear atomic. An instance is
  * <em>settled</em> when it has no deferred steps and each of its message subscriptions is drained:
- * registered, with no buffered message left for it. Until then it applies only buffered messages,
+ * registered, with no buffered message left for it. An ended instance also waits for its {@linkplain Successions successor}. Until then it applies only buffered messages,
  * and nothing that shows its state leaves. See journal/held-effects.md.
  *
  * <p>Draining waits only for answers to buffered deliveries, which never wait, so there is no
@@ -27,7 +28,7 @@ public final class Settlement {
    * @param onSettled runs if the instance settles within this transaction
    * @param onUnsettled runs otherwise, and makes the delivery durable
    */
-  record LocalAnswer(Instance instance, Runnable onSettled, Runnable onUnsettled) {}
+  record LocalAnswer(Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
 
   Settlement(Execution execution) {
     this.execution = execution;
@@ -36,6 +37,7 @@ public final class Settlement {
   /** The result is final for this transaction only after {@link Execution#runUntilIdle}. */
   public boolean isSettled(Instance instance) {
     return instance.getAttributes().getUndrainedSubscriptionCount() == 0
+        && !instance.getAttributes().hasSuccession()
         && !execution.getInterpreter().hasDeferredSteps(instance);
   }
 
@@ -67,12 +69,24 @@ public final class Settlement {
 
   /** Releases the local answers, and then the closes, of the instances that have settled. */
   void releaseSettledInstances() {
+    execution.getSuccessions().releasePredecessors();
     for (int index = 0; index < localAnswers.size(); index++) {
       if (isSettled(localAnswers.get(index).instance())) {
         localAnswers.remove(index--).onSettled().run();
       }
     }
     execution.getSubscriptions().releaseCloses();
+  }
+
+  /** Releases one local answer, if any, and then the close, although {@code instance} is unsettled. */
+  void releaseClose(Instance instance, HeldClose close) {
+    for (int index = 0; index < localAnswers.size(); index++) {
+      if (localAnswers.get(index).subscriptionKey() == close.getSubscription().getKey()) {
+        localAnswers.remove(index--).onSettled().run();
+      }
+    }
+    instance.getAttributes().removeHeldCloses(instance.getAttributes().getHeldClosesList().indexOf(close));
+    execution.getSubscriptions().sendClose(close);
   }
 
   /** Stores what unsettled instances hold, and wakes what waited for the others. */

@@ -280,7 +280,7 @@ public final class Subscriptions {
         && !subscription.record().getName().equals(Channel.SIGNAL_NAME);
   }
 
-  private void sendClose(HeldClose close) {
+  void sendClose(HeldClose close) {
     SubscriptionAddress address = close.getSubscription();
     if (execution.getState().ownsCorrelationKey(address.getCorrelationKey())) {
       execution.getCorrelator().removeSubscriber(address, close.getLastAppliedMessageKey());

@@ -83,6 +83,14 @@ public final class HeldAnswers {
     }
   }
 
+  /** Makes the answers that wait for {@code awaited} wait for {@code added} too. */
+  public void addCondition(Condition awaited, StartsSettled added) {
+    for (Answer answer : answersByCondition.getOrDefault(awaited, Set.of())) {
+      answer.conditions.add(added);
+      answersByCondition.computeIfAbsent(added, _ -> new LinkedHashSet<>(2)).add(answer);
+    }
+  }
+
   public boolean isAwaited(Condition condition) {
     return answersByCondition.containsKey(condition);
   }

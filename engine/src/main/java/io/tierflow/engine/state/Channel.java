@@ -196,6 +196,7 @@ public final class Channel {
     return groups.isEmpty()
         && log.isEmpty()
         && attributes.getRequestRecordsUntilMillis() == 0
+        && attributes.getPredecessorsCount() == 0
         && attributes.getPendingCorrelationsCount() == 0
         && attributes.getPendingSignalsCount() == 0;
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A root process instance with its element tree, which includes called instances. It is stored in
  * the mailbox of its placement key if that was free at creation, and otherwise under its own key.
+ * An ended instance that waits for its successor is stored under its own key, without elements.
  */
 public final class Instance {
   /**
@@ -271,6 +272,8 @@ public final class Instance {
   }
 
   void saveInstance() {
+    // Saving the elements invalidates their count.
+    boolean hadEnded = getElementCount() == 0;
     RecordWriter writer = new RecordWriter(stored.length + SPARE_BYTES, key);
     writer.writeLong(usedBlockKeyCount);
     writer.writeMessage(attributes.build());
@@ -278,9 +281,12 @@ public final class Instance {
     subscriptions.saveEntries(writer);
     RecordSection updated = writer.toSection();
     if (hasEnded) {
-      return;
-    }
-    if (embeddingMailbox != null) {
+      if (attributes.hasSuccession()) {
+        putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
+      }
+    } else if (hadEnded && !attributes.hasSuccession()) {
+      state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
+    } else if (embeddingMailbox != null) {
       embeddingMailbox.embedInstance(key, updated);
     } else if (!updated.hasSameBytes(stored)) {
       putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));

@@ -95,7 +95,7 @@ public final class WorkflowState {
     return instance;
   }
 
-  /** Returns the instance, which may have ended in this transaction, or null. */
+  /** Returns the instance, which may have ended, or null. */
   public @Nullable Instance findInstance(InstanceRef ref) {
     long key = ref.getInstanceKey();
     Instance instance = instances.get(key);
@@ -103,7 +103,9 @@ public final class WorkflowState {
       return instance;
     }
     if (!ref.getMailboxKey().isEmpty()) {
-      return loadEmbedded(key, getMailbox(ref.getMailboxKey()));
+      // An ended instance that waits for its successor has left the mailbox.
+      Instance embedded = loadEmbedded(key, getMailbox(ref.getMailboxKey()));
+      return embedded == null ? readKeyRecord(key) : embedded;
     }
     for (Mailbox mailbox : mailboxes.values()) {
       if (mailbox.getInstanceKey() == key) {
