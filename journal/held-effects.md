@@ -63,6 +63,24 @@ Decisions within these rules:
 - **Signals are acknowledged after delivery for any number of waits.** The old limit of 1,000 kept large broadcasts within a deadline,
   but let a later command overtake them. An unknown outcome is the lesser harm.
 
+## Successors
+
+An instance's end can let a buffered message start the next instance for its key. Only the response in that transaction waited for the
+successor. A retry, a query (`NOT_FOUND`) and a publication from another slot showed the end early, and a following message with TTL 0 was lost.
+
+The ended instance now stays unsettled until its successor has settled, or none can start (`Successions`), so rules 1 and 2 apply unchanged.
+A start lock and its instance are always in one slot. An end without a candidate message stores nothing.
+
+- **The ended instance is stored under its own key, without elements.** Keeping it in the mailbox would have denied the successor that
+  position. Moving its closes and keys to the successor fails if the budget defers the start, because there is no successor yet.
+- **A successor that ends unsettled passes its predecessor on.** Otherwise a backlog would build a chain that one transaction must release.
+- **A close on a start message's channel leaves if nothing else can start a successor**, because that subscriber blocks the start.
+- **A live message that loses its last subscriber can start the successor.** Its held answer then waits for that instance too.
+
+Two mistakes: the element count is invalid after saving, which deleted running instances in `RandomModelTest`. And looking for an ended
+instance cost every late command a read, which changed the random sequence of `CorrelationPropertyTest` and exposed its gap (see below).
+The read now needs a start lock or a waiting predecessor in the mailbox.
+
 ## Clocks
 
 Wait-start times remain only so that an outage does not expire a message. Comparing the instance's wait start with the channel's expiry
@@ -112,6 +130,9 @@ acknowledged after three commits instead of one.
 
 ## Not done
 
-- When an instance's end lets a buffered message start the next instance, a response in that transaction waits for the new instance, but a retry,
-  a query and a publication from another slot do not.
+- If the work budget defers a successor's start to the channel's matching task, a search by the main key can find neither instance until
+  that task has run, and a live message that lost its last subscriber is answered before it starts the successor.
+- No simulator case checks successions, so they have no removal patch. `SuccessorTest` covers them.
+- `CorrelationPropertyTest` does not repeat a publication whose hold expires after 60 s. Its 25 seeds pass, but at least 8 of the first 150 fail for
+  that reason, and any additional read changes which.
 - Rule 7 also ignores `ended` unless a buffered delivery is pending. No patch removes that part.

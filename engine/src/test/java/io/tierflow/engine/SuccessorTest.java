@@ -25,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class SuccessorTest extends EngineFixture {
   private static final String REMOTE = "{'key':'remote'}";
-  private static final String ORDER_START = createNode("startEvent", "start", createMessage("order"));
+  private static final String ORDER_START =
+      createNode("startEvent", "start", createMessage("order"));
   private static final String SCAN_START = createNode("startEvent", "start", createMessage("scan"));
   private static final String RECEIVE = createCatch("receive", createMessage("scan"));
 

@@ -250,7 +250,8 @@ final class Deliveries {
         () -> putDelivery(subscriber, Delivery.newBuilder().setIsLive(true).addMessages(message));
     execution
         .getSettlement()
-        .holdLocalAnswer(new Settlement.LocalAnswer(instance, subscriber.getKey(), onSettled, onUnsettled));
+        .holdLocalAnswer(
+            new Settlement.LocalAnswer(instance, subscriber.getKey(), onSettled, onUnsettled));
   }
 
   private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {

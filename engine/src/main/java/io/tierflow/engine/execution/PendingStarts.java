@@ -82,9 +82,10 @@ public final class PendingStarts {
         new HeldAnswers.ChannelId(start.channel().getName(), start.channel().getCorrelationKey());
     execution
         .getTransaction()
-        .runAfterSuccess(() -> answers.addCondition(
-            new HeldAnswers.MessageResolved(channelId, start.messageKey()),
-            new HeldAnswers.StartsSettled(start.messageKey())));
+        .runAfterSuccess(() ->
+            answers.addCondition(
+                new HeldAnswers.MessageResolved(channelId, start.messageKey()),
+                new HeldAnswers.StartsSettled(start.messageKey())));
   }
 
   void onInstanceSettled(Instance instance) {

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a step and the registration of its waits in other slots appear atomic. An instance is
  * <em>settled</em> when it has no deferred steps and each of its message subscriptions is drained:
- * registered, with no buffered message left for it. An ended instance also waits for its {@linkplain Successions successor}. Until then it applies only buffered messages,
- * and nothing that shows its state leaves. See journal/held-effects.md.
+ * registered, with no buffered message left for it. An ended instance also waits for its
+ * {@linkplain Successions successor}. Until then it applies only buffered messages, and nothing
+ * that shows its state leaves. See journal/held-effects.md.
  *
  * <p>Draining waits only for answers to buffered deliveries, which never wait, so there is no
  * deadlock.
@@ -28,7 +29,8 @@ public final class Settlement {
    * @param onSettled runs if the instance settles within this transaction
    * @param onUnsettled runs otherwise, and makes the delivery durable
    */
-  record LocalAnswer(Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
+  record LocalAnswer(
+      Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
 
   Settlement(Execution execution) {
     this.execution = execution;
@@ -78,14 +80,18 @@ public final class Settlement {
     execution.getSubscriptions().releaseCloses();
   }
 
-  /** Releases one local answer, if any, and then the close, although {@code instance} is unsettled. */
+  /**
+   * Releases one local answer, if any, and then the close, although {@code instance} is unsettled.
+   */
   void releaseClose(Instance instance, HeldClose close) {
     for (int index = 0; index < localAnswers.size(); index++) {
       if (localAnswers.get(index).subscriptionKey() == close.getSubscription().getKey()) {
         localAnswers.remove(index--).onSettled().run();
       }
     }
-    instance.getAttributes().removeHeldCloses(instance.getAttributes().getHeldClosesList().indexOf(close));
+    instance
+        .getAttributes()
+        .removeHeldCloses(instance.getAttributes().getHeldClosesList().indexOf(close));
     execution.getSubscriptions().sendClose(close);
   }
 

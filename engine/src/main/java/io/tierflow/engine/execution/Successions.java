@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
-import io.tierflow.engine.schema.Succession;
 import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.schema.Succession;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
@@ -50,7 +50,10 @@ final class Successions {
         findLoadedInstance(attributes ->
             lacksSuccessor(attributes)
                 && attributes.getSuccession().getProcessId().equals(processId)
-                && attributes.getSuccession().getCorrelationKey().equals(successor.getPlacementKey()));
+                && attributes
+                    .getSuccession()
+                    .getCorrelationKey()
+                    .equals(successor.getPlacementKey()));
     if (predecessor != null) {
       predecessor.getAttributes().getSuccessionBuilder().setHasSuccessor(true);
       successor.getAttributes().setPredecessor(predecessor.getRef());
@@ -113,7 +116,12 @@ final class Successions {
     Mailbox mailbox = execution.getState().getMailbox(succession.getCorrelationKey());
     return mailbox.isStartLocked(processId)
         ? List.of()
-        : execution.getState().getDefinitions().readLatest(processId).getStartMessageNamesList().stream()
+        : execution
+            .getState()
+            .getDefinitions()
+            .readLatest(processId)
+            .getStartMessageNamesList()
+            .stream()
             .map(mailbox::getChannel)
             .filter(channel -> channel.getGroup(processId).getStartPosition() != 0)
             .toList();

@@ -21,6 +21,7 @@ public final class Mailbox {
   private final String correlationKey;
   private final ByteString storageKey;
   private final RecordSection stored;
+  private final boolean hadStartLock;
   private long instanceKey;
   private RecordSection instanceSection;
 
@@ -44,6 +45,7 @@ public final class Mailbox {
     this.instanceSection = reader.readSection();
     this.channelSection = reader.readSection();
     List<String> processIds = reader.readStrings();
+    this.hadStartLock = !processIds.isEmpty();
     this.lockedProcessIds = processIds.isEmpty() ? Set.of() : new LinkedHashSet<>(processIds);
   }
 
@@ -91,6 +93,17 @@ public final class Mailbox {
 
   public boolean isStartLocked(String processId) {
     return lockedProcessIds.contains(processId);
+  }
+
+  /**
+   * Returns whether an ended instance may be stored that waits for a successor with this key.
+   * Either the successor holds a start lock, or a channel names the ended instance.
+   */
+  boolean mayHavePredecessor() {
+    return hadStartLock
+        || hasSpilledChannels()
+        || getInlineChannels().stream()
+            .anyMatch(channel -> channel.getAttributes().getPredecessorsCount() > 0);
   }
 
   public void lockStart(String processId) {

@@ -104,8 +104,9 @@ public final class WorkflowState {
     }
     if (!ref.getMailboxKey().isEmpty()) {
       // An ended instance that waits for its successor has left the mailbox.
-      Instance embedded = loadEmbedded(key, getMailbox(ref.getMailboxKey()));
-      return embedded == null ? readKeyRecord(key) : embedded;
+      Mailbox mailbox = getMailbox(ref.getMailboxKey());
+      Instance embedded = loadEmbedded(key, mailbox);
+      return embedded == null && mailbox.mayHavePredecessor() ? readKeyRecord(key) : embedded;
     }
     for (Mailbox mailbox : mailboxes.values()) {
       if (mailbox.getInstanceKey() == key) {
