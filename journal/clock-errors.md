@@ -67,9 +67,10 @@ Messages and leases from before the error are not restored. They last minutes, s
   lag, and it jumped when the delay ended. Keeping the least delayed sample only postpones that. The leader now prefers its own clock
   when it is up to 1 s ahead of the median. The price is that such an error of the leader's clock is followed.
 
-## Two seeds that still fail
+## Backward steps directly after a start
 
-Both step all clocks back by months, so soon after the nodes' start that the step has the longer history and is followed.
+About one seed in 1,000 stepped all clocks back by months, so soon after a restart that the step had the longer history and was followed.
+A backward step must now also last 30 s. An error that lasts longer still has the two effects that those seeds showed, and `docs/time.md` lists them.
 
 - `RandomSimulationTest` 20677 at `625ee00`: a record went from a partition with the right calendar to one that had already gone back, and was kept
   for 113 days. Clamping it to the target's time would let a resend apply twice, so the leak stays.

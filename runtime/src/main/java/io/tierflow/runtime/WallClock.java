@@ -15,6 +15,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 public final class WallClock {
   public static final long STEP_DELAY_MILLIS = MINUTES.toMillis(10);
 
+  /** Without it, a process that has just started would follow every brief backward step. */
+  private static final long MIN_STEP_DELAY_MILLIS = 30_000;
+
   /** Smaller steps are followed at once. */
   private static final long MIN_STEP_MILLIS = 1_000;
 
@@ -121,7 +124,8 @@ public final class WallClock {
     }
     return current.offsetMillis > followed.offsetMillis
         ? STEP_DELAY_MILLIS
-        : Math.min(STEP_DELAY_MILLIS, current.startMillis - followed.startMillis);
+        : Math.clamp(
+            current.startMillis - followed.startMillis, MIN_STEP_DELAY_MILLIS, STEP_DELAY_MILLIS);
   }
 
   private long readUptimeMillis() {

@@ -43,9 +43,19 @@ class WallClockTest implements WallClock.Source {
 
   @Test
   void followsAStepBackOnceItHasOutlastedTheSettingAtTheStart() {
-    advanceTime(20_000);
+    advanceTime(60_000);
     errorMillis = -HOUR_MILLIS;
-    advanceTime(19_000);
+    advanceTime(59_000);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis);
+    advanceTime(1_000);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis - HOUR_MILLIS);
+  }
+
+  @Test
+  void ignoresABriefStepBackDirectlyAfterTheStart() {
+    advanceTime(100);
+    errorMillis = -HOUR_MILLIS;
+    advanceTime(29_000);
     assertThat(clock.getMillis()).isEqualTo(trueMillis);
     advanceTime(1_000);
     assertThat(clock.getMillis()).isEqualTo(trueMillis - HOUR_MILLIS);
