@@ -173,7 +173,14 @@ class JobContractTest extends BothProtocolsTest {
     assertThat(activation.execute().getJobs()).isEmpty();
     IntStream.range(0, 12).forEach(index -> createInstance("{}"));
 
-    assertThat(activation.execute().getJobs()).hasSize(12);
+    // A poll with jobs does not wait for a slow partition, but none is empty while a job remains.
+    int jobCount = 0;
+    while (jobCount < 12) {
+      var jobs = activation.execute().getJobs();
+      assertThat(jobs).isNotEmpty();
+      jobCount += jobs.size();
+    }
+    assertThat(jobCount).isEqualTo(12);
   }
 
   @Test
