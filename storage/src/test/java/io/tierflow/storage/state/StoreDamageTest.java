@@ -104,7 +104,9 @@ class StoreDamageTest {
     storage = RocksStateStorage.open(directory, SETTINGS);
     storage.openStore(1).setDamageListener(damages::add);
     storage.listVerificationTasks().forEach(task -> task.work().run());
-    assertThat(damages).isNotEmpty().noneMatch(StoreDamage::hasFailedRead);
+    // The thread that loads the filters may have found it first, and still be writing the marker.
+    waitUntil("the damage is reported", () -> !damages.isEmpty());
+    assertThat(damages).noneMatch(StoreDamage::hasFailedRead);
     assertOnlyGroup1IsRebuilt();
   }
 
