@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** The leader role for one term: it appends entries, commits them and confirms its term. */
 final class Leader implements RoleState, Leadership {
   private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+
+  /** In election timeouts. It is long, because the next leader's disk may be as slow. */
+  private static final long READ_TIMEOUT_FACTOR = 10;
+
   private static final long MAX_UNAPPLIED_ENTRIES = 4_096;
 
   private final ReplicaState replica;
@@ -180,6 +184,9 @@ final class Leader implements RoleState, Leadership {
       return Optional.of(
           "the local storage has stalled, and the transfer of the leadership timed out");
     }
+    if (isFirstCommitBlockedByRead()) {
+      return Optional.of("a read of the local log has stalled before the term's first commit");
+    }
     replica.retainedIndex = computeRetainedIndex();
     for (PeerReplicator peer : peers.getAll()) {
       peer.onTick(isConfigurationSettled());
@@ -195,6 +202,13 @@ final class Leader implements RoleState, Leadership {
     }
     startTransferIfRequired();
     return Optional.empty();
+  }
+
+  /** Such a leader writes nothing, so its writers cannot reveal the stalled disk. */
+  private boolean isFirstCommitBlockedByRead() {
+    long timeoutTicks = READ_TIMEOUT_FACTOR * replica.settings.getElectionTicks();
+    return log.getCommitIndex() < firstIndex
+        && peers.getAll().stream().anyMatch(peer -> peer.getPendingReadTicks() >= timeoutTicks);
   }
 
   void startTransferIfRequired() {

@@ -43,6 +43,7 @@ final class PeerReplicator {
   private boolean sendingSnapshot;
 
   private Effect.@Nullable ReadEntries pendingRead;
+  private long pendingReadTicks;
   private long sentRound;
   private long ticksWithoutProgress;
 
@@ -106,7 +107,12 @@ final class PeerReplicator {
     return retainedIndex;
   }
 
+  long getPendingReadTicks() {
+    return pendingReadTicks;
+  }
+
   void onTick(boolean isConfigurationSettled) {
+    pendingReadTicks = pendingRead == null ? 0 : pendingReadTicks + 1;
     health.onTick(log.getCommitIndex());
     replica.output.addEffect(
         new Effect.QueueHeartbeat(createHeartbeat(true, isConfigurationSettled)));
@@ -190,6 +196,7 @@ final class PeerReplicator {
       return;
     }
     pendingRead = null;
+    pendingReadTicks = 0;
     if (entries.isEmpty()) {
       return;
     }

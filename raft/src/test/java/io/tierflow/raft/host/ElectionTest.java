@@ -2,8 +2,10 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -145,6 +147,33 @@ class ElectionTest {
     assertThat(measureFailoverMillis(cluster, () -> leader.process.setDiskStalled(true)))
         .isLessThan(cluster.settings.electionTimeoutMillis() + 100);
     cluster.waitForWrites();
+  }
+
+  @Test
+  void newLeaderResignsIfItCannotReadEntriesThatOnlyItHas() {
+    SimulatedNetwork.Filter noAppends = cluster.dropMessages(RaftMessage::hasAppend);
+    cluster.runForMillis(50);
+    cluster.setLoadEnabled(false);
+    cluster.runForMillis(50);
+    // The restart empties the entry cache, and only node 0 may collect votes.
+    SimulatedNetwork.Filter noVotes =
+        (from, _, envelope) ->
+            from != 0 && envelope.getRaft().hasVoteRequest()
+                ? SimulatedNetwork.Filter.DROP
+                : SimulatedNetwork.Filter.PASS;
+    cluster.network.addFilter(noVotes);
+    leader.restartProcess();
+    cluster.waitUntil(
+        "node 0 leads again",
+        () -> leader.findStatus(0) != null && leader.getStatus().leaderNodeId() == 0);
+    cluster.runForMillis(100);
+    leader.process.setDiskStalled(true);
+    cluster.network.removeFilter(noAppends);
+    cluster.network.removeFilter(noVotes);
+
+    cluster.setLoadEnabled(true);
+    cluster.waitForWrites();
+    assertThat(cluster.findLeader()).isNotSameAs(leader);
   }
 
   @Test
