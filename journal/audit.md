@@ -168,7 +168,7 @@ The review missed the opposite race, in which no node sees itself as the leader.
 
 ## The final run on 48 machines
 
-`64c0d02`, 48 nodes on 4-vCPU VMs and six recorders, 21 minutes, one run. [Guarantees](../docs/guarantees.md#independent-audit) has the faults and the counts. **No violation.**
+`64c0d02`, 48 nodes on 4-vCPU VMs and six recorders, 21 minutes, one run. **No violation** among 39.5 million messages; record and engines differed for at most 0.4 s.
 A resize was in progress in 64% of the status samples. The first power loss of all nodes interrupted one, and the second followed the last. The data directories held at most 1.3 GiB.
 
 - A restarted node now warms up for up to 40 s. Before the run, a disk fault's wait for a healthy cluster was raised from 15 to 40 s. All six disk faults happened.
@@ -176,6 +176,21 @@ A resize was in progress in 64% of the status samples. The first power loss of a
 - **The checker crashed on two of the six histories.** Just after a power loss of all nodes, four samples came from nodes that had no metadata yet and listed no control replicas. With a null check,
   the same six histories were checked again, and the other four results were identical. Such a node reports that it "has not joined a cluster", which misleads for the moment that it lasts.
   Someone who had not written the null check (`3b54bd7`) reviewed it and found it as strict: its test shows that a lag across such a sample is still reported.
+
+| Load and faults applied | 48 nodes | 3 nodes |
+| --- | --- | --- |
+| Duration, workers | 21 minutes, 2,004 | 10 minutes, 200 |
+| Messages offered per second; acknowledged in all | 30,000; 39,540,210 | 5,000; 3,069,157 |
+| Resizes | 43, between 16, 32 and 64 partitions | 27, between 4, 6 and 16 partitions |
+| SIGKILL; SIGTERM; pauses of 8 s | 6; 1; 4 | 3; 1; 2 |
+| Power losses of one node; of all nodes | 12; 2 | 4; 1 |
+| Erased disks; restored disks | 3; 3 | 2; 1 |
+| Full cuts; one-way cuts, for 7 or 12 s | 9; 5 | 5; 3 |
+| 3% packet loss; a slow disk, for 25 s | 2; 2 | 1; 1 |
+| One clock wrong by an hour, for 15 s | 3 of 4 planned | 1 of 2 planned |
+
+In both runs, the control leader was among the victims of signals, erased and restored disks, and wrong clocks. Cuts and power losses visited every control node.
+In each, one clock fault was skipped because the control leadership moved at that moment. On 3 nodes, that was the only forward jump.
 
 ### The second pass, with a tolerance of 10 ms
 
@@ -245,3 +260,9 @@ The first run lost a paused node to SIGHUP, which the kernel sends to an orphane
 | A message with TTL 0 was acknowledged, and applied later. In between, a correlation got `NOT_FOUND` or a read showed the instance before that wait | 7 of 11,664 in `e34ed0f`, all while nodes restarted | A defect. The start time of a late subscription lets it match a message that has already been dropped. One of the histories has a single client |
 | Nothing served 30 s after one node restarted while another had been down for 20 s | Each time | The documented price of admission. It misses the target of 10 s until a group demotes its silent voter |
 | 87 of 256 probe keys failed for 15 to 26 s, mostly with `RESOURCE_EXHAUSTED` from the healthy gateways | Once, in `e19c51c` | Open. All nodes had restarted without a warm-up during a resize, and the links into one were then cut. The machine had a load of about 100 on 32 cores. The cause is not proven |
+
+### After the fixes
+
+Three runs of 8 minutes on `c69b959` and three of 10 minutes on `a507c97` found no wrong answer, so the late message with TTL 0 is gone. A restart while another node is down passed in the five runs that had it.
+Three of the six missed the 15 s limit on progress (16.5, 15.0 and 18.5 s), each after `ROLL_BACK_AND_KILL_ALL` during a resize from 2 to 11 partitions. Probes could not connect
+for 5 s, and then timed out or were refused as overload. Cold JVMs that share 8 vCPUs with the recorder are the likely cause; it was not profiled.

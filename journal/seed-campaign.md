@@ -59,3 +59,20 @@ A cluster without a spare node now creates them all at once.
 With `RESIZE`, seeds 1 to 10,000 passed at `b16ee32` (8,858 with a resize), and seeds 10,001 to 21,500 at `64c0d02` (10,229 with a resize).
 At `64c0d02`, 600 seeds each of `ElementSimulationTest` and `SignalSimulationTest` passed, and all 21 rule removals failed the simulator,
 4 of them only in scripted scenarios.
+
+## After the held effects, demotion and clock steps
+
+| Commit | Test | Seeds | Failures |
+| --- | --- | --- | --- |
+| `c69b959` | `RandomSimulationTest` | 7,000 | 0 |
+| `4e6a13c` | `HeldEffectSimulationTest` | 4,000 | 0 |
+| `4e6a13c` | Short log, elements, signals | Up to 1,000 each | 3; the two that were examined had a [backward step after a start](clock-errors.md#backward-steps-directly-after-a-start) |
+| `a507c97` | `RandomSimulationTest` | 10,008 | 0 |
+| `a507c97` | Short log, elements, signals | 1,008, 896 and 896 | 0 |
+| `a507c97` | `HeldEffectSimulationTest` | 10,008 | Seed 6406 |
+| `497b11c` | `HeldEffectSimulationTest` | 10,008 | 0 |
+
+In seed 6406, a restarted node won an election with an entry that only it had, and its disk then stalled for good. Sending that entry needed a read. The stall detection
+watches writes only, and a leader without a commit in its term writes nothing, so the partition stayed down. Such a leader now resigns.
+
+At `4e6a13c`, each of the 48 rule removals failed the simulator, most of them only in scripted scenarios.
