@@ -75,4 +75,4 @@ At `64c0d02`, 600 seeds each of `ElementSimulationTest` and `SignalSimulationTes
 In seed 6406, a restarted node won an election with an entry that only it had, and its disk then stalled for good. Sending that entry needed a read. The stall detection
 watches writes only, and a leader without a commit in its term writes nothing, so the partition stayed down. Such a leader now resigns.
 
-At `4e6a13c`, each of the 48 rule removals failed the simulator, most of them only in scripted scenarios.
+At `4e6a13c`, each of the 48 rule removals failed the simulator, most of them only in scripted scenarios. So did the two later ones at `497b11c`.
