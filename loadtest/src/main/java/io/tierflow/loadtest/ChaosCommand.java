@@ -71,7 +71,8 @@ public final class ChaosCommand implements Callable<Integer> {
       names = "--downtime",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "How long a failed node stays away. Default: 3s; 3m for long-absence.")
+      description =
+          "How long a failed node stays away. Default: 3s; pause-all 10s; long-absence 3m.")
   @Nullable Duration downtime;
 
   @Option(

@@ -1,6 +1,7 @@
 package io.tierflow.loadtest;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tierflow.loadtest.client.RetryPolicy;
 import io.tierflow.loadtest.load.LoadSettings;
 import io.tierflow.loadtest.load.RunOptions;
 import io.tierflow.loadtest.load.SlotDirectory;
@@ -28,7 +29,10 @@ import picocli.CommandLine.Option;
 public final class LoadOptions {
   private static final int SAVED_VERIFY_SAMPLE = 20_000;
 
-  @Option(names = "--workload", paramLabel = "NAME", description = "shipment (default) or simple.")
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "shipment (default), simple or dispatch.")
   String workloadName = "shipment";
 
   @Option(
@@ -83,6 +87,25 @@ public final class LoadOptions {
   boolean usesFeed;
 
   @Option(
+      names = "--hot-key",
+      description = "Send all depot messages, 5%% of shipment's, to one correlation key.")
+  boolean usesHotKey;
+
+  @Option(
+      names = "--request-timeout",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "Deadline of each attempt of a command. Default: 10s.")
+  Duration requestTimeout = RetryPolicy.DEFAULT.attemptTimeout();
+
+  @Option(
+      names = "--retry-interval",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "Repeat refused calls too, at most one attempt per TIME. Default: drop them.")
+  @Nullable Duration retryInterval;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "TIME",
       converter = DurationConverter.class,
@@ -133,7 +156,9 @@ public final class LoadOptions {
             .findAny()
             .orElseThrow(() ->
                 new IllegalArgumentException(
-                    "workload must be shipment or simple, but is '" + workloadName + "'"));
+                    "workload must be shipment, simple or dispatch, but is '"
+                        + workloadName
+                        + "'"));
     Optional<StateDirectory.Header> saved =
         stateDirectory == null ? Optional.empty() : StateDirectory.readHeader(stateDirectory);
     return new LoadSettings(
@@ -151,7 +176,13 @@ public final class LoadOptions {
         jobTimeout,
         progressTimeout,
         credentials.readCredentials(),
-        new RunOptions(stateDirectory, creationWindow, usesFeed, slotDirectory));
+        new RunOptions(
+            stateDirectory,
+            creationWindow,
+            usesFeed,
+            usesHotKey,
+            new RetryPolicy(requestTimeout, retryInterval),
+            slotDirectory));
   }
 
   /** Returns the line or lines that show a step as it ends. */

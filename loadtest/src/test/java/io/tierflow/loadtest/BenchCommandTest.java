@@ -42,7 +42,7 @@ class BenchCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"shipment", "simple"})
+  @ValueSource(strings = {"shipment", "simple", "dispatch", "shipment --hot-key"})
   void verifiesEveryInstanceAndMessageOverSeveralSteps(String workload) throws IOException {
     try (FakeCluster cluster = new FakeCluster(3, Defect.NONE)) {
       CommandResult result =
@@ -103,6 +103,19 @@ class BenchCommandTest {
       assertThat(result.parseReport().at("/steps/0/problemExamples/0").asText())
           .startsWith("RESOURCE_EXHAUSTED");
       assertThat(result.parseReport().get("sustained").asBoolean()).isFalse();
+    }
+  }
+
+  @Test
+  void repeatsRefusedCallsAfterTheRetryInterval() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(2, Defect.REFUSE_COMMAND)) {
+      CommandResult result = runBench(cluster, "--json --retry-interval 300ms");
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      JsonNode step = result.parseReport().at("/steps/0");
+      assertThat(step.get("refusals").asLong()).isPositive();
+      assertThat(step.at("/refusal/count").asLong()).as("dropped calls").isZero();
+      assertThat(step.at("/publish/maxMs").asDouble()).isGreaterThanOrEqualTo(300);
     }
   }
 
@@ -183,6 +196,8 @@ class BenchCommandTest {
     "--population -1, population must be between",
     "--shard a/b, shard must be",
     "--workload other, workload must be",
+    "--workload simple --hot-key, hot-key needs",
+    "--request-timeout 0, request-timeout must be",
     "--duration soon, is not a duration",
     "--address 127.0.0.1, address must be HOST:PORT"
   })

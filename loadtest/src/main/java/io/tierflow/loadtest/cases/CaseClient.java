@@ -51,7 +51,11 @@ final class CaseClient implements AutoCloseable {
             loopCount + 1, new DefaultThreadFactory("case", true), EpollIoHandler.newFactory());
     directory =
         new GatewayDirectory(
-            settings.resolveAddresses(), settings.credentials(), loops.next(), progress);
+            settings.resolveAddresses(),
+            settings.credentials(),
+            settings.options().retryPolicy(),
+            loops.next(),
+            progress);
     int gatewayCount = directory.getGatewayCount();
     for (int index = 0; index < loopCount; index++) {
       var loop = loops.next();

@@ -21,6 +21,7 @@ public final class GatewayDirectory implements AutoCloseable {
   private static final long PROBE_INTERVAL_MS = 100;
   private static final long PROBE_TIMEOUT_MS = 1_000;
 
+  final RetryPolicy retryPolicy;
   private final List<InetSocketAddress> addresses;
   private final Credentials credentials;
   private final EventLoop probeLoop;
@@ -34,8 +35,10 @@ public final class GatewayDirectory implements AutoCloseable {
   public GatewayDirectory(
       List<InetSocketAddress> addresses,
       Credentials credentials,
+      RetryPolicy retryPolicy,
       EventLoop probeLoop,
       Consumer<String> progress) {
+    this.retryPolicy = retryPolicy;
     this.progress = progress;
     this.credentials = credentials;
     this.addresses = List.copyOf(addresses);

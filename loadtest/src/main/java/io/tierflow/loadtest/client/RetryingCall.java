@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Repeats a command until its outcome is known. */
 public final class RetryingCall<Q, R> {
-  /** The default of the Zeebe Java client. */
-  private static final long ATTEMPT_TIMEOUT_MS = 10_000;
-
   private static final Metadata.Key<String> IDEMPOTENCY_KEY =
       Metadata.Key.of("idempotency-key", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -27,6 +24,7 @@ public final class RetryingCall<Q, R> {
   private int errorCount;
   private @Nullable Status lastProblem;
   private int retryCount;
+  private long attemptStartNanos;
 
   private RetryingCall(
       Command<Q, R> command,
@@ -57,18 +55,19 @@ public final class RetryingCall<Q, R> {
     Link link = connection.getLink();
     if (link == null) {
       lostGateway = true;
-      scheduleRetry(connection);
+      scheduleRetry(connection, 0);
       return;
     }
     Metadata headers = new Metadata();
     if (command.idempotencyKey() != null) {
       headers.put(IDEMPOTENCY_KEY, command.idempotencyKey());
     }
+    attemptStartNanos = System.nanoTime();
     link.startCall(
         command.method(),
         command.request(),
         headers,
-        ATTEMPT_TIMEOUT_MS,
+        connection.directory.retryPolicy.attemptTimeout().toMillis(),
         received -> response = received,
         (status, outcome) ->
             Loops.runOn(loop, () -> handleClose(connection, link, status, outcome)));
@@ -76,6 +75,7 @@ public final class RetryingCall<Q, R> {
 
   private void handleClose(
       GatewayConnection connection, Link link, Status status, Link.Outcome outcome) {
+    RetryPolicy policy = connection.directory.retryPolicy;
     boolean isFinal =
         switch (outcome) {
           case ANSWERED -> true;
@@ -83,6 +83,7 @@ public final class RetryingCall<Q, R> {
             refusalCount++;
             lastProblem = status;
             yield command.isDroppable()
+                && !policy.repeatsRefusedCalls()
                 && !hasUnknownOutcome
                 && status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
           }
@@ -103,14 +104,17 @@ public final class RetryingCall<Q, R> {
       Answer answer = new Answer(status, hasUnknownOutcome);
       callback.accept(
           new Reply<>(answer, response, lostGateway, refusalCount, errorCount, lastProblem));
+    } else if (outcome == Link.Outcome.DISCONNECTED) {
+      scheduleRetry(connection, 0);
     } else {
-      scheduleRetry(connection);
+      scheduleRetry(connection, policy.getMinDelayMs(System.nanoTime() - attemptStartNanos));
     }
   }
 
-  private void scheduleRetry(GatewayConnection connection) {
+  private void scheduleRetry(GatewayConnection connection, double minDelayMs) {
     if (!connection.directory.isClosed()) {
-      Loops.runLater(loop, Loops.drawBackoffMs(retryCount++), this::sendAttempt);
+      Loops.runLater(
+          loop, Math.max(minDelayMs, Loops.drawBackoffMs(retryCount++)), this::sendAttempt);
     }
   }
 }

@@ -21,7 +21,8 @@ final class DepotTraffic {
   private int inFlightCount;
   private boolean isClosed;
 
-  DepotTraffic(LaneContext lane, Publisher publisher, int laneIndex, int laneCount) {
+  DepotTraffic(
+      LaneContext lane, Publisher publisher, int laneIndex, int laneCount, boolean usesHotKey) {
     this.lane = lane;
     this.publisher = publisher;
     arrivals = new PoissonArrivals(lane);
@@ -29,19 +30,19 @@ final class DepotTraffic {
     cumulativeWeights = new double[nextPositions.length];
     double laneWeight = 0;
     for (int depot = 0; depot < cumulativeWeights.length; depot++) {
-      laneWeight += getWeight(depot * laneCount + laneIndex);
+      laneWeight += getWeight(depot * laneCount + laneIndex, usesHotKey);
       cumulativeWeights[depot] = laneWeight;
     }
     double totalWeight =
         IntStream.range(0, lane.workload().getDepotCount())
-            .mapToDouble(DepotTraffic::getWeight)
+            .mapToDouble(rank -> getWeight(rank, usesHotKey))
             .sum();
     ratePerScale =
         laneWeight == 0 ? 0 : lane.workload().getDepotMessageRate() * laneWeight / totalWeight;
   }
 
-  private static double getWeight(int rank) {
-    return Math.pow(rank + 1, -ZIPF_EXPONENT);
+  private static double getWeight(int rank, boolean usesHotKey) {
+    return usesHotKey && rank > 0 ? 0 : Math.pow(rank + 1, -ZIPF_EXPONENT);
   }
 
   void createDepots() {
@@ -59,7 +60,7 @@ final class DepotTraffic {
   }
 
   private void sendMessage(Timing timing) {
-    if (publisher.getInFlightCount() >= ShipmentTraffic.MAX_IN_FLIGHT) {
+    if (!publisher.hasCapacity()) {
       timing.recordSkip();
       return;
     }

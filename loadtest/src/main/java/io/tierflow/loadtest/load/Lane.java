@@ -80,7 +80,9 @@ final class Lane {
             : settings.getLaneShare(settings.verifySample(), index);
     shipments =
         new ShipmentTraffic(context, publisher, settings.threadCount(), population, sampleSize);
-    depots = new DepotTraffic(context, publisher, index, settings.threadCount());
+    depots =
+        new DepotTraffic(
+            context, publisher, index, settings.threadCount(), settings.options().usesHotKey());
     jobHandler = new JobHandler(context, publisher, shipments);
     bulkWindow = Math.ceilDiv(settings.getCreationWindow(), settings.threadCount());
   }

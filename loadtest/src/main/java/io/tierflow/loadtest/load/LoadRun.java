@@ -67,7 +67,11 @@ public final class LoadRun implements AutoCloseable {
             EpollIoHandler.newFactory());
     directory =
         new GatewayDirectory(
-            settings.resolveAddresses(), settings.credentials(), loops.next(), progress);
+            settings.resolveAddresses(),
+            settings.credentials(),
+            settings.options().retryPolicy(),
+            loops.next(),
+            progress);
     for (int index = 0; index < settings.threadCount(); index++) {
       lanes.add(new Lane(settings, runId, state, index, loops.next(), directory, originNanos));
     }

@@ -55,6 +55,10 @@ public record LoadSettings(
     requireRange("workers", workerCount, MIN_WORKER_COUNT, 1_000_000);
     requireRange("verify-sample", verifySample, 0, Integer.MAX_VALUE);
     requireRange("job-timeout in ms", (double) jobTimeout.toMillis(), 1, 300_000);
+    if (options.usesHotKey() && workload.getDepotCount() == 0) {
+      throw new IllegalArgumentException(
+          "hot-key needs the workload shipment, but it is " + workload.getProcessId());
+    }
     if (!shard.matches("[A-Za-z0-9_]{0,32}")) {
       throw new IllegalArgumentException(
           "shard must be at most 32 letters, digits or underscores, but is '" + shard + "'");

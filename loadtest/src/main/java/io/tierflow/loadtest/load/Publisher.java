@@ -37,6 +37,13 @@ final class Publisher {
   /** A node accepts 64 feeds. */
   private static final int MAX_FEED_COUNT = 6;
 
+  /** About one second of a lane's load. A call in flight holds several kilobytes of heap. */
+  private static final int MAX_IN_FLIGHT = 16_384;
+
+  /** Clients that repeat refused calls stand for independent callers, which nothing throttles. */
+  private static final int MAX_RETRYING_IN_FLIGHT = 8 * MAX_IN_FLIGHT;
+
+  private final int maxInFlightCount;
   private final LaneContext lane;
   private final @Nullable SlotDirectory slotDirectory;
   private final List<FeedStream> feeds;
@@ -52,6 +59,8 @@ final class Publisher {
 
   Publisher(LaneContext lane, GatewayDirectory directory, int laneIndex, RunOptions options) {
     this.lane = lane;
+    maxInFlightCount =
+        options.retryPolicy().repeatsRefusedCalls() ? MAX_RETRYING_IN_FLIGHT : MAX_IN_FLIGHT;
     connections =
         IntStream.range(0, directory.getGatewayCount())
             .mapToObj(gateway -> new GatewayConnection(directory, gateway, lane.loop()))
@@ -66,6 +75,10 @@ final class Publisher {
 
   int getInFlightCount() {
     return inFlightCount;
+  }
+
+  boolean hasCapacity() {
+    return inFlightCount < maxInFlightCount;
   }
 
   int getAwaitedJobCount() {
@@ -162,6 +175,9 @@ final class Publisher {
     boolean isPublished = reply.answer().isPublished();
     timing.recordReply(Measure.PUBLISH, reply, isPublished);
     timing.recordIfRefused(reply);
+    if (isPublished) {
+      lane.recorder().recordAcknowledgement();
+    }
     if (isPublished && slotDirectory != null && message.stream() == Message.Stream.TRACKING) {
       timing.window().countMessage(slotDirectory.getSlot(command.request().getCorrelationKey()));
     }

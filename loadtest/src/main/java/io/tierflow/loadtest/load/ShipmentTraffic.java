@@ -16,9 +16,6 @@ import java.util.ArrayDeque;
  * population does not drift.
  */
 final class ShipmentTraffic {
-  /** About one second of a lane's load. A call in flight holds several kilobytes of heap. */
-  static final int MAX_IN_FLIGHT = 16_384;
-
   private static final int MAX_BACKLOG = 250_000;
   private static final int MAX_SENDS_PER_TICK = 500;
   private static final int MAX_OPEN_JOBS_WHILE_CLOSING = 10_000;
@@ -88,7 +85,7 @@ final class ShipmentTraffic {
 
   void sendDueMessages() {
     arrivals.emitDueArrivals(this::acceptArrival);
-    for (int i = 0; i < MAX_SENDS_PER_TICK && hasBacklog() && hasCapacity(); i++) {
+    for (int i = 0; i < MAX_SENDS_PER_TICK && hasBacklog() && publisher.hasCapacity(); i++) {
       if (!newShipments.isEmpty()) {
         sendMessage(newShipments.dequeueInt(), 0, backlog.remove());
       } else if (!idleShipments.isEmpty()) {
@@ -108,10 +105,6 @@ final class ShipmentTraffic {
     backlog.clear();
   }
 
-  private boolean hasCapacity() {
-    return publisher.getInFlightCount() < MAX_IN_FLIGHT;
-  }
-
   private void acceptArrival(Timing timing) {
     if (backlog.size() == MAX_BACKLOG) {
       timing.recordSkip();
@@ -119,7 +112,7 @@ final class ShipmentTraffic {
     }
     backlog.add(timing);
     creationCredit += 1 / lane.workload().getMessagesPerShipment();
-    if (creationCredit >= 1 && hasCapacity()) {
+    if (creationCredit >= 1 && publisher.hasCapacity()) {
       creationCredit--;
       createShipment(timing);
     }

@@ -12,6 +12,11 @@ public final class Counters {
   public static final long LATENCY_LIMIT_MS = 50;
 
   long messageCount;
+
+  /** Unlike the others, by the time of the answer: the goodput. */
+  long acknowledgementCount;
+
+  long maxRefusalWaitNanos;
   long refusalCount;
   long errorCount;
   long skippedCount;
@@ -49,6 +54,8 @@ public final class Counters {
   void addCounters(Counters other) {
     other.problems.forEach(problems::putIfAbsent);
     messageCount += other.messageCount;
+    acknowledgementCount += other.acknowledgementCount;
+    maxRefusalWaitNanos = Math.max(maxRefusalWaitNanos, other.maxRefusalWaitNanos);
     refusalCount += other.refusalCount;
     errorCount += other.errorCount;
     skippedCount += other.skippedCount;
@@ -71,6 +78,16 @@ public final class Counters {
 
   public long getMessageCount() {
     return messageCount;
+  }
+
+  /** Returns the messages that were acknowledged in the interval, whenever they were scheduled. */
+  public long getAcknowledgementCount() {
+    return acknowledgementCount;
+  }
+
+  /** Returns the longest time until a scheduled message or creation was refused and dropped. */
+  public double getMaxRefusalWaitMs() {
+    return convertToMs(maxRefusalWaitNanos);
   }
 
   /** Returns the number of attempts that a gateway refused. */

@@ -24,6 +24,11 @@ public final class Recorder {
     return new Timing(scheduledNanos, window, timeline.getBucket(scheduledNanos));
   }
 
+  /** Counts a message at the time of its acknowledgement. */
+  public void recordAcknowledgement() {
+    timeline.getBucket(System.nanoTime()).acknowledgementCount++;
+  }
+
   /** Counts a job that has waited for its timeout since {@code sinceEpochMs}. */
   public void recordJobTimeout(long sinceEpochMs) {
     findBucket(sinceEpochMs).timedOutJobCount++;

@@ -45,7 +45,8 @@ public record Timing(long scheduledNanos, WindowStats window, Counters bucket) {
 
   public void recordIfRefused(Reply<?> reply) {
     if (reply.answer().isRefused()) {
-      recordLatency(Measure.REFUSAL);
+      bucket.maxRefusalWaitNanos =
+          Math.max(bucket.maxRefusalWaitNanos, recordLatency(Measure.REFUSAL));
     }
   }
 

@@ -55,6 +55,7 @@ public record StepReport(
    * @param second counts from the start of the first window
    * @param measured false between two windows
    * @param startEpochMillis relates the second to faults that are injected from outside
+   * @param goodput the messages that were acknowledged in this second, whenever they were scheduled
    * @param withinLatencyLimit whether p99 of requests and of message to job is at most 50 ms
    */
   public record Second(
@@ -62,7 +63,9 @@ public record StepReport(
       boolean measured,
       long startEpochMillis,
       long messages,
+      long goodput,
       long refusals,
+      double maxRefusalWaitMs,
       long errors,
       double maxWaitMs,
       double maxFailoverWaitMs,
@@ -125,7 +128,9 @@ public record StepReport(
                 fromNanos + Timeline.SECOND_NANOS / 2 - startNanos >= 0,
                 startEpochMillis + second * 1000L,
                 sum.getMessageCount(),
+                sum.getAcknowledgementCount(),
                 sum.getRefusalCount(),
+                sum.getMaxRefusalWaitMs(),
                 sum.getErrorCount(),
                 sum.getMaxWaitMs(),
                 sum.getMaxFailoverWaitMs(),
@@ -211,10 +216,11 @@ public record StepReport(
     }
     for (Second each : timeline) {
       text.append(
-          "  %5d s: %,8d messages, %,d refusals, %,d errors, max wait %.1f ms (failover %.1f ms)%n"
+          "  %5d s: %,8d messages, goodput %,d, %,d refusals, %,d errors, max wait %.1f ms (failover %.1f ms)%n"
               .formatted(
                   each.second(),
                   each.messages(),
+                  each.goodput(),
                   each.refusals(),
                   each.errors(),
                   each.maxWaitMs(),

@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 /** A traffic mix. All rates are per second at scale 1. */
 public enum Workload {
   SHIPMENT(500, 463, 1_500, 1_000, 0.10, 0.10),
-  SIMPLE(300, 30_000 / 65.0, 0, 0, 0, 0.03);
+  SIMPLE(300, 30_000 / 65.0, 0, 0, 0, 0.03),
+  DISPATCH(2_000, 30_000 / 65.0, 0, 0, 0, 1);
 
   public static final double MESSAGE_RATE = 30_000;
   static final int MESSAGE_VARIABLES_BYTES = 150;
@@ -81,10 +82,14 @@ public enum Workload {
 
   /** Returns a population that keeps idle keys available through a stall of about two seconds. */
   public int getDefaultPopulation(double scale) {
-    return this == SHIPMENT ? (int) Math.max(2_000, 50_000 * scale) : 2_000;
+    return this == SIMPLE ? 2_000 : (int) Math.max(2_000, 50_000 * scale);
   }
 
   public int getDefaultWorkerCount(double scale) {
-    return this == SHIPMENT ? (int) Math.max(20, 2_000 * scale) : 60;
+    return switch (this) {
+      case SHIPMENT -> (int) Math.max(20, 2_000 * scale);
+      case SIMPLE -> 60;
+      case DISPATCH -> (int) Math.max(20, 300 * scale);
+    };
   }
 }
