@@ -70,6 +70,12 @@ public interface EngineHost {
       Consumer<List<List<KeyValue>>> callback);
 
   /**
+   * Returns, for each slot, one key per index that may have entries, without a scan. No entry of a
+   * transaction that has succeeded so far precedes its index's key.
+   */
+  void findIndexBounds(List<Integer> slots, Consumer<List<List<ByteString>>> callback);
+
+  /**
    * Scans for the search {@code callId}, like {@link #scanRanges} but without delaying those scans.
    * {@code callback} is not called if the gateway no longer waits for this attempt.
    */

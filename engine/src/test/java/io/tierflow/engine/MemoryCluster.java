@@ -331,6 +331,28 @@ final class MemoryCluster {
     }
 
     @Override
+    public void findIndexBounds(List<Integer> slots, Consumer<List<List<ByteString>>> callback) {
+      List<List<ByteString>> bounds = slots.stream().map(this::findFirstIndexKeys).toList();
+      deliverLater(() -> callback.accept(bounds));
+    }
+
+    private List<ByteString> findFirstIndexKeys(int slot) {
+      List<ByteString> firstKeys = new ArrayList<>();
+      int kind = StorageKeys.FIRST_INDEX_KIND;
+      ByteString end = StorageKeys.getPrefix(slot + 1);
+      while (true) {
+        ByteString start =
+            StorageKeys.getPrefix(slot).concat(ByteString.copyFrom(new byte[] {(byte) kind}));
+        var first = store.subMap(start, true, end, false).firstEntry();
+        if (first == null) {
+          return firstKeys;
+        }
+        firstKeys.add(first.getKey());
+        kind = first.getKey().byteAt(2) + 1;
+      }
+    }
+
+    @Override
     public void scanRanges(
         List<KeyRange> ranges,
         int maxCount,
@@ -354,11 +376,15 @@ final class MemoryCluster {
         pages.add(page);
       }
       maxScanBytes = Math.max(maxScanBytes, byteCount);
+      deliverLater(() -> callback.accept(pages));
+    }
+
+    private void deliverLater(Runnable callback) {
       scheduleAction(
           drawLocalDelayMillis(),
           () -> {
             if (partitions.get(index) == this) {
-              callback.accept(pages);
+              callback.run();
             }
           });
     }

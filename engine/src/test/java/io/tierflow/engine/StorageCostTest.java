@@ -2,7 +2,6 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,14 +75,13 @@ class StorageCostTest extends EngineFixture {
   }
 
   @Test
-  void newTermSeeksAboutOncePerSlot() {
+  void newTermScansNoSlotWithoutWork() {
     cluster.restartPartition(0);
     cluster.restartPartition(1);
     client.sendDemand(TestClient.GATEWAY, 1, TestClient.createSubscription("notify-customer", 1));
     cluster.runFor(1_000);
     System.out.println("new term: " + cluster.statistics.scannedRangeCount + " seeks");
-    assertThat(cluster.statistics.scannedRangeCount)
-        .isBetween((long) Slots.COUNT, Slots.COUNT + 20L);
+    assertThat(cluster.statistics.scannedRangeCount).isLessThan(20);
   }
 
   @Test

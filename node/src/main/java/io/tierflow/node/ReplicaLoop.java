@@ -8,12 +8,15 @@ import io.tierflow.partition.PartitionObserver;
 import io.tierflow.partition.ReportSink;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.host.ReplicaHost;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.LoopContext;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -100,6 +103,18 @@ public final class ReplicaLoop {
       return session.getGroupId() == Groups.CONTROL_GROUP_ID
           ? listener.onControlSessionStarted(session)
           : partitions.onSessionStarted(session);
+    }
+
+    @Override
+    public Consumer<List<MutationBatch>> onStoreOpened(int groupId, KeyValueReader store) {
+      return groupId == Groups.CONTROL_GROUP_ID
+          ? _ -> {}
+          : partitions.getIndexTracker().trackStore(groupId, store)::recordWrite;
+    }
+
+    @Override
+    public void onStoreDeleted(int groupId) {
+      partitions.getIndexTracker().removeGroup(groupId);
     }
 
     /** This loop learns first, so that it holds the requests for an engine that is starting. */

@@ -1,12 +1,11 @@
 package io.tierflow.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
+import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotCommand;
@@ -15,23 +14,14 @@ import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Binds an engine to the state of one term. */
 final class PartitionEngineHost implements EngineHost {
-  /**
-   * A new engine scans several indexes of every slot. Those scans wait this long, so that the
-   * requests that waited for the engine get the CPU first. See journal/failover-stall.md.
-   */
-  private static final long WIDE_SCAN_DELAY_MILLIS = 300;
-
-  private static final int MIN_WIDE_SCAN_RANGES = 64;
-
   private final PartitionState state;
-  private final long wideScanStartMillis;
 
   PartitionEngineHost(PartitionState state) {
     this.state = state;
-    this.wideScanStartMillis = getMonotonicMillis() + WIDE_SCAN_DELAY_MILLIS;
   }
 
   @Override
@@ -105,21 +95,18 @@ final class PartitionEngineHost implements EngineHost {
       Consumer<List<List<KeyValue>>> callback) {
     KeyValueReader store = state.session.getStore();
     List<KeyRange> scannedRanges = List.copyOf(ranges);
-    Runnable submission =
-        () ->
-            state.environment.indexScans.submitScan(
-                state,
-                () -> true,
-                () -> store.scanUpToBytes(scannedRanges, maxCount, maxTotalBytes),
-                callback);
-    state.pipeline.runAfterApply(() -> {
-      long delayMillis = wideScanStartMillis - getMonotonicMillis();
-      if (delayMillis > 0 && scannedRanges.size() >= MIN_WIDE_SCAN_RANGES) {
-        state.environment.context.loop().schedule(MILLISECONDS.toNanos(delayMillis), submission);
-      } else {
-        submission.run();
-      }
-    });
+    submitIndexScan(() -> store.scanUpToBytes(scannedRanges, maxCount, maxTotalBytes), callback);
+  }
+
+  @Override
+  public void findIndexBounds(List<Integer> slots, Consumer<List<List<ByteString>>> callback) {
+    IndexBounds bounds = state.environment.indexTracker.getBounds(state.getPartitionId());
+    submitIndexScan(() -> slots.stream().map(bounds::findLowerBounds).toList(), callback);
+  }
+
+  private <T> void submitIndexScan(Supplier<T> scan, Consumer<T> callback) {
+    state.pipeline.runAfterApply(
+        () -> state.environment.indexScans.submitScan(state, () -> true, scan, callback));
   }
 
   @Override

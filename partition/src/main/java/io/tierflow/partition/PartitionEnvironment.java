@@ -3,6 +3,7 @@ package io.tierflow.partition;
 import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
+import io.tierflow.partition.index.IndexTracker;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -28,9 +29,10 @@ final class PartitionEnvironment {
   final LoadBudget loadBudget = new LoadBudget();
   final CopyThrottle copyThrottle = new CopyThrottle();
 
-  /** A new leader scans every slot, which must not take all cores from the waiting requests. */
   final InstallationBudget installationBudget = new InstallationBudget();
+  final IndexTracker indexTracker;
 
+  /** Scans of indexes must not take all cores from the waiting requests. */
   final ScanQueue indexScans = new ScanQueue(2);
 
   final ScanQueue searchScans = new ScanQueue(1);
@@ -55,6 +57,7 @@ final class PartitionEnvironment {
     this.reportSink = reportSink;
     this.observer = observer;
     this.engineFactory = engineFactory;
+    this.indexTracker = new IndexTracker(context);
     this.computations = new ComputationQueue(context);
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger =

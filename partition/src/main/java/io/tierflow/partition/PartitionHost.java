@@ -2,6 +2,7 @@ package io.tierflow.partition;
 
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
+import io.tierflow.partition.index.IndexTracker;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
@@ -49,6 +50,11 @@ public final class PartitionHost {
 
   public void start() {
     scheduleTick();
+  }
+
+  /** Must receive each partition's store and its writes, on followers too. */
+  public IndexTracker getIndexTracker() {
+    return environment.indexTracker;
   }
 
   /** The only way in which an engine starts. */
@@ -174,6 +180,7 @@ public final class PartitionHost {
     }
     scheduleTick();
     List.copyOf(startingLeaders.values()).forEach(PartitionLeader::tryStartEngine);
+    environment.indexTracker.onTick();
     dispatchHeldMessages();
     long cacheBytes = environment.settings.cacheBytes() / Math.max(1, activePartitions.size());
     activePartitions.values().forEach(partition -> partition.onTick(cacheBytes));

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
@@ -24,6 +25,7 @@ final class FakeSession implements LeaderSession {
   private long lastIndex;
   private long commitIndex;
   private long appliedIndex;
+  private IndexBounds indexBounds;
   private boolean held;
   private boolean ended;
 
@@ -35,6 +37,7 @@ final class FakeSession implements LeaderSession {
   }
 
   void start(PartitionHost host) {
+    indexBounds = host.getIndexTracker().trackStore(groupId, store);
     listener = host.onSessionStarted(this);
   }
 
@@ -114,7 +117,9 @@ final class FakeSession implements LeaderSession {
 
   private void applyBatch() {
     if (!ended) {
-      store.write(List.of(unappliedBatches.removeFirst()));
+      List<MutationBatch> batches = List.of(unappliedBatches.removeFirst());
+      store.write(batches);
+      indexBounds.recordWrite(batches);
       appliedIndex++;
       listener.onProgress();
     }

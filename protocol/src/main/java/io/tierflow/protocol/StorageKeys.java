@@ -16,6 +16,14 @@ public final class StorageKeys {
   /** The replica driver's applied position and configuration. */
   public static final int RAFT_NAMESPACE = 0xFF02;
 
+  /**
+   * In a slot, the third byte is the record's kind. The kinds from this one on are indexes, whose
+   * first keys every replica tracks.
+   */
+  public static final int FIRST_INDEX_KIND = 0x20;
+
+  public static final int INDEX_KIND_COUNT = 16;
+
   private StorageKeys() {}
 
   /** Returns the lowest key of a slot or namespace, which is also the end of the preceding one. */

@@ -197,12 +197,16 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   }
 
   @Override
-  public void onSlotProbed(int slot, ByteString firstKey) {
+  public RecordKind getKind() {
+    return settings.kind();
+  }
+
+  @Override
+  public void onSlotProbed(int slot, @Nullable ByteString lowerBound) {
     SlotCursor cursor = requireNonNull(findCursor(slot));
     unprobedSlots.clear(slot);
-    if (SlotProbe.mayHaveEntries(firstKey, settings.kind())) {
-      long dueMillis = settings.kind().compareToKindOf(firstKey) == 0 ? getDueMillis(firstKey) : 0;
-      cursor.nextDueMillis = Math.min(cursor.nextDueMillis, dueMillis);
+    if (lowerBound != null) {
+      cursor.nextDueMillis = Math.min(cursor.nextDueMillis, getDueMillis(lowerBound));
     }
     makeIdle(cursor);
   }

@@ -178,9 +178,14 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   @Override
-  public void onSlotProbed(int slot, ByteString firstKey) {
+  public RecordKind getKind() {
+    return kind;
+  }
+
+  @Override
+  public void onSlotProbed(int slot, @Nullable ByteString lowerBound) {
     unprobedSlots.clear(slot);
-    if (SlotProbe.mayHaveEntries(firstKey, kind)) {
+    if (lowerBound != null) {
       markUnscanned(slot, 0);
     }
   }

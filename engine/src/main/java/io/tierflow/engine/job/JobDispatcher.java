@@ -160,9 +160,14 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   @Override
-  public void onSlotProbed(int slot, ByteString firstKey) {
+  public RecordKind getKind() {
+    return RecordKind.BACKLOG;
+  }
+
+  @Override
+  public void onSlotProbed(int slot, @Nullable ByteString lowerBound) {
     unprobedSlots.clear(slot);
-    if (SlotProbe.mayHaveEntries(firstKey, RecordKind.BACKLOG)) {
+    if (lowerBound != null) {
       directory.discoverSlot(slot);
     }
   }

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.UnknownFormatException;
-import io.tierflow.runtime.KeyRange;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** The third byte of every storage key of the engine. A code is never reused. */
 public enum RecordKind {
@@ -30,7 +30,7 @@ public enum RecordKind {
   RESULT(0x19),
   START_TIMERS(0x1A),
   AGENDA_PAGE(0x1E),
-  // The indexes, in ascending order of the probability that a slot has an entry. See SlotProbe.
+  // The indexes; see StorageKeys.FIRST_INDEX_KIND.
   THROWN_SIGNAL(0x20),
   BACKLOG(0x21),
   OUTBOX(0x22),
@@ -68,21 +68,19 @@ public enum RecordKind {
     return startKey(Keys.getSlot(key)).addLong(key).build();
   }
 
-  /** Returns the range of all indexes of {@code slot}. */
-  public static KeyRange createIndexRange(int slot) {
-    return new KeyRange(
-        THROWN_SIGNAL.startKey(slot).build(), REQUEST.startKey(slot).buildRange().end());
+  /** Throws unless the replicas track the first keys of this kind. */
+  public void requireIndex() {
+    Objects.checkIndex(code - StorageKeys.FIRST_INDEX_KIND, StorageKeys.INDEX_KIND_COUNT);
   }
 
-  /** Compares this kind with that of {@code key}, in key order. */
-  public int compareToKindOf(ByteString key) {
-    return Integer.compare(code, Byte.toUnsignedInt(key.byteAt(2)));
+  public boolean isKindOf(ByteString key) {
+    return code == key.byteAt(2);
   }
 
   /** Returns the kind of a key that the engine wrote. */
   public static RecordKind getKind(ByteString key) {
     return Arrays.stream(values())
-        .filter(kind -> kind.code == key.byteAt(2))
+        .filter(kind -> kind.isKindOf(key))
         .findFirst()
         .orElseThrow(() ->
             new UnknownFormatException("a record of kind " + Byte.toUnsignedInt(key.byteAt(2))));

@@ -139,6 +139,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   private void watchStore(KeyValueStore store) {
+    applier.setWriteListener(host.observer.onStoreOpened(groupId, store));
     store.setDamageListener(damage ->
         host.context
             .loop()

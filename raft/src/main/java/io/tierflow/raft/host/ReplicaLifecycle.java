@@ -200,6 +200,7 @@ final class ReplicaLifecycle {
   private void resetStorage(
       HardState hardState, @Nullable LogEntry firstEntry, Runnable onDurable) {
     busy = true;
+    host.observer.onStoreDeleted(groupId);
     storeQueue.run(
         () -> host.stateStorage.deleteStores(groupId),
         () -> {

@@ -1,6 +1,7 @@
 package io.tierflow.raft.host;
 
 import io.tierflow.protocol.schema.LogEntry;
+import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.core.ReplicaLog;
@@ -9,6 +10,7 @@ import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -27,6 +29,7 @@ final class StateApplier implements ApplyBatcher.Participant {
   private final StoreQueue storeQueue;
   private KeyValueStore store;
   private RaftAppliedState applied;
+  private Consumer<List<MutationBatch>> writeListener = _ -> {};
 
   /** Entries that were read from disk, and that follow {@link #applied}. */
   private List<LogEntry> loadedEntries = List.of();
@@ -61,6 +64,11 @@ final class StateApplier implements ApplyBatcher.Participant {
 
   KeyValueStore getStore() {
     return store;
+  }
+
+  /** Requires that no write is in progress. */
+  void setWriteListener(Consumer<List<MutationBatch>> listener) {
+    writeListener = listener;
   }
 
   long getAppliedIndex() {
@@ -98,9 +106,10 @@ final class StateApplier implements ApplyBatcher.Participant {
     }
     RaftAppliedState state = getStateAfter(entries);
     KeyValueStore targetStore = store;
+    Consumer<List<MutationBatch>> listener = writeListener;
     writes.add(
         new ApplyBatcher.Write(
-            () -> StoreRecords.writeEntries(targetStore, entries, state),
+            () -> listener.accept(StoreRecords.writeEntries(targetStore, entries, state)),
             () -> onWritten(state, toIndex)));
   }
 

@@ -50,8 +50,10 @@ public final class StoreRecords {
     }
   }
 
-  /** Blocks. Writes the mutations of {@code entries} and {@code state} atomically. */
-  public static void writeEntries(
+  /**
+   * Blocks. Writes the mutations of {@code entries} and {@code state} atomically, and returns them.
+   */
+  public static List<MutationBatch> writeEntries(
       KeyValueStore store, List<LogEntry> entries, RaftAppliedState state) {
     List<MutationBatch> batches = new ArrayList<>(entries.size() + 1);
     for (LogEntry entry : entries) {
@@ -62,6 +64,7 @@ public final class StoreRecords {
     }
     batches.add(createStateBatch(state));
     store.write(batches);
+    return batches;
   }
 
   public static MutationBatch createStateBatch(RaftAppliedState state) {
