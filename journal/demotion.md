@@ -63,3 +63,19 @@ A review found both, and `DemotionTest` reproduced each as two leaders with diff
 | A continues without B, promotes C and dies. B returns with the voters A and B, and gets `confirm-disk` and `continue-without`. B and C each elect themselves | A replica that knows a committed configuration newer than its log does not campaign as a survivor | `outdated-survivor` |
 
 The second fix needs C's answer. Without it, B cannot know that it was excluded, so the manual counts the named node as a restored disk.
+
+## A fork by two resumed replicas
+
+A review suspected it, and `DemotionTest` reproduced it as two leaders in one term. Resumption assumed that a voter which may campaign has a
+current configuration. That holds only if every quorum contains that voter. C is cut off in the joint configuration of its promotion, AB to ABC.
+A and B go on, are replaced, and are wiped. C then resumes both, since each is in every quorum, and their empty logs admit each other.
+A leader that is cut off with an uncommitted demotion has the same effect with one resumption and one answer for an absent replica.
+
+| Option | Verdict |
+| --- | --- |
+| Only a voter that is in every quorum requests a resumption | Stops a group for good if one voter is wiped during a joint configuration |
+| A resumed replica answers as absent until it has entries | An intact voter that restarts just after the resumption would need `confirm-disk` |
+| **A replica with an empty log is not admitted while the empty ones form a quorum** | Chosen (`empty-quorum`). Such a quorum is beyond the limit of damaged disks, so no promised case waits longer |
+
+The simulator's operator used to confirm every disk every 3 s once a machine was broken for good, which could hide any fault of admission.
+`OutageOperator` now acts only for a replica that awaits the broken node in a group without a leader, or for a group whose current voters need that node.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.SimulatedNetwork;
@@ -141,6 +142,69 @@ class DemotionTest {
     scenario.network.healLinks();
     assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
     scenario.finishAndVerify();
+  }
+
+  @Test
+  void isolatedVoterInItsPromotionFormsNoSecondGroupWithTwoWipedNodes() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    nodeC.start();
+    scenario.scheduler.waitUntil(
+        "the joint configuration reaches C",
+        () ->
+            nodeC.findNode() != null
+                && getReplica(nodeC) != null
+                && getReplica(nodeC).requiredNodeIds().size() == 2
+                && getReplica(nodeC).voters().size() == 3,
+        Scenario.TIMEOUT);
+
+    verifyWipedPartnersDoNotElect(nodeC, nodeA, nodeB);
+  }
+
+  @Test
+  void isolatedLeaderWithAnUncommittedDemotionFormsNoSecondGroupWithTwoWipedNodes() {
+    scenario.network.setLinkCut(nodeC.getNodeId(), nodeA.getNodeId(), true);
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope ->
+            envelope.getRaft().getAppend().getEntriesList().stream()
+                .anyMatch(LogEntry::hasConfiguration));
+    scenario.runForMillis(15_000);
+    assertThat(getReplica(nodeA).requiredNodeIds()).containsExactly(nodeB.getNodeId());
+    scenario.network.removeFilter(filter);
+    scenario.network.healLinks();
+
+    verifyWipedPartnersDoNotElect(nodeA, nodeB, nodeC);
+  }
+
+  /** Isolates {@code stale}, moves the group to three new nodes, and wipes {@code partners}. */
+  private void verifyWipedPartnersDoNotElect(Machine stale, Machine... partners) {
+    List<Machine> successors = Stream.generate(scenario.cluster::addMachine).limit(3).toList();
+    successors.forEach(Machine::start);
+    scenario.isolateMachine(stale);
+    successors.forEach(scenario::addNode);
+    scenario.submitOperation(ControlRequest.newBuilder().setRemoveNodeId(stale.getNodeId()));
+    for (Machine partner : partners) {
+      scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(partner.getNodeId()));
+    }
+    scenario.cluster.waitUntil(
+        "the partners have no replica",
+        () -> Stream.of(partners).allMatch(partner -> partner.getNode().getReplicas().isEmpty()),
+        Scenario.TIMEOUT);
+    scenario.writeRegister(successors.getFirst(), registerKey, 1);
+
+    for (Machine partner : partners) {
+      partner.stop(Termination.POWER_LOSS);
+      partner.getDisk().wipe();
+      partner.start();
+    }
+    scenario.network.healLinks();
+    scenario.network.isolateNodes(successors.stream().map(Machine::getNodeId).toList());
+    scenario.runForMillis(10_000);
+
+    assertThat(getReplica(stale).leaderNodeId()).isEqualTo(ReplicaStatus.NO_LEADER);
+    scenario.network.healLinks();
+    assertThat(scenario.readRegister(successors.getFirst(), registerKey)).isEqualTo(1);
+    scenario.finishAndVerify(stale);
   }
 
   /** This is why the limit of damaged disks counts demoted replicas too. */

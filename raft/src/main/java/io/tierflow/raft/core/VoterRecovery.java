@@ -145,7 +145,28 @@ final class VoterRecovery {
   }
 
   private List<ReplicaId> getAwaitedReplicas() {
-    return getRequiredReplicas().stream().filter(member -> !hasAnswered(member)).toList();
+    return getRequiredReplicas().stream()
+        .filter(member -> !hasAnswered(member) || isInEmptyQuorum(member))
+        .toList();
+  }
+
+  /**
+   * Whether this replica and {@code member} belong to a quorum in which no log has an entry. That
+   * quorum may have continued without the other voters, so their answers may be outdated.
+   */
+  private boolean isInEmptyQuorum(ReplicaId member) {
+    return isEmpty(replica.id)
+        && isEmpty(member)
+        && getPossibleConfigurations().stream()
+            .anyMatch(configuration -> Configurations.hasQuorum(configuration, this::isEmpty));
+  }
+
+  private boolean isEmpty(ReplicaId member) {
+    if (member.equals(replica.id)) {
+      return log.getLastIndex() == 0;
+    }
+    AdmissionAnswer answer = answers.get(member);
+    return answer != null && (answer.getAbsent() || answer.getEmpty());
   }
 
   /**
@@ -221,6 +242,7 @@ final class VoterRecovery {
     AdmissionAnswer.Builder answer =
         AdmissionAnswer.newBuilder()
             .setCommitted(getNewestCommitted())
+            .setEmpty(isEmpty(replica.id))
             .addAllUncommitted(log.getConfigurations().getUncommitted());
     // A learner cannot campaign, so its log must not become the minimum for candidates.
     if (replica.isVoter()) {

@@ -37,6 +37,7 @@ public final class FaultInjector {
   /** The only machine whose clock is ever wrong. */
   final Machine wrongClockMachine;
 
+  private final OutageOperator operator;
   private final List<Runnable> pendingUndos = new ArrayList<>();
 
   /** In some runs all faults are short, so that the cluster keeps recovering into the next one. */
@@ -50,6 +51,7 @@ public final class FaultInjector {
     client = new ClusterClient(cluster);
     random = cluster.getScheduler().getRandom().split();
     durationClassCount = random.nextInt(2, DURATIONS.size() + 1);
+    operator = new OutageOperator(cluster);
     damage = new DamageTracker(cluster);
     wrongClockMachine = pickElement(cluster.getMachines());
   }
@@ -77,32 +79,18 @@ public final class FaultInjector {
     }
     cluster.getMachines().forEach(Machine::start);
     OperatorActions.resumeResize(this);
-    cluster.getScheduler().schedule(Duration.ofSeconds(20), this::confirmPartnersOfDamagedDisk);
-  }
-
-  /**
-   * If one of two voters is wiped and the other restarts, only an operator can vouch for that one.
-   */
-  private void confirmPartnersOfDamagedDisk() {
-    Machine damaged = damage.getDamagedMachine();
-    if (damaged == null) {
-      return;
-    }
-    for (RunningNode node : cluster.getRunningNodes()) {
-      if (node.getReplicas().stream()
-          .anyMatch(replica ->
-              replica.awaitedNodeIds().equals(List.of(damaged.getNodeId()))
-                  && replica.requiredNodeIds().contains(damaged.getNodeId()))) {
-        node.confirmDisk();
-      }
-    }
+    cluster
+        .getScheduler()
+        .schedule(
+            Duration.ofSeconds(20),
+            () ->
+                Optional.ofNullable(damage.getDamagedMachine())
+                    .ifPresent(operator::confirmPartners));
   }
 
   /**
    * Breaks one machine for good and returns its id. If a disk is damaged, its machine is the one,
-   * so that a majority of every group stays intact. From then on an operator confirms the disks of
-   * the other machines, whose admission would wait for the broken one, and lets groups of two
-   * voters continue without it.
+   * so that a majority of every group stays intact.
    */
   public int breakMinority() {
     Machine machine = Objects.requireNonNullElseGet(damage.getDamagedMachine(), this::pickMachine);
@@ -117,44 +105,8 @@ public final class FaultInjector {
       default -> NetworkFaults.setOneWayCut(this, machine.getNodeId(), mode == 4, true);
     }
     cluster.markBroken(machine.getNodeId());
-    confirmDisksPeriodically(machine);
-    continueWithoutIfRequired(machine, false);
+    operator.watchBrokenMachine(machine);
     return machine.getNodeId();
-  }
-
-  private void confirmDisksPeriodically(Machine brokenMachine) {
-    cluster
-        .getScheduler()
-        .schedule(
-            Duration.ofSeconds(3),
-            () -> {
-              cluster.getRunningNodes().stream()
-                  .filter(node -> node.getNodeId() != brokenMachine.getNodeId())
-                  .forEach(RunningNode::confirmDisk);
-              confirmDisksPeriodically(brokenMachine);
-            });
-  }
-
-  /**
-   * Acts only if some group has had no quorum without the broken machine at two checks in a row.
-   */
-  private void continueWithoutIfRequired(Machine brokenMachine, boolean wasRequired) {
-    int brokenId = brokenMachine.getNodeId();
-    List<RunningNode> others =
-        cluster.getRunningNodes().stream().filter(node -> node.getNodeId() != brokenId).toList();
-    boolean isRequired =
-        others.stream()
-            .flatMap(node -> node.getReplicas().stream())
-            .anyMatch(replica -> replica.requiredNodeIds().contains(brokenId));
-    if (wasRequired && isRequired) {
-      LOG.info("An operator continues without node {}", brokenId);
-      brokenMachine.stop(Termination.KILL);
-      others.forEach(node -> node.continueWithout(brokenId));
-    }
-    cluster
-        .getScheduler()
-        .schedule(
-            Duration.ofSeconds(3), () -> continueWithoutIfRequired(brokenMachine, isRequired));
   }
 
   /** Runs {@code fault} after the delay, unless the faults have been healed by then. */

@@ -1,0 +1,110 @@
+package io.tierflow.simulation.fault;
+
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs {@code confirm-disk} and {@code continue-without}, but only in the outages for which
+ * docs/guarantees.md prescribes them. Any other outage thus fails the run.
+ */
+final class OutageOperator {
+  private static final Logger LOG = LoggerFactory.getLogger(OutageOperator.class);
+
+  /** An outage counts once two checks in a row have found it. */
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
+
+  private final SimulatedCluster cluster;
+
+  OutageOperator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** One of two voters was wiped, and the other has restarted. */
+  void confirmPartners(Machine damaged) {
+    for (RunningNode node : cluster.getRunningNodes()) {
+      if (node.getReplicas().stream()
+          .anyMatch(replica ->
+              replica.awaitedNodeIds().equals(List.of(damaged.getNodeId()))
+                  && replica.requiredNodeIds().contains(damaged.getNodeId()))) {
+        confirmDisk(node);
+      }
+    }
+  }
+
+  void watchBrokenMachine(Machine broken) {
+    confirmDisksIfRequired(broken.getNodeId(), Set.of());
+    continueWithoutIfRequired(broken, false);
+  }
+
+  /** A voter has restarted before the demotion of the broken one has committed. */
+  private void confirmDisksIfRequired(int brokenId, Set<Integer> previousNodeIds) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    for (RunningNode node : getOtherNodes(brokenId)) {
+      if (node.getReplicas().stream()
+          .anyMatch(replica ->
+              replica.awaitedNodeIds().contains(brokenId)
+                  && getReplicas(replica.groupId(), brokenId).stream()
+                      .noneMatch(other -> other.role() == Role.LEADER))) {
+        nodeIds.add(node.getNodeId());
+        if (previousNodeIds.contains(node.getNodeId())) {
+          confirmDisk(node);
+        }
+      }
+    }
+    cluster
+        .getScheduler()
+        .schedule(CHECK_INTERVAL, () -> confirmDisksIfRequired(brokenId, nodeIds));
+  }
+
+  /** The broken machine has one of a group's two voters. */
+  private void continueWithoutIfRequired(Machine broken, boolean wasRequired) {
+    int brokenId = broken.getNodeId();
+    boolean isRequired =
+        cluster.getActiveGroups().stream().anyMatch(group -> hasNoQuorumWithout(group, brokenId));
+    if (wasRequired && isRequired) {
+      LOG.info("An operator continues without node {}", brokenId);
+      broken.stop(Termination.KILL);
+      getOtherNodes(brokenId).forEach(node -> node.continueWithout(brokenId));
+    }
+    cluster
+        .getScheduler()
+        .schedule(CHECK_INTERVAL, () -> continueWithoutIfRequired(broken, isRequired));
+  }
+
+  /** A replica that is behind may have a configuration that the group has left. */
+  private boolean hasNoQuorumWithout(Group group, int brokenId) {
+    List<ReplicaStatus> replicas = getReplicas(group.getGroupId(), brokenId);
+    long commitIndex = replicas.stream().mapToLong(ReplicaStatus::commitIndex).max().orElse(0);
+    return replicas.stream()
+        .anyMatch(replica ->
+            replica.lastIndex() >= commitIndex && replica.requiredNodeIds().contains(brokenId));
+  }
+
+  private static void confirmDisk(RunningNode node) {
+    LOG.info("An operator confirms the disk of node {}", node.getNodeId());
+    node.confirmDisk();
+  }
+
+  private List<ReplicaStatus> getReplicas(int groupId, int brokenId) {
+    return getOtherNodes(brokenId).stream()
+        .map(node -> node.findReplica(groupId))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private List<RunningNode> getOtherNodes(int brokenId) {
+    return cluster.getRunningNodes().stream().filter(node -> node.getNodeId() != brokenId).toList();
+  }
+}
