@@ -24,18 +24,11 @@ final class IncidentCommand {
   void listIncidents(
       @Option(names = "--instance", paramLabel = "KEY", description = "Only this instance's.")
           @Nullable String instanceKey,
-      @Option(
-              names = "--limit",
-              paramLabel = "N",
-              defaultValue = "100",
-              description = "The page size, at most 1000. Default: ${DEFAULT-VALUE}.")
-          int limit,
-      @Option(names = "--after", paramLabel = "CURSOR", description = "From the previous page.")
-          long cursor,
+      @Mixin PageOptions page,
       @Mixin ClientOptions client)
       throws IOException {
     client.printPage(
-        searchIncidents(client, instanceKey, cursor, limit),
+        searchIncidents(client, page.createSearch(), instanceKey),
         IncidentCommand::formatIncident,
         "No open incidents");
   }
@@ -54,7 +47,8 @@ final class IncidentCommand {
       throws IOException {
     String variables = variableOptions.readVariables();
     // A cursor is the first key of its page.
-    JsonNode incident = searchIncidents(client, null, incidentKey, 1).path("items").path(0);
+    ObjectNode search = PageOptions.createSearch(Long.toString(incidentKey), 1);
+    JsonNode incident = searchIncidents(client, search, null).path("items").path(0);
     if (!incident.path(INCIDENT_KEY).asText().equals(Long.toString(incidentKey))) {
       throw new CommandException(
           "No open incident has the key " + incidentKey + "; see 'tierflow incident list'");
@@ -95,11 +89,8 @@ final class IncidentCommand {
   }
 
   private static JsonNode searchIncidents(
-      ClientOptions client, @Nullable String instanceKey, long cursor, int limit)
-      throws IOException {
-    ObjectNode search = ClientOptions.createObject();
+      ClientOptions client, ObjectNode search, @Nullable String instanceKey) throws IOException {
     search.putObject("filter").put(INSTANCE_KEY, instanceKey);
-    search.putObject("page").put("after", cursor).put("limit", limit);
     return client.runQuery("SearchIncidents", search);
   }
 }

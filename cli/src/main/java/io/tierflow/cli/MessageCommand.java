@@ -68,19 +68,11 @@ final class MessageCommand {
           String correlationKey,
       @Option(names = "--name", paramLabel = "NAME", description = "Only messages with this name.")
           @Nullable String name,
-      @Option(
-              names = "--limit",
-              paramLabel = "N",
-              defaultValue = "100",
-              description = "The page size, at most 1000. Default: ${DEFAULT-VALUE}.")
-          int limit,
-      @Option(names = "--after", paramLabel = "CURSOR", description = "From the previous page.")
-          @Nullable String cursor,
+      @Mixin PageOptions page,
       @Mixin ClientOptions client)
       throws IOException {
-    ObjectNode search = ClientOptions.createObject();
+    ObjectNode search = page.createSearch();
     search.putObject("filter").put("correlationKey", correlationKey).put("name", name);
-    search.putObject("page").put("after", cursor).put("limit", limit);
     client.printPage(
         client.runQuery("SearchMessages", search),
         MessageCommand::formatMessage,

@@ -6,6 +6,7 @@ import io.tierflow.protocol.schema.Member;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The configuration of one node's control plane.
@@ -71,75 +72,54 @@ public record ControlSettings(
   }
 
   public ControlSettings withZone(String zone) {
-    return new ControlSettings(
-        localMember.toBuilder().setZone(zone).build(),
-        initialMembers,
-        initialPartitionCount,
-        initialReplicationFactor,
-        replacementDelayMillis,
-        moveBytesPerSecond,
-        hotPartitionDelayMillis,
-        discoveryMillis);
+    return copyWith(copy -> copy.member = localMember.toBuilder().setZone(zone).build());
   }
 
   public ControlSettings withInitialPartitions(int partitionCount, int replicationFactor) {
-    return new ControlSettings(
-        localMember,
-        initialMembers,
-        partitionCount,
-        replicationFactor,
-        replacementDelayMillis,
-        moveBytesPerSecond,
-        hotPartitionDelayMillis,
-        discoveryMillis);
+    return copyWith(copy -> {
+      copy.partitionCount = partitionCount;
+      copy.replicationFactor = replicationFactor;
+    });
   }
 
   public ControlSettings withReplacementDelayMillis(long delayMillis) {
-    return new ControlSettings(
-        localMember,
-        initialMembers,
-        initialPartitionCount,
-        initialReplicationFactor,
-        delayMillis,
-        moveBytesPerSecond,
-        hotPartitionDelayMillis,
-        discoveryMillis);
+    return copyWith(copy -> copy.replacementDelay = delayMillis);
   }
 
   public ControlSettings withMoveBytesPerSecond(long bytesPerSecond) {
-    return new ControlSettings(
-        localMember,
-        initialMembers,
-        initialPartitionCount,
-        initialReplicationFactor,
-        replacementDelayMillis,
-        bytesPerSecond,
-        hotPartitionDelayMillis,
-        discoveryMillis);
+    return copyWith(copy -> copy.moveRate = bytesPerSecond);
   }
 
   public ControlSettings withHotPartitionDelayMillis(long delayMillis) {
-    return new ControlSettings(
-        localMember,
-        initialMembers,
-        initialPartitionCount,
-        initialReplicationFactor,
-        replacementDelayMillis,
-        moveBytesPerSecond,
-        delayMillis,
-        discoveryMillis);
+    return copyWith(copy -> copy.hotPartitionDelay = delayMillis);
   }
 
   public ControlSettings withDiscoveryMillis(long millis) {
+    return copyWith(copy -> copy.discovery = millis);
+  }
+
+  private ControlSettings copyWith(Consumer<MutableCopy> change) {
+    MutableCopy copy = new MutableCopy();
+    change.accept(copy);
     return new ControlSettings(
-        localMember,
+        copy.member,
         initialMembers,
-        initialPartitionCount,
-        initialReplicationFactor,
-        replacementDelayMillis,
-        moveBytesPerSecond,
-        hotPartitionDelayMillis,
-        millis);
+        copy.partitionCount,
+        copy.replicationFactor,
+        copy.replacementDelay,
+        copy.moveRate,
+        copy.hotPartitionDelay,
+        copy.discovery);
+  }
+
+  private final class MutableCopy {
+    Member member = localMember;
+    int partitionCount = initialPartitionCount;
+    int replicationFactor = initialReplicationFactor;
+    long replacementDelay = replacementDelayMillis;
+    long moveRate = moveBytesPerSecond;
+    long hotPartitionDelay = hotPartitionDelayMillis;
+    long discovery = discoveryMillis;
   }
 
   private static void requirePositive(String name, long value) {
