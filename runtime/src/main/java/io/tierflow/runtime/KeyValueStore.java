@@ -2,6 +2,7 @@ package io.tierflow.runtime;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.MutationBatch;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ public interface KeyValueStore extends KeyValueReader {
 
   /** Returns a view of the completed writes. Does not block. */
   Snapshot createSnapshot();
+
+  /** Blocks. Damage that the export finds goes to the listener too, as that of a failed read. */
+  StoreExport createExport() throws IOException;
 
   /** Blocks briefly. */
   long estimateSizeBytes();

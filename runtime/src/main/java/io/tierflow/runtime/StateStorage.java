@@ -5,14 +5,8 @@ public interface StateStorage {
   /** Returns the group's current store, which is created empty if there is none. */
   KeyValueStore openStore(int groupId);
 
-  /**
-   * Returns an empty store that receives a snapshot. It discards the group's previous staging
-   * store, whose later writes are ignored, and is itself discarded by a restart.
-   */
-  KeyValueStore createStagingStore(int groupId);
-
-  /** Flushes the staging store, and atomically and durably makes it the group's current store. */
-  KeyValueStore promoteStagingStore(int groupId);
+  /** Does not block. Close a group's previous import first. */
+  StoreImport createImport(int groupId);
 
   /** Durably deletes the group's current and staging stores. Later writes to them are ignored. */
   void deleteStores(int groupId);

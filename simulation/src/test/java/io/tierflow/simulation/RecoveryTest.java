@@ -183,7 +183,7 @@ class RecoveryTest {
             .mapToLong(envelope -> envelope.getRaft().getAppend().getPreviousIndex())
             .min()
             .orElseThrow();
-    assertThat(chunks.getFirst().getRaft().getSnapshotChunk().getState().getIndex())
+    assertThat(chunks.getFirst().getRaft().getSnapshotChunk().getMinIndex())
         .isEqualTo(logStartIndex);
   }
 

@@ -1,7 +1,5 @@
 package io.tierflow.raft.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
@@ -11,8 +9,10 @@ import io.tierflow.raft.core.StoreHealth;
 import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.DiskSpace;
-import io.tierflow.runtime.KeyValueStore;
-import java.util.List;
+import io.tierflow.runtime.StoreImport;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,11 +51,14 @@ public final class SnapshotReceiver {
     private final ReplicaId leader;
     private final long estimatedBytes;
 
+    /** Only the operations of the store queue use it. */
+    private final StoreImport storeImport;
+
     /** Null until the offer is accepted. */
     private @Nullable StagingSpace space;
 
-    /** Set by the first operation in the store queue. */
-    private @Nullable KeyValueStore stagingStore;
+    /** Set by an operation of the store queue. The later ones then skip the import. */
+    private @Nullable IOException failure;
 
     /** Consecutive failed reservations while no other one could release space. */
     private int reservationFailureCount;
@@ -64,7 +67,8 @@ public final class SnapshotReceiver {
     private long writtenChunkCount;
     private long idleTicks;
 
-    private Transfer(ReplicaId leader, long estimatedBytes) {
+    private Transfer(ReplicaId leader, long estimatedBytes, StoreImport storeImport) {
+      this.storeImport = storeImport;
       this.leader = leader;
       this.estimatedBytes = estimatedBytes;
     }
@@ -109,28 +113,27 @@ public final class SnapshotReceiver {
     if (transfer == null || installing) {
       return;
     }
-    StagingSpace space = transfer.space;
+    Transfer cancelled = transfer;
     transfer = null;
-    if (space != null) {
-      // An empty staging store replaces the partial one and frees its disk space.
-      storeQueue.submitWork(this::createStagingStore, _ -> space.release());
+    if (cancelled.space != null) {
+      storeQueue.run(cancelled.storeImport::close, cancelled.space::release);
     }
-  }
-
-  private KeyValueStore createStagingStore() {
-    return services.stateStorage().createStagingStore(groupId);
   }
 
   public void onChunk(ReplicaId leader, SnapshotChunk chunk) {
     if (chunk.getTransferId() > lastTransferId) {
       if (installing
           || chunk.getSequence() != 0
-          || !isNeeded(chunk.getState(), replica.getLog().getCommitIndex())) {
+          || !isNeeded(chunk.getMinIndex(), replica.getLog().getCommitIndex())) {
         return;
       }
       cancelTransfer();
       lastTransferId = chunk.getTransferId();
-      transfer = new Transfer(leader, Math.max(minReservationBytes, chunk.getEstimatedBytes()));
+      transfer =
+          new Transfer(
+              leader,
+              Math.max(minReservationBytes, chunk.getEstimatedBytes()),
+              services.stateStorage().createImport(groupId));
     }
     Transfer current = transfer;
     if (current == null || chunk.getTransferId() != lastTransferId) {
@@ -149,27 +152,20 @@ public final class SnapshotReceiver {
   }
 
   /** A store never moves back, since the log may be compacted up to its position. */
-  private boolean isNeeded(RaftAppliedState snapshot, long reachableIndex) {
+  private boolean isNeeded(long snapshotIndex, long reachableIndex) {
     return replica.getCore().getStoreHealth() == StoreHealth.INTACT
-        ? snapshot.getIndex() > reachableIndex
-        : snapshot.getIndex() >= replica.getLog().getAppliedIndex();
+        ? snapshotIndex > reachableIndex
+        : snapshotIndex >= replica.getLog().getAppliedIndex();
   }
 
   /** Without disk space it only responds, and the leader repeats the offer. */
   private void acceptOffer(Transfer current) {
     current.space = reserveSpace(current);
-    if (current.space == null) {
-      acknowledgeChunks(current);
-      return;
+    if (current.space != null) {
+      current.receivedChunkCount++;
+      current.writtenChunkCount++;
     }
-    current.receivedChunkCount++;
-    storeQueue.submitWork(
-        this::createStagingStore,
-        store -> {
-          current.stagingStore = store;
-          current.writtenChunkCount++;
-          acknowledgeChunks(current);
-        });
+    acknowledgeChunks(current);
   }
 
   /**
@@ -204,22 +200,23 @@ public final class SnapshotReceiver {
 
   private void writeChunk(Transfer current, StagingSpace space, SnapshotChunk chunk) {
     current.receivedChunkCount++;
-    storeQueue.submitWork(
-        () -> {
-          KeyValueStore store = requireNonNull(current.stagingStore);
-          store.write(List.of(StoreRecords.parseBatch(chunk.getMutations())));
-          return store.estimateSizeBytes();
-        },
-        sizeBytes -> {
-          if (!current.equals(transfer)) {
-            return;
-          }
-          if (chunk.getLast()) {
-            // It is not acknowledged, so that the leader repeats it and learns of any failure.
+    if (chunk.getLast()) {
+      // It is not acknowledged, so that the leader repeats it and learns of any failure.
+      runImportStep(
+          current,
+          storeImport -> StoreRecords.readAppliedState(storeImport.completeImport()),
+          state -> {
             installing = true;
             // The term must be durable before the store holds entries that were committed in it.
-            replica.suspendWrites(() -> promoteStagingStore(chunk.getState(), space));
-          } else if (space.recordStoreSize(sizeBytes)) {
+            replica.suspendWrites(() -> promoteStagingStore(current.storeImport, state, space));
+          });
+      return;
+    }
+    runImportStep(
+        current,
+        storeImport -> chunk.hasPart() ? storeImport.writePart(chunk.getPart()) : 0,
+        sizeBytes -> {
+          if (space.recordStoreSize(sizeBytes)) {
             current.writtenChunkCount++;
             acknowledgeChunks(current);
           } else {
@@ -229,6 +226,38 @@ public final class SnapshotReceiver {
                 sizeBytes);
             minReservationBytes = space.getRequiredBytes();
             cancelTransfer();
+          }
+        });
+  }
+
+  private interface ImportStep<T> {
+    T run(StoreImport storeImport) throws IOException;
+  }
+
+  /** Runs {@code continuation} only if the step succeeds and the transfer is still current. */
+  private <T> void runImportStep(Transfer current, ImportStep<T> step, Consumer<T> continuation) {
+    storeQueue.<Optional<T>>submitWork(
+        () -> {
+          try {
+            return current.failure == null
+                ? Optional.of(step.run(current.storeImport))
+                : Optional.empty();
+          } catch (IOException e) {
+            current.failure = e;
+            return Optional.empty();
+          }
+        },
+        result -> {
+          if (current.equals(transfer)) {
+            result.ifPresentOrElse(
+                continuation,
+                () -> {
+                  LOG.warn(
+                      "{} discards a snapshot: {}",
+                      replica.getCore(),
+                      String.valueOf(current.failure));
+                  cancelTransfer();
+                });
           }
         });
   }
@@ -247,28 +276,28 @@ public final class SnapshotReceiver {
     replica.sendMessage(replica.getCore().createMessage(leader).setSnapshotAck(ack));
   }
 
-  private void promoteStagingStore(RaftAppliedState state, StagingSpace space) {
-    if (replica.getCore().isClosed()) {
-      finishInstallation(space);
-    } else if (!isNeeded(state, replica.getLog().getAppliedIndex())) {
-      storeQueue.submitWork(this::createStagingStore, _ -> finishInstallation(space));
-    } else {
-      storeQueue.submitWork(
-          () -> services.stateStorage().promoteStagingStore(groupId),
-          store -> {
-            if (!replica.getCore().isClosed()) {
-              LOG.info("{} installed a snapshot at index {}", replica.getCore(), state.getIndex());
-              storeDiscarded = false;
-              minReservationBytes = 0;
-              replica.replaceStore(store, state);
-            }
-            finishInstallation(space);
-          });
+  private void promoteStagingStore(
+      StoreImport storeImport, RaftAppliedState state, StagingSpace space) {
+    if (replica.getCore().isClosed()
+        || !isNeeded(state.getIndex(), replica.getLog().getAppliedIndex())) {
+      finishInstallation(storeImport, space);
+      return;
     }
+    storeQueue.submitWork(
+        storeImport::promoteStore,
+        store -> {
+          if (!replica.getCore().isClosed()) {
+            LOG.info("{} installed a snapshot at index {}", replica.getCore(), state.getIndex());
+            storeDiscarded = false;
+            minReservationBytes = 0;
+            replica.replaceStore(store, state);
+          }
+          finishInstallation(storeImport, space);
+        });
   }
 
-  private void finishInstallation(StagingSpace space) {
-    space.release();
+  private void finishInstallation(StoreImport storeImport, StagingSpace space) {
+    storeQueue.run(storeImport::close, space::release);
     installing = false;
     transfer = null;
     replica.resumeWrites();

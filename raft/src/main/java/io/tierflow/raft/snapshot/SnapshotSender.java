@@ -1,9 +1,9 @@
 package io.tierflow.raft.snapshot;
 
-import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotAck;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.StorePart;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueStore;
@@ -17,8 +17,11 @@ import org.slf4j.LoggerFactory;
 /** Sends a {@link SnapshotSource} to one peer. A window bounds the chunks in memory. */
 public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
-  private static final int WINDOW_CHUNKS = 8;
+  private static final int WINDOW_CHUNKS = 16;
   private static final long RETRANSMISSION_MILLIS = 500;
+
+  /** A store of at most this size, such as the control group's, waits for no other transfer. */
+  private static final long SMALL_STORE_BYTES = 4 << 20;
 
   /** Applies to silence only: a receiver that waits for disk space or installs still responds. */
   static final long TIMEOUT_MILLIS = 30_000;
@@ -33,7 +36,11 @@ public final class SnapshotSender {
   /** The fields that all chunks of this transfer share. */
   private final SnapshotChunk.Builder header = SnapshotChunk.newBuilder();
 
-  private EventLoop.@Nullable Timer scanTimer;
+  /** Delays the next read. */
+  private EventLoop.@Nullable Timer pacingTimer;
+
+  private boolean hasPermit;
+  private long sentBytes;
   private long nextSequence;
   private long ticksWithoutProgress;
   private long ticksSinceAck;
@@ -53,13 +60,13 @@ public final class SnapshotSender {
     this.replica = replica;
     this.store = store;
     this.receiver = receiver;
-    source = new SnapshotSource(services, replica, store);
+    source = new SnapshotSource(services.context(), replica.getLog(), store);
     header.setTransferId(transferId);
   }
 
   public void start() {
     LOG.info("{} sends a snapshot to node {}", replica.getCore(), receiver.getNodeId());
-    header.getStateBuilder().setIndex(replica.getLog().getAppliedIndex());
+    header.setMinIndex(replica.getLog().getAppliedIndex());
     LoopContext context = services.context();
     context
         .bindExecutor(context.storePool())
@@ -74,6 +81,15 @@ public final class SnapshotSender {
 
   public void close() {
     closed = true;
+    stopReading();
+  }
+
+  private void stopReading() {
+    source.close();
+    if (hasPermit) {
+      hasPermit = false;
+      services.rateLimiter().releasePermit();
+    }
   }
 
   /** Returns the index above which this transfer, or the peer after it, needs the log. */
@@ -90,7 +106,8 @@ public final class SnapshotSender {
     } else if (window.isEmpty()
         && offerAccepted
         && ticksSinceAck >= settings.toTicks(TIMEOUT_MILLIS / 3)) {
-      // The rate limit may delay the next records for longer than either side's timeout.
+      // Other transfers and the rate limit may delay the next part for longer than either side's
+      // timeout.
       addChunk(header.clone());
     }
     readNextPart();
@@ -113,49 +130,68 @@ public final class SnapshotSender {
         || failed
         || complete
         || reading
+        || pacingTimer != null
         || !offerAccepted
         || window.size() >= WINDOW_CHUNKS) {
       return;
     }
-    reading = source.readNextPart(this::onPartRead);
-    if (!reading && scanTimer == null) {
-      scanTimer =
-          services
-              .context()
-              .loop()
-              .schedule(
-                  source.getScanDelayNanos(),
-                  () -> {
-                    scanTimer = null;
-                    readNextPart();
-                  });
+    if (!hasPermit && header.getEstimatedBytes() > SMALL_STORE_BYTES) {
+      hasPermit = services.rateLimiter().tryAcquirePermit();
+      if (!hasPermit) {
+        return;
+      }
+    }
+    reading = true;
+    source.readNextPart(this::onRead);
+  }
+
+  private void onRead(SnapshotSource.Result result) {
+    reading = false;
+    switch (result) {
+      case SnapshotSource.Part(StorePart part) -> {
+        addChunk(header.clone().setPart(part));
+        paceNextRead(part);
+        readNextPart();
+      }
+      case SnapshotSource.End _ -> {
+        LOG.info(
+            "{} has sent a snapshot of {} bytes to node {}",
+            replica.getCore(),
+            sentBytes,
+            receiver.getNodeId());
+        complete = true;
+        addChunk(header.clone().setLast(true));
+        stopReading();
+      }
+      case SnapshotSource.Failure(String reason) -> {
+        LOG.warn(
+            "{} restarts the snapshot for node {}: {}",
+            replica.getCore(),
+            receiver.getNodeId(),
+            reason);
+        failed = true;
+      }
     }
   }
 
-  private void onPartRead(SnapshotSource.@Nullable Part part) {
-    reading = false;
-    // A deleted store appears empty, which must not be sent as its end.
-    if (closed) {
-      return;
+  /**
+   * Increments count against the limit but do not wait for it, or writes above that rate would
+   * never let the transfer end. A replica that is up receives the same writes as entries.
+   */
+  private void paceNextRead(StorePart part) {
+    sentBytes += part.getData().size();
+    EventLoop loop = services.context().loop();
+    long delayNanos =
+        services.rateLimiter().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
+    if (delayNanos > 0 && !part.getIsIncrement()) {
+      pacingTimer =
+          loop.schedule(
+              delayNanos,
+              () -> {
+                pacingTimer = null;
+                readNextPart();
+              });
     }
-    if (part == null) {
-      LOG.warn(
-          "{} restarts the snapshot for node {}: its log no longer holds entry {}",
-          replica.getCore(),
-          receiver.getNodeId(),
-          source.getRetainedIndex() + 1);
-      failed = true;
-      return;
-    }
-    SnapshotChunk.Builder chunk = header.clone().setMutations(part.mutations());
-    RaftAppliedState finalState = part.finalState();
-    if (finalState != null) {
-      complete = true;
-      addChunk(chunk.setState(finalState).setLast(true));
-    } else if (!part.mutations().isEmpty()) {
-      addChunk(chunk);
-    }
-    readNextPart();
   }
 
   private void addChunk(SnapshotChunk.Builder chunk) {

@@ -9,7 +9,6 @@ import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.RaftAppliedState;
-import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.KeyValueStore;
@@ -23,10 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class StoreRecords {
   private static final ByteString APPLIED_STATE_KEY =
       StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE);
-
-  /** 0xFFFF is not a namespace. */
-  public static final KeyRange ALL_KEYS =
-      new KeyRange(ByteString.EMPTY, StorageKeys.getPrefix(0xFFFF));
 
   private StoreRecords() {}
 

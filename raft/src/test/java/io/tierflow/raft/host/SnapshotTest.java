@@ -10,8 +10,11 @@ import io.tierflow.runtime.testing.Latency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotTest {
   /** Returns a cluster whose node 2 is down, and behind the leader's compacted log. */
@@ -41,16 +44,32 @@ class SnapshotTest {
         createClusterWithLaggingNode(
             1, TestCluster.SETTINGS.withSnapshotBytesPerSecond(bytesPerSecond));
     List<SnapshotChunk> chunks = recordChunks(cluster);
+    AtomicLong appendedBytes = new AtomicLong();
+    cluster.dropMessages(message -> {
+      if (message.hasAppend() && message.getReceiver().getNodeId() == 1 && !chunks.isEmpty()) {
+        appendedBytes.addAndGet(message.getSerializedSize());
+      }
+      return false;
+    });
     long startNanos = cluster.scheduler.getNowNanos();
-    // The limit applies to the records, and not to their changes during the transfer.
-    long byteCount = cluster.getNode(0).stateStorage.getUsedBytes();
     cluster.getNode(2).start();
     cluster.waitForConvergence();
+    long byteCount = sumBytes(chunks, false);
     assertThat(byteCount).isGreaterThan(1_000_000);
     assertThat(cluster.scheduler.getNowNanos() - startNanos)
         .isGreaterThan(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
     cluster.verifyStores();
     assertThat(chunks.stream().map(SnapshotChunk::getTransferId).distinct()).hasSize(1);
+    // What bypasses the limit is no more than a follower that was up has received meanwhile.
+    assertThat(sumBytes(chunks, true)).isPositive().isLessThanOrEqualTo(appendedBytes.get());
+  }
+
+  private static long sumBytes(List<SnapshotChunk> chunks, boolean isIncrement) {
+    return chunks.stream()
+        .map(SnapshotChunk::getPart)
+        .filter(part -> part.getIsIncrement() == isIncrement)
+        .mapToLong(part -> part.getData().size())
+        .sum();
   }
 
   @Test
@@ -65,7 +84,7 @@ class SnapshotTest {
     cluster.waitUntil("the transfer starts", () -> !chunks.isEmpty());
     long startNanos = cluster.scheduler.getNowNanos();
     cluster.waitUntil("the last chunk is sent", () -> chunks.getLast().getLast());
-    long byteCount = chunks.stream().mapToLong(chunk -> chunk.getMutations().size()).sum();
+    long byteCount = chunks.stream().mapToLong(chunk -> chunk.getPart().getData().size()).sum();
     assertThat(byteCount).isGreaterThan(1_000_000);
     assertThat(cluster.scheduler.getNowNanos() - startNanos)
         .isGreaterThan(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
@@ -104,11 +123,10 @@ class SnapshotTest {
     assertThat(chunks).isEmpty();
   }
 
-  @Test
-  void toleratesLostDuplicatedAndReorderedChunks() {
-    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
-    // The follower needs the entries that are appended while the last chunk is retransmitted.
-    cluster.getNode(0).logStorage.setMinEntryCount(TestCluster.RETAINED_ENTRY_COUNT);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void toleratesLostDuplicatedAndReorderedChunks(long seed) {
+    TestCluster cluster = createClusterWithLaggingNode(seed, TestCluster.SETTINGS);
     List<SnapshotChunk> chunks = recordChunks(cluster);
     injectNetworkFaults(cluster);
     cluster.getNode(2).start();

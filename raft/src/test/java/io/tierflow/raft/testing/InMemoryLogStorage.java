@@ -30,7 +30,6 @@ public final class InMemoryLogStorage implements LogStorage {
   private final List<MemorySession> sessions = new ArrayList<>();
   private Executor disk = Runnable::run;
   private int retainedEntryCount = Integer.MAX_VALUE;
-  private int minEntryCount;
   private long corruptIndex;
 
   public InMemoryLogStorage(long diskId, SplittableRandom random) {
@@ -46,11 +45,6 @@ public final class InMemoryLogStorage implements LogStorage {
   /** A log with more entries requests a flush, and deletes all entries that are flushed. */
   public void setRetainedEntryCount(int retainedEntryCount) {
     this.retainedEntryCount = retainedEntryCount;
-  }
-
-  /** Exempts the newest {@code minEntryCount} entries from deletion. The default is 0. */
-  public void setMinEntryCount(int minEntryCount) {
-    this.minEntryCount = minEntryCount;
   }
 
   /** Each session keeps a random prefix of its unsynced operations: most often none. */
@@ -216,7 +210,7 @@ public final class InMemoryLogStorage implements LogStorage {
     }
 
     void compactIfLarge() {
-      long index = Math.min(flushedIndex, getLastIndex() - minEntryCount);
+      long index = Math.min(flushedIndex, getLastIndex());
       if (state.entries.size() > retainedEntryCount && index > state.baseIndex) {
         executeOperation(target -> target.compactLog(index));
       } else if (state.entries.size() > retainedEntryCount) {

@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StoreDamage;
+import io.tierflow.runtime.StoreExport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +24,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private record Undo(ByteString key, @Nullable ByteString value) {}
 
   private final ArrayDeque<List<Undo>> unflushedWrites = new ArrayDeque<>();
+  private final List<SimulatedExport> exports = new ArrayList<>();
   private Runnable writeListener = () -> {};
   private long stateHash;
   private long sizeBytes;
@@ -48,6 +50,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
       }
     }
     unflushedWrites.add(undoLog);
+    exports.forEach(export -> export.onWrite(batches));
     if (unflushedWrites.size() > MAX_UNFLUSHED_WRITES) {
       flush();
     }
@@ -57,6 +60,17 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   @Override
   public void flush() {
     unflushedWrites.clear();
+    exports.forEach(SimulatedExport::onFlush);
+  }
+
+  @Override
+  public StoreExport createExport() {
+    exports.add(new SimulatedExport(this));
+    return exports.getLast();
+  }
+
+  void removeExport(SimulatedExport export) {
+    exports.remove(export);
   }
 
   @Override
@@ -112,6 +126,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   /** Reverts a random suffix of the unflushed writes: most often all of them. */
   public void simulateCrash(RandomGenerator random) {
     damageListener = _ -> {};
+    exports.clear();
     int keptCount = random.nextBoolean() ? 0 : random.nextInt(unflushedWrites.size() + 1);
     while (unflushedWrites.size() > keptCount) {
       unflushedWrites.removeLast().reversed().forEach(undo -> setValue(undo.key, undo.value));

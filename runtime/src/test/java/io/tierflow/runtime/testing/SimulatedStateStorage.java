@@ -1,10 +1,14 @@
 package io.tierflow.runtime.testing;
 
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.StorePart;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.StateStorage;
+import io.tierflow.runtime.StoreImport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -106,16 +110,39 @@ public final class SimulatedStateStorage implements StateStorage {
   }
 
   @Override
-  public SimulatedKeyValueStore createStagingStore(int groupId) {
-    discardStore(stagingStores, groupId);
+  public StoreImport createImport(int groupId) {
+    return new StoreImport() {
+      @Override
+      public long writePart(StorePart part) throws IOException {
+        SimulatedKeyValueStore store = completeImport();
+        store.write(List.of(MutationBatch.parseFrom(part.getData())));
+        return store.estimateSizeBytes();
+      }
+
+      @Override
+      public SimulatedKeyValueStore completeImport() {
+        return stagingStores.computeIfAbsent(groupId, _ -> createStagingStore());
+      }
+
+      @Override
+      public SimulatedKeyValueStore promoteStore() {
+        return promoteStagingStore(groupId);
+      }
+
+      @Override
+      public void close() {
+        discardStore(stagingStores, groupId);
+      }
+    };
+  }
+
+  private SimulatedKeyValueStore createStagingStore() {
     SimulatedKeyValueStore store = new SimulatedKeyValueStore();
     store.setWriteListener(this::checkCapacity);
-    stagingStores.put(groupId, store);
     return store;
   }
 
-  @Override
-  public SimulatedKeyValueStore promoteStagingStore(int groupId) {
+  private SimulatedKeyValueStore promoteStagingStore(int groupId) {
     SimulatedKeyValueStore store = stagingStores.remove(groupId);
     if (store == null) {
       throw new IllegalStateException("Group " + groupId + " has no staging store");

@@ -5,8 +5,10 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StoreDamage;
+import io.tierflow.runtime.StoreExport;
 import io.tierflow.storage.state.RocksReader.Read;
 import io.tierflow.storage.state.RocksStore.RocksSnapshot;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -110,6 +112,11 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
             prepareLookups(List.of(), List.of(key)),
             Collections.<@Nullable ByteString>singletonList(null))
         .getFirst();
+  }
+
+  @Override
+  public StoreExport createExport() throws IOException {
+    return tables.createExport(this::flush);
   }
 
   @Override

@@ -1,11 +1,18 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.protocol.schema.StorePart;
 import io.tierflow.runtime.DiskSpace;
+import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StateStorage;
+import io.tierflow.runtime.StoreImport;
 import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.VerificationTask;
 import io.tierflow.storage.state.DatabaseOpener.OpenedDatabase;
+import io.tierflow.storage.state.transfer.ReceivedTables;
+import io.tierflow.storage.state.transfer.TransferDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +42,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
 
   RocksStateStorage(OpenedDatabase opened, Volume volume) {
     database = opened.database();
+    TransferDirectory.deleteAll(database.directory());
     diskSpace = new DiskSpace(volume.usableBytes(), database.options().minFreeDiskBytes);
     scheduler = new FlushScheduler(database);
     opened
@@ -102,13 +110,8 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   }
 
   @Override
-  public KeyValueStore createStagingStore(int groupId) {
-    return updateGroup(groupId, GroupStores::createStaging);
-  }
-
-  @Override
-  public KeyValueStore promoteStagingStore(int groupId) {
-    return updateGroup(groupId, GroupStores::promoteStaging);
+  public StoreImport createImport(int groupId) {
+    return new TableImport(groupId);
   }
 
   @Override
@@ -165,6 +168,46 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     }
   }
 
+  private final class TableImport implements StoreImport {
+    private final int groupId;
+    private final ReceivedTables tables =
+        new ReceivedTables(TransferDirectory.allocateName(database.directory()));
+
+    TableImport(int groupId) {
+      this.groupId = groupId;
+    }
+
+    @Override
+    public long writePart(StorePart part) throws IOException {
+      return tables.writePart(part);
+    }
+
+    @Override
+    public KeyValueReader completeImport() throws IOException {
+      try {
+        return updateGroup(groupId, group -> group.createStaging(tables));
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+    }
+
+    @Override
+    public KeyValueStore promoteStore() {
+      return updateGroup(groupId, GroupStores::promoteStaging);
+    }
+
+    @Override
+    public void close() {
+      tables.close();
+      updateGroup(
+          groupId,
+          group -> {
+            group.dropStaging();
+            return true;
+          });
+    }
+  }
+
   /** A staging store exists only together with a current one. */
   private final class GroupStores {
     private final int groupId;
@@ -192,10 +235,20 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
       return current;
     }
 
-    BufferedStore createStaging() {
+    BufferedStore createStaging(ReceivedTables tables) {
       openCurrent();
       dropStaging();
-      staging = createStore();
+      StoreName name = new StoreName(groupId, ++lastGeneration);
+      RocksOptions options = database.options();
+      try {
+        staging =
+            openColumnFamily(
+                name,
+                tables.createColumnFamily(
+                    database.db(), name.createDescriptor(options), options.ingestion));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       return staging;
     }
 
@@ -204,7 +257,6 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
       if (promoted == null) {
         throw new IllegalStateException("Group " + groupId + " has no staging store");
       }
-      promoted.flush();
       dropCurrent();
       current = promoted;
       staging = null;

@@ -1,9 +1,14 @@
 package io.tierflow.storage.state;
 
 import io.tierflow.runtime.StoreDamage;
+import io.tierflow.runtime.StoreExport;
 import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
+import io.tierflow.storage.state.transfer.TableExport;
+import io.tierflow.storage.state.transfer.TransferDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
+import org.rocksdb.ExportImportFilesMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
@@ -49,6 +55,9 @@ final class RocksStore implements RocksReader {
   private final ReadOptions nonCachingOptions = new ReadOptions().setFillCache(false);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
+  /** Changes under {@link #ingestionLock}. */
+  private final Set<TableExport> exports = ConcurrentHashMap.newKeySet();
+
   /** The write lock is taken only after the state has left OPEN. */
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
@@ -69,7 +78,9 @@ final class RocksStore implements RocksReader {
     synchronized (ingestionLock) {
       callIfOpen(
           () -> {
-            List<String> files = List.of(writer.writeFile(buffer).toString());
+            Path file = writer.writeFile(buffer);
+            exports.forEach(export -> export.addIncrement(file));
+            List<String> files = List.of(file.toString());
             database.db().ingestExternalFile(handle, files, database.options().ingestion);
             return true;
           },
@@ -77,6 +88,40 @@ final class RocksStore implements RocksReader {
     }
     rangeDeletedBytes.addAndGet(deletedBytes);
     refreshLayout();
+  }
+
+  /** {@code flush} ingests the write buffers above these tables. */
+  StoreExport createExport(Runnable flush) throws IOException {
+    TableExport export =
+        new TableExport(
+            TransferDirectory.allocateName(database.directory()), new ExportSource(flush));
+    try {
+      if (callIfIntact(() -> startExport(export), false, true)) {
+        return export;
+      }
+      throw new IOException("The store of group " + getGroupId() + " is deleted or damaged");
+    } catch (IOException | UncheckedIOException e) {
+      export.close();
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private boolean startExport(TableExport export) throws RocksDBException {
+    ExportImportFilesMetaData tables;
+    synchronized (ingestionLock) {
+      tables = export.linkTables(database.db(), handle);
+      exports.add(export);
+    }
+    try (tables) {
+      export.createDatabase(database.options().columnFamily, tables);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean hasExport() {
+    return !exports.isEmpty();
   }
 
   /** Returns false if the store was deleted or has turned out to be damaged. */
@@ -283,6 +328,34 @@ final class RocksStore implements RocksReader {
       throw createClosedException();
     }
     return resultIfDeleted;
+  }
+
+  private final class ExportSource implements TableExport.Source {
+    private final Runnable flush;
+
+    ExportSource(Runnable flush) {
+      this.flush = flush;
+    }
+
+    @Override
+    public void flushStore() {
+      flush.run();
+    }
+
+    @Override
+    public void removeExport(TableExport export) {
+      synchronized (ingestionLock) {
+        exports.remove(export);
+      }
+    }
+
+    @Override
+    public void onVerificationFailed(Path table, RocksDBException failure) {
+      String description = RocksFailures.findDamage(failure, List.of(table));
+      if (description != null && state == State.OPEN) {
+        damage.reportDamage(new StoreDamage(description, true), database.damageCount());
+      }
+    }
   }
 
   final class RocksSnapshot implements RocksReader, AutoCloseable {

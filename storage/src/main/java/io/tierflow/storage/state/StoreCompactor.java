@@ -127,7 +127,8 @@ final class StoreCompactor {
   }
 
   private @Nullable Compaction selectStep(TableLayout layout, SpaceBudget budget) {
-    if (fullCompaction == null || runningStep != null) {
+    // An export keeps the inputs on disk, so a step would free nothing and need space of its own.
+    if (fullCompaction == null || runningStep != null || tables.hasExport()) {
       return null;
     }
     runningStep = fullCompaction.selectStep(layout, budget);

@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValueReader;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.StoreImport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -86,12 +87,9 @@ class RocksStateStorageTest {
     for (int groupId : List.of(1, 2, 3)) {
       putKeys(storage.openStore(groupId), "current");
       storage.openStore(groupId).flush();
-      KeyValueStore staging = storage.createStagingStore(groupId);
-      putKeys(staging, "staged");
-      staging.flush();
+      stageKeys(storage, groupId, "staged");
     }
-    putKeys(storage.createStagingStore(2), "promoted");
-    storage.promoteStagingStore(2);
+    stageKeys(storage, 2, "promoted").promoteStore();
     storage.deleteStores(3);
     putKeys(storage.openStore(1), "unflushed");
 
@@ -100,19 +98,27 @@ class RocksStateStorageTest {
       assertThat(listKeys(recovered.openStore(1))).containsExactly("current");
       assertThat(listKeys(recovered.openStore(2))).containsExactly("promoted");
       assertThat(listKeys(recovered.openStore(3))).isEmpty();
-      assertThatThrownBy(() -> recovered.promoteStagingStore(1))
+      assertThatThrownBy(() -> recovered.createImport(1).promoteStore())
           .hasMessageContaining("no staging store");
-      assertThat(listKeys(recovered.createStagingStore(1))).isEmpty();
+      assertThat(listKeys(recovered.createImport(1).completeImport())).isEmpty();
     }
   }
 
+  private static StoreImport stageKeys(RocksStateStorage target, int groupId, String... keys)
+      throws IOException {
+    int sourceGroupId = 99;
+    putKeys(target.openStore(sourceGroupId), keys);
+    StoreImport staged = StoreFixture.stageCopy(target.openStore(sourceGroupId), target, groupId);
+    target.deleteStores(sourceGroupId);
+    return staged;
+  }
+
   @Test
-  void replacedStoreAppearsEmptyAndClosedStoreThrows() {
+  void replacedStoreAppearsEmptyAndClosedStoreThrows() throws IOException {
     KeyValueStore replaced = storage.openStore(1);
     putKeys(replaced, "a");
     KeyValueStore.Snapshot replacedSnapshot = replaced.createSnapshot();
-    putKeys(storage.createStagingStore(1), "b");
-    KeyValueStore current = storage.promoteStagingStore(1);
+    KeyValueStore current = stageKeys(storage, 1, "b").promoteStore();
     putKeys(replaced, "c");
     assertThat(listKeys(replaced)).isEmpty();
     assertThat(listKeys(replacedSnapshot)).isEmpty();
@@ -130,7 +136,7 @@ class RocksStateStorageTest {
   }
 
   @Test
-  void survivesConcurrentUseAndDeletion() {
+  void survivesConcurrentUseAndDeletion() throws IOException {
     AtomicBoolean running = new AtomicBoolean(true);
     try (ExecutorService pool = Executors.newCachedThreadPool()) {
       List<CompletableFuture<Void>> users =
@@ -151,8 +157,10 @@ class RocksStateStorageTest {
               .limit(3)
               .toList();
       for (int i = 0; i < 50; i++) {
-        storage.createStagingStore(1);
-        storage.promoteStagingStore(1);
+        try (StoreImport storeImport = storage.createImport(1)) {
+          storeImport.completeImport();
+          storeImport.promoteStore();
+        }
         storage.deleteStores(1);
       }
       running.set(false);
@@ -186,7 +194,7 @@ class RocksStateStorageTest {
   /** Copies what a killed process would leave. RocksDB deletes obsolete files concurrently. */
   private void copyOpenDatabase(Path target) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
         try {
           Files.write(target.resolve(file.getFileName()), Files.readAllBytes(file));
         } catch (NoSuchFileException e) {

@@ -100,7 +100,7 @@ class StoreDamageTest {
     assertOnlyGroup1IsRebuilt();
   }
 
-  private void assertVerificationFindsDamage() {
+  private void assertVerificationFindsDamage() throws IOException {
     storage = RocksStateStorage.open(directory, SETTINGS);
     storage.openStore(1).setDamageListener(damages::add);
     storage.listVerificationTasks().forEach(task -> task.work().run());
@@ -110,7 +110,7 @@ class StoreDamageTest {
     assertOnlyGroup1IsRebuilt();
   }
 
-  private void assertOnlyGroup1IsRebuilt() {
+  private void assertOnlyGroup1IsRebuilt() throws IOException {
     assertThat(storage.getDamageCount()).isEqualTo(1);
     putRecords(storage.openStore(2), range(0, 1), 1, 1000);
     storage.openStore(2).flush();
@@ -120,8 +120,8 @@ class StoreDamageTest {
         .asString()
         .contains("group 1", String.valueOf(table.getFileName()));
 
-    putRecords(storage.createStagingStore(1), range(0, 1), 2, 1000);
-    storage.promoteStagingStore(1);
+    putRecords(storage.openStore(3), range(0, 1), 2, 1000);
+    StoreFixture.stageCopy(storage.openStore(3), storage, 1).promoteStore();
     reopenStorage();
     storage.listVerificationTasks().forEach(task -> task.work().run());
     assertThat(storage.listDamages()).isEmpty();

@@ -4,7 +4,11 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.StorePart;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.StateStorage;
+import io.tierflow.runtime.StoreExport;
+import io.tierflow.runtime.StoreImport;
 import io.tierflow.storage.state.compaction.TableFile;
 import java.io.File;
 import java.io.IOException;
@@ -76,6 +80,29 @@ final class StoreFixture {
                     .addMutations(createMutation.apply(id))
                     .addMutations(position)
                     .build())));
+  }
+
+  /** Copies {@code source} into a staging store of {@code groupId}. */
+  static StoreImport stageCopy(KeyValueStore source, StateStorage target, int groupId)
+      throws IOException {
+    StoreImport storeImport = target.createImport(groupId);
+    try (StoreExport export = source.createExport()) {
+      export.finishIncrements();
+      copyParts(export, storeImport, Integer.MAX_VALUE);
+    }
+    storeImport.completeImport();
+    return storeImport;
+  }
+
+  static void copyParts(StoreExport export, StoreImport storeImport, int maxPartCount)
+      throws IOException {
+    for (int partCount = 0; partCount < maxPartCount; partCount++) {
+      StorePart part = export.readPart(64 << 10);
+      if (part == null) {
+        return;
+      }
+      storeImport.writePart(part);
+    }
   }
 
   static RocksStore getTables(KeyValueStore store) {
