@@ -56,10 +56,7 @@
 # The silence after which followers replace their leader. (TIME)
 #election-timeout: 450ms
 
-# The shortest time between two batches. An idle node does not wait. (TIME)
-#batch-interval: 2ms
-
-# The event loops for partitions. With 0, the main loop runs them. Default: about one per 4 cores, at most 8. (N)
+# The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8. (N)
 #partition-loops:
 
 # The limit of the synthetic load that precedes a restarted node's readiness. (TIME)

@@ -36,7 +36,6 @@ import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Limits;
 import io.tierflow.runtime.FileDescriptors;
 import io.tierflow.runtime.LoopContext;
-import io.tierflow.runtime.WakeUpPacer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -107,11 +106,7 @@ public final class ClientServer {
       ControlClient control,
       ProcessCache processCache,
       DeploymentReader deployments) {
-    ioThreads =
-        new MultiThreadIoEventLoopGroup(
-            settings.threadCount(),
-            new DefaultThreadFactory("gateway-io", true),
-            EpollIoHandler.newFactory(0, ClientServer::createSelectStrategy));
+    ioThreads = settings.ioLoops();
     bridge = new CoreBridge(core, context.loop(), ioThreads);
     BufferBudget responseBudget = new BufferBudget(System::nanoTime);
     ClientApi api =
@@ -194,17 +189,6 @@ public final class ClientServer {
     ServerChannel listener = WriteCoalescer.createServerChannel();
     listener.pipeline().addFirst(connectionLimiter.createAcceptHandler());
     return listener;
-  }
-
-  private static SelectStrategy createSelectStrategy() {
-    WakeUpPacer pacer = new WakeUpPacer();
-    return (pollNow, hasTasks) -> {
-      if (hasTasks) {
-        return pollNow.get();
-      }
-      pacer.pauseIfBusy();
-      return SelectStrategy.SELECT;
-    };
   }
 
   public ConnectionLimiter getConnectionLimiter() {

@@ -1,4 +1,7 @@
 package io.tierflow.gateway;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.EventLoopGroup;
 
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grpcPort 0 for any free port
  * @param httpPort 0 for any free port
- * @param threadCount the I/O threads that both listeners share
+ * @param ioLoops the loops that both listeners share. The server shuts them down when it stops.
  * @param grpcSslContext must offer h2 by ALPN; null for plaintext
  * @param httpSslContext must not offer h2; null for plaintext
  * @param grpcServices run on the I/O threads, so they must not block
@@ -24,7 +27,7 @@ public record ClientServerSettings(
     String bindHost,
     int grpcPort,
     int httpPort,
-    int threadCount,
+    EventLoopGroup ioLoops,
     @Nullable SslContext grpcSslContext,
     @Nullable SslContext httpSslContext,
     List<ServerServiceDefinition> grpcServices,
@@ -35,6 +38,6 @@ public record ClientServerSettings(
   /** Returns settings with one I/O thread, no TLS and no additions. */
   public static ClientServerSettings createPlaintext(String bindHost, int grpcPort, int httpPort) {
     return new ClientServerSettings(
-        bindHost, grpcPort, httpPort, 1, null, null, List.of(), List.of(), List.of(), call -> null);
+        bindHost, grpcPort, httpPort, new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()), null, null, List.of(), List.of(), List.of(), call -> null);
   }
 }

@@ -1,4 +1,6 @@
 package io.tierflow.gateway;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -103,9 +105,7 @@ class UploadLimitTest {
     ClientServerSettings settings =
         new ClientServerSettings(
             "127.0.0.1",
-            0,
-            0,
-            1,
+            0, 0, new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
             null,
             null,
             List.of(),

@@ -77,7 +77,8 @@ public final class NodeProcess {
     monitoring.addCounter("disk.damages.found", directory::getDamageCount);
     monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
     monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
-    core.setDamageSource(directory::listDamages);
+    monitoring.addLoopMeters(threads.loopPool);
+core.setDamageSource(directory::listDamages);
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);
@@ -117,7 +118,7 @@ public final class NodeProcess {
               settings.nodeId(),
               settings.storage(),
               settings::findSoleReplicas,
-              threads.logWriter,
+              threads.loopPool.deferToIterationEnd(threads.logWriter),
               threads.readPool,
               threads.backgroundPool);
       NodeProcess node = new NodeProcess(settings, threads, directory);
@@ -169,7 +170,7 @@ public final class NodeProcess {
     stopped.await();
   }
 
-  private static ClientServer startClientServer(
+  private ClientServer startClientServer(
       NodeSettings settings,
       LoopContext context,
       NodeCore core,
@@ -182,7 +183,7 @@ public final class NodeProcess {
             settings.host(),
             settings.grpcPort(),
             settings.httpPort(),
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 8),
+            threads.clientLoops,
             security == null ? null : security.grpcContext(),
             security == null ? null : security.httpContext(),
             List.of(

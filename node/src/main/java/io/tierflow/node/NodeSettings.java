@@ -51,8 +51,7 @@ record NodeSettings(
         new CoreSettings(
             createRaftSettings(config),
             createControlSettings(config),
-            PartitionSettings.createDefault()
-                .withBatchIntervalNanos(config.getDuration(Setting.BATCH_INTERVAL, 0).toNanos()),
+            PartitionSettings.createDefault(),
             GatewaySettings.createDefault(),
             config.isSet(Setting.FAILED_NODE_LEASE)
                 ? config.getDuration(Setting.FAILED_NODE_LEASE, 4_000).toMillis()
@@ -76,7 +75,7 @@ record NodeSettings(
     int coreCount = Runtime.getRuntime().availableProcessors();
     return config.isSet(Setting.PARTITION_LOOPS)
         ? config.getInt(Setting.PARTITION_LOOPS, 0, 64)
-        : Math.min((coreCount + 1) / 4, 8);
+        : Math.min(coreCount / 2, 8);
   }
 
   private static RaftSettings createRaftSettings(NodeConfig config) {

@@ -1,4 +1,6 @@
 package io.tierflow.node;
+import io.netty.channel.EventLoopGroup;
+import io.tierflow.transport.loop.LoopPool;
 
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -31,7 +33,11 @@ final class NodeThreads {
   /** These threads only wait. Their number bounds a batch of creations or deletions of stores. */
   private static final int STORE_THREAD_COUNT = 64;
 
-  final NettyEventLoop loop = new NettyEventLoop("core", NodeThreads::haltProcess);
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+final LoopPool loopPool = new LoopPool("loop", CORE_COUNT);
+final EventLoopGroup clientLoops = loopPool.createGroup("client", Math.clamp(CORE_COUNT / 2, 1, 8));
+final NettyEventLoop loop = createLoop("main");
   final ExecutorService logWriter = createPool("log-writer", 1);
   final ExecutorService stateWriter = createPool("state-writer", 1);
   final ExecutorService readPool = createPool("read", READ_THREAD_COUNT);
@@ -44,7 +50,7 @@ final class NodeThreads {
 
   NodeThreads(int partitionLoopCount) {
     for (int index = 0; index < partitionLoopCount; index++) {
-      loops.add(new NettyEventLoop("partition-" + index, NodeThreads::haltProcess));
+      loops.add(createLoop("partition-" + index));
     }
   }
 
@@ -69,7 +75,8 @@ final class NodeThreads {
 
   /** Stops the event loops, and waits for the work that the pools have accepted. */
   void stop() {
-    loops.forEach(NettyEventLoop::close);
+    clientLoops.shutdownGracefully().awaitUninterruptibly();
+loops.forEach(NettyEventLoop::close);
     List.of(
             logWriter,
             stateWriter,
@@ -81,7 +88,11 @@ final class NodeThreads {
         .forEach(ExecutorService::close);
   }
 
-  private static ExecutorService createPool(String name, int threadCount) {
+  private NettyEventLoop createLoop(String name) {
+return new NettyEventLoop(loopPool.createLoop(name), NodeThreads::haltProcess);
+}
+
+private static ExecutorService createPool(String name, int threadCount) {
     ThreadFactory factory =
         Thread.ofPlatform()
             .name(name + "-", 0)

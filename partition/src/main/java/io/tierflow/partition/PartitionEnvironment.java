@@ -61,7 +61,7 @@ final class PartitionEnvironment {
     this.computations = new ComputationQueue(context);
     this.recordLoader = new RecordLoader(context);
     this.proposalTrigger =
-        new BatchTrigger(context.loop(), settings.batchIntervalNanos(), proposeBatches);
+        new BatchTrigger(context.loop(), 0, proposeBatches);
   }
 
   void setMetadata(Metadata updated) {

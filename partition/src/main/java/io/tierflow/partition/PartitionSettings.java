@@ -3,21 +3,16 @@ package io.tierflow.partition;
 /**
  * Settings for the partition leaders of one event loop.
  *
- * @param batchIntervalNanos the shortest time between two proposals; an idle partition does not
- *     wait
  * @param cacheBytes heap for recently used records, shared by the leaders
  * @param maxQueuedCommands per partition; further requests are refused as overload
  * @param handoffChunkBytes the size of one message, and so of one entry, of a slot move
  */
 public record PartitionSettings(
-    long batchIntervalNanos, long cacheBytes, int maxQueuedCommands, int handoffChunkBytes) {
+    long cacheBytes, int maxQueuedCommands, int handoffChunkBytes) {
 
   public static PartitionSettings createDefault() {
-    return new PartitionSettings(2_000_000, 8 << 20, 40_000, 128 << 10);
+    return new PartitionSettings( 8 << 20, 40_000, 128 << 10);
   }
 
-  public PartitionSettings withBatchIntervalNanos(long batchIntervalNanos) {
-    return new PartitionSettings(
-        batchIntervalNanos, cacheBytes, maxQueuedCommands, handoffChunkBytes);
-  }
+  
 }

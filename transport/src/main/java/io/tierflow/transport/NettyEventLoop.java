@@ -1,4 +1,6 @@
 package io.tierflow.transport;
+import io.tierflow.transport.loop.LoopPool;
+import io.tierflow.transport.loop.MovableLoop;
 
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -8,33 +10,34 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.tierflow.runtime.EventLoop;
-import io.tierflow.runtime.WakeUpPacer;
 import io.tierflow.runtime.WallClock;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One thread that runs tasks, timers and sockets. It requires Linux, for epoll. */
+/** An event loop that runs tasks, timers and sockets. It requires Linux, for epoll. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
   private static final WallClock WALL_CLOCK = new WallClock(new SystemClocks());
 
-  /** How long tasks may run before the sockets are flushed and polled again. */
-  private static final long TASK_QUANTUM_NANOS = 1_000_000;
-
-  private final IoLoop ioLoop;
+  private final MovableLoop ioLoop;
   private final Consumer<Throwable> fatalHandler;
 
   /**
    * @param fatalHandler receives, on this loop, whatever a task or a network listener throws
    */
-  public NettyEventLoop(String threadName, Consumer<Throwable> fatalHandler) {
-    this.ioLoop = new IoLoop(threadName);
+  public NettyEventLoop(MovableLoop ioLoop, Consumer<Throwable> fatalHandler) {
+this.ioLoop = ioLoop;
     this.fatalHandler = fatalHandler;
   }
 
-  /** Discards {@code task} if the loop is closed. */
+  /** Creates a loop that has a thread of its own. */
+public NettyEventLoop(String threadName, Consumer<Throwable> fatalHandler) {
+this(new LoopPool(threadName, 1).createLoop(threadName), fatalHandler);
+}
+
+/** Discards {@code task} if the loop is closed. */
   @Override
   public void execute(Runnable task) {
     try {
@@ -90,13 +93,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Runs {@code task} before the loop next polls its sockets. Call from this loop only. */
   void executeAfterIteration(Runnable task) {
     if (!ioLoop.isShuttingDown()) {
-      ioLoop.executeAfterEventLoopIteration(() -> runTask(task));
+      ioLoop.executeAfterIteration(() -> runTask(task));
     }
   }
 
   /** Netty would log an exception and continue with a state machine in an unknown state. */
   void runTask(Runnable task) {
-    // Netty stops only once its queue is empty, which a task that resubmits itself would prevent.
+    // The loop stops only once its queue is empty, which a task that resubmits itself would prevent.
     if (ioLoop.isShuttingDown()) {
       return;
     }
@@ -107,33 +110,5 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** Netty checks its own quantum only after every 64th task, which is too late for long tasks. */
-  private static final class IoLoop extends SingleThreadIoEventLoop {
-    private final WakeUpPacer pacer = new WakeUpPacer();
-    private long quantumEndNanos;
-    private boolean firstTask;
-
-    IoLoop(String threadName) {
-      super(null, new DefaultThreadFactory(threadName), EpollIoHandler.newFactory());
-    }
-
-    @Override
-    protected int runIo() {
-      if (!hasTasks()) {
-        pacer.pauseIfBusy();
-      }
-      firstTask = true;
-      return super.runIo();
-    }
-
-    @Override
-    protected @Nullable Runnable pollTask() {
-      long nowNanos = System.nanoTime();
-      if (firstTask) {
-        firstTask = false;
-        quantumEndNanos = nowNanos + TASK_QUANTUM_NANOS;
-      }
-      return nowNanos - quantumEndNanos < 0 ? super.pollTask() : null;
-    }
-  }
+  
 }

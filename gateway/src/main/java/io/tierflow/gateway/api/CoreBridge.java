@@ -1,4 +1,6 @@
 package io.tierflow.gateway.api;
+import java.util.ArrayList;
+import java.util.List;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -31,31 +33,26 @@ public final class CoreBridge {
   private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
-  /** While set, a drain is scheduled or running, and producers need not wake the loop. */
+  /** While set, a drain is queued or running, and producers need not wake the loop. */
   private final AtomicBoolean isDraining = new AtomicBoolean();
 
-  @SuppressWarnings("ThreadLocalUsage") // The threads end with this bridge.
-  private final ThreadLocal<ReplyQueue> replyQueues;
+  private final List<ReplyQueue> replyQueues = new ArrayList<>();
 
   public CoreBridge(GatewayCore core, EventLoop loop, EventLoopGroup ioThreads) {
     this.core = core;
     this.loop = loop;
-    replyQueues = ThreadLocal.withInitial(() -> new ReplyQueue(loop, findCurrentThread(ioThreads)));
-  }
+    ioThreads.forEach(ioLoop -> replyQueues.add(new ReplyQueue(loop, ioLoop)));
+}
 
-  private static EventExecutor findCurrentThread(EventLoopGroup ioThreads) {
-    for (EventExecutor thread : ioThreads) {
-      if (thread.inEventLoop()) {
-        return thread;
-      }
-    }
-    return ioThreads.next();
-  }
-
-  /** Returns the reply queue of the calling I/O thread. */
-  public ReplyQueue getReplyQueue() {
-    return replyQueues.get();
-  }
+/** Returns the reply queue of the calling I/O loop. Other callers get the first one. */
+public ReplyQueue getReplyQueue() {
+for (ReplyQueue replies : replyQueues) {
+if (replies.isOnIoThread()) {
+return replies;
+}
+}
+return replyQueues.getFirst();
+}
 
   Metadata getMetadata() {
     return core.getMetadata();
@@ -102,10 +99,6 @@ public final class CoreBridge {
     queuedBytes.addAndGet(-sizeBytes);
     if (taskCount == MAX_TASKS_PER_DRAIN) {
       loop.execute(this::drainTasks);
-    } else if (taskCount > 0) {
-      // Scheduled after the flush that these tasks requested, so that the next drain runs after
-      // the batch interval, and a call waits for one interval instead of two.
-      loop.execute(() -> loop.schedule(core.getSettings().batchIntervalNanos(), this::drainTasks));
     } else {
       isDraining.set(false);
       if (!tasks.isEmpty()) {

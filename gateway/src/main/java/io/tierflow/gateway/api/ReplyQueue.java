@@ -31,7 +31,11 @@ public final class ReplyQueue {
     replies.add(reply);
   }
 
-  /** Thread-safe. */
+  boolean isOnIoThread() {
+return ioThread.inEventLoop();
+}
+
+/** Thread-safe. */
   public void runOnIoThread(Runnable task) {
     try {
       ioThread.execute(task);

@@ -27,7 +27,7 @@ final class CoreContext {
     this.node = node;
     this.settings = settings;
     incarnation = node.random().nextLong() | 1;
-    flushTrigger = new BatchTrigger(node.loop(), settings.batchIntervalNanos(), flush);
+    flushTrigger = new BatchTrigger(node.loop(), 0, flush);
   }
 
   /** A leader has changed or a node has failed, which may also move clients to this gateway. */

@@ -3,7 +3,6 @@ package io.tierflow.gateway.core;
 /**
  * The tunable limits of a gateway.
  *
- * @param batchIntervalNanos the least time between two request batches to one partition
  * @param resendTimeoutMillis how long an attempt stays unanswered before the leader is asked about
  *     it
  * @param maxPendingCalls the most calls that are held or in flight
@@ -13,7 +12,7 @@ package io.tierflow.gateway.core;
  * @param maxRememberedLeases the most delivered leases, and returned leases, that are remembered
  */
 public record GatewaySettings(
-    long batchIntervalNanos,
+    
     long resendTimeoutMillis,
     int maxPendingCalls,
     long maxPendingBytes,
@@ -22,6 +21,6 @@ public record GatewaySettings(
     int maxRememberedLeases) {
 
   public static GatewaySettings createDefault() {
-    return new GatewaySettings(1_000_000, 1_000, 80_000, 128 << 20, 64, 50_000, 200_000);
+    return new GatewaySettings( 1_000, 80_000, 128 << 20, 64, 50_000, 200_000);
   }
 }

@@ -203,7 +203,7 @@ class JobDeliveryTest {
     jobs = fixture.cluster.jobs;
     core =
         fixture.addGatewayWithoutMetadata(
-            new GatewaySettings(1_000_000, 1_000, 1_000, 1 << 20, 64, 10, 4));
+            new GatewaySettings( 1_000, 1_000, 1 << 20, 64, 10, 4));
     core.onMetadata(fixture.cluster.getMetadata());
     pollForever(core, 32, job -> {});
     createJobs(1, 20);

@@ -35,12 +35,11 @@ public enum Setting {
   MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
   VERIFY_RATE("SIZE", "8MiB", "Bytes per second that the background check of checksums reads."),
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
-  BATCH_INTERVAL(
-      "TIME", "2ms", "The shortest time between two batches. An idle node does not wait."),
+  
   PARTITION_LOOPS(
       "N",
       "",
-      "The event loops for partitions. With 0, the main loop runs them. Default: about one per 4 cores, at most 8."),
+      "The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8."),
   WARM_UP(
       "TIME", "40s", "The limit of the synthetic load that precedes a restarted node's readiness."),
   SHUTDOWN_GRACE(

@@ -1,4 +1,6 @@
 package io.tierflow.node.monitoring;
+import io.tierflow.transport.loop.LoopPool;
+import io.tierflow.transport.loop.MovableLoop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -73,7 +75,15 @@ public final class Monitoring {
         .register(events.registry);
   }
 
-  /** Call on the core's loop. Repeats itself while all loops respond. */
+  public void addLoopMeters(LoopPool pool) {
+addGauge("loop.threads", pool::getThreadCount);
+addGauge("loop.period.seconds", () -> pool.getPeriodNanos() / 1e9);
+for (MovableLoop movable : pool.getLoops()) {
+FunctionCounter.builder("tierflow.loop.busy.seconds", movable, it -> it.getBusyNanos() / 1e9).tag("loop", movable.getName()).register(events.registry);
+}
+}
+
+/** Call on the core's loop. Repeats itself while all loops respond. */
   public void sampleNode() {
     core.getReplicaLoops()
         .collectStatus(local -> {

@@ -1,4 +1,6 @@
 package io.tierflow.node.warmup;
+import io.netty.channel.EventLoopGroup;
+import io.tierflow.transport.loop.LoopPool;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Metadata;
@@ -66,7 +68,9 @@ final class ScratchCluster implements AutoCloseable {
 
   private final String secret = UUID.randomUUID().toString();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-  private final NettyEventLoop loop = new NettyEventLoop("warm-up-core", this::recordFailure);
+  private final LoopPool loopPool = new LoopPool("warm-up-loop", 1);
+private final EventLoopGroup clientLoops = loopPool.createGroup("client", 1);
+private final NettyEventLoop loop = new NettyEventLoop(loopPool.createLoop("main"), this::recordFailure);
   private final ExecutorService logWriter = createPool(1);
   private final ExecutorService stateWriter = createPool(1);
   private final ExecutorService sharedPool = createPool(4);
@@ -86,10 +90,7 @@ final class ScratchCluster implements AutoCloseable {
         ClientServer.start(
             new ClientServerSettings(
                 HOST,
-                0,
-                0,
-                1,
-                null,
+                0, 0, clientLoops, null,
                 null,
                 List.of(),
                 List.of(new SecretCheck()),
@@ -120,7 +121,8 @@ final class ScratchCluster implements AutoCloseable {
     if (clientServer != null) {
       clientServer.shutdown(0);
     }
-    loop.close();
+    clientLoops.shutdownGracefully().awaitUninterruptibly();
+loop.close();
     List.of(logWriter, stateWriter, sharedPool).forEach(ExecutorService::close);
     directories.forEach(DataDirectory::close);
     Throwable failure = firstFailure.get();

@@ -37,6 +37,7 @@ public final class SimulatedProcess {
   private Latency diskLatency = DEFAULT_DISK_LATENCY;
   private @Nullable Consumer<RuntimeException> exceptionHandler;
   private @Nullable Object currentThread;
+private long loopPeriodNanos;
   private boolean alive = true;
 
   public SimulatedProcess(Scheduler scheduler, int nodeId) {
@@ -85,7 +86,12 @@ public final class SimulatedProcess {
     return new Loop();
   }
 
-  /** Returns an executor for blocking work that runs tasks in submission order. */
+  /** Paces the loops as a busy node does: an idle loop resumes only at multiples of the period. */
+public void setLoopPeriodNanos(long periodNanos) {
+loopPeriodNanos = periodNanos;
+}
+
+/** Returns an executor for blocking work that runs tasks in submission order. */
   public Executor createSerialExecutor() {
     return new SerialExecutor(diskGate, () -> diskLatency);
   }
@@ -199,9 +205,13 @@ public final class SimulatedProcess {
     private void scheduleDispatch() {
       if (!scheduled && !tasks.isEmpty()) {
         scheduled = true;
-        scheduler.schedule(latency.get().sampleNanos(scheduler.getRandom()), dispatch);
-      }
-    }
+        scheduler.schedule(getPauseNanos() + latency.get().sampleNanos(scheduler.getRandom()), dispatch);
+}
+}
+
+long getPauseNanos() {
+return 0;
+}
 
     private void runNextTask() {
       Runnable task = tasks.remove();
@@ -214,7 +224,12 @@ public final class SimulatedProcess {
   private final class Loop extends SerialExecutor implements EventLoop {
     Loop() {
       super(loopGate, () -> LOOP_LATENCY);
-    }
+}
+
+@Override
+long getPauseNanos() {
+return loopPeriodNanos == 0 || currentThread == this ? 0 : loopPeriodNanos - getMonotonicNanos() % loopPeriodNanos;
+}
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {

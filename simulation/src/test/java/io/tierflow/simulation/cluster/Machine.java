@@ -93,7 +93,8 @@ public final class Machine {
     LOG.info("Node {} starts", nodeId);
     SimulatedProcess started = new SimulatedProcess(scheduler, nodeId, clock);
     process = started;
-    started.setDiskLatency(cluster.getSettings().diskLatency());
+    started.setLoopPeriodNanos(cluster.getSettings().tuning().loopPeriodNanos());
+started.setDiskLatency(cluster.getSettings().diskLatency());
     started.addTerminationListener(this::onTerminated);
     started.setExceptionHandler(exception -> onUncaughtException(started, exception));
     started.runTask(() -> openNode(started));

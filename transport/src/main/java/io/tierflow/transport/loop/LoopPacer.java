@@ -1,0 +1,28 @@
+package io.tierflow.transport.loop;
+
+/**
+ * Sets the period of a node's loop threads: the least time between the starts of two iterations.
+ * Each iteration has a fixed cost in system calls and cache misses, so a longer period makes a
+ * message cheaper and slower. The period is 0 while the loops together use less than {@link
+ * #TARGET_UTILIZATION} of one core, and otherwise the shortest that holds them there.
+ */
+final class LoopPacer {
+  static final double TARGET_UTILIZATION = Double.parseDouble(System.getProperty("x.target", "0.6"));
+  static final long MAX_PERIOD_NANOS = Long.getLong("x.period", 1_000_000);
+
+  /** The change of the period per sample, for an error of one whole core. */
+  private static final long GAIN_NANOS = 100_000;
+
+  private volatile long periodNanos;
+
+  /** Thread-safe. */
+  long getPeriodNanos() {
+    return periodNanos;
+  }
+
+  /** Takes one sample of the utilization of all loops, in cores.  Calls must not overlap. */
+  void addSample(double utilization) {
+    long changeNanos = Math.round(GAIN_NANOS * (utilization - TARGET_UTILIZATION));
+    periodNanos = Math.clamp(getPeriodNanos() + changeNanos, 0, MAX_PERIOD_NANOS);
+  }
+}

@@ -1,0 +1,44 @@
+package io.tierflow.transport.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+
+class LoopPacerTest {
+  private final LoopPacer pacer = new LoopPacer();
+
+  @Test
+  void hasNoPeriodBelowTheTarget() {
+    runLoad(0.1, 0.3);
+
+    assertThat(pacer.getPeriodNanos()).isZero();
+  }
+
+  @Test
+  void findsThePeriodThatHoldsTheTarget() {
+    double utilization = runLoad(0.3, 0.7);
+
+    assertThat(utilization).isCloseTo(LoopPacer.TARGET_UTILIZATION, within(0.01));
+    assertThat(pacer.getPeriodNanos()).isStrictlyBetween(0L, LoopPacer.MAX_PERIOD_NANOS);
+  }
+
+  @Test
+  void limitsThePeriodAndRemovesItAfterTheLoad() {
+    runLoad(2, 1);
+    assertThat(pacer.getPeriodNanos()).isEqualTo(LoopPacer.MAX_PERIOD_NANOS);
+
+    runLoad(0, 0.01);
+    assertThat(pacer.getPeriodNanos()).isZero();
+  }
+
+  /** Only the cost of iterations falls with the period. Returns the final utilization. */
+  private double runLoad(double messageUtilization, double iterationUtilization) {
+    double utilization = 0;
+    for (int sample = 0; sample < 400; sample++) {
+      utilization = messageUtilization + iterationUtilization / (1 + pacer.getPeriodNanos() / 2e5);
+      pacer.addSample(utilization);
+    }
+    return utilization;
+  }
+}
