@@ -14,6 +14,14 @@ public interface FileStore {
   /** Creates the file if it is absent. Its name is durable after {@link #syncDirectory}. */
   File openFile(String name);
 
+  /**
+   * Opens an existing file for writes that need not be cached, whose offsets and sizes are multiples
+   * of {@code blockBytes}. They still need {@link File#sync}. Do not read through the result.
+   */
+  default File openForBlockWrites(String name, int blockBytes) {
+    return openFile(name);
+  }
+
   /** Atomically replaces {@code target}. Durable after {@link #syncDirectory}. */
   void renameFile(String source, String target);
 

@@ -1,4 +1,7 @@
 package io.tierflow.storage;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import com.sun.nio.file.ExtendedOpenOption;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -26,7 +29,9 @@ public final class DiskFileStore implements FileStore {
   private static final int MAX_TEXT_BYTES = 4096;
   private static final int READ_ATTEMPT_COUNT = 3;
 
-  private final Path directory;
+  private static final Logger LOG = LoggerFactory.getLogger(DiskFileStore.class);
+
+private final Path directory;
 
   /** Durably creates {@code directory} and its parents if they are absent. */
   public DiskFileStore(Path directory) {
@@ -56,6 +61,23 @@ public final class DiskFileStore implements FileStore {
     Path path = directory.resolve(name);
     return new DiskFile(
         path, callIo("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+  }
+
+  /**
+   * Direct I/O saves the page cache's work on each commit, and leaves its memory to the state. It
+   * requires blocks of the file system's size, and some file systems refuse it.
+   */
+  @Override
+  public File openForBlockWrites(String name, int blockBytes) {
+    Path path = directory.resolve(name);
+    try {
+      if (blockBytes % Files.getFileStore(path).getBlockSize() == 0 && !Boolean.getBoolean("x.buffered")) {
+        return new DiskFile(path, FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT));
+      }
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.debug("Writing {} through the page cache", path, e);
+    }
+    return openFile(name);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.tierflow.storage.log;
+import io.tierflow.runtime.FileStore;
 
 import io.tierflow.storage.log.LogFormat.BatchHeader;
 import java.io.UncheckedIOException;
@@ -18,7 +19,12 @@ final class BatchWriter {
 
   private final LogIndex index;
   private final SegmentPool pool;
-  private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
+  private final SegmentFiles files;
+
+/** The last segment, opened for whole blocks. */
+private FileStore.File batchFile;
+
+private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
 
   /** After a failed fsync the file's contents are unknown, and a later fsync proves nothing. */
   private boolean failed;
@@ -26,10 +32,16 @@ final class BatchWriter {
   /** A segment up to this one is sealed even if it has room. */
   private long sealedSequence;
 
-  BatchWriter(LogIndex index, SegmentPool pool) {
+  BatchWriter(LogIndex index, SegmentPool pool, SegmentFiles files) {
     this.index = index;
     this.pool = pool;
-  }
+this.files = files;
+batchFile = files.openForBatches(index.getLastSegment());
+}
+
+void closeFile() {
+batchFile.close();
+}
 
   /** Returns when {@code records} are durable and in the index. A crash preserves a prefix. */
   void writeRecords(List<LogRecord> records) {
@@ -100,7 +112,7 @@ final class BatchWriter {
     LogFormat.encodeBatchHeader(
         buffer, segment.header, offset, new BatchHeader(bodyBytes, checksum, successor != null));
     long startNanos = System.nanoTime();
-    segment.file.write(offset, buffer.limit(batchBytes));
+    batchFile.write(offset, buffer.limit(batchBytes));
     syncBatch(segment, offset);
     syncListener.accept(System.nanoTime() - startNanos);
 
@@ -108,6 +120,8 @@ final class BatchWriter {
     index.applyRecords(records, segment.toPosition(offset + LogFormat.BATCH_HEADER_BYTES));
     if (successor != null) {
       index.addSegment(successor);
+batchFile.close();
+batchFile = files.openForBatches(successor);
     }
     pool.startTask();
   }
@@ -116,9 +130,9 @@ final class BatchWriter {
    * After a failed fsync, Linux may keep the pages cached as clean. The next process would recover
    * and acknowledge a batch that no fsync writes, so its header is erased.
    */
-  private static void syncBatch(Segment segment, long offset) {
+  private void syncBatch(Segment segment, long offset) {
     try {
-      segment.file.sync();
+      batchFile.sync();
     } catch (UncheckedIOException failure) {
       try {
         segment.file.write(offset, ByteBuffer.allocate(LogFormat.BATCH_HEADER_BYTES));

@@ -85,7 +85,11 @@ record SegmentFiles(FileStore files, LogSettings settings, long diskId) {
     return new Segment(header, files.openFile(formatName(sequence)));
   }
 
-  /** Keeps the file for the next {@link #createSegment}, in place of any earlier one. */
+  FileStore.File openForBatches(Segment segment) {
+return files.openForBlockWrites(formatName(segment.getSequence()), segment.header.blockBytes());
+}
+
+/** Keeps the file for the next {@link #createSegment}, in place of any earlier one. */
   void recycleSegment(Segment segment) {
     segment.file.close();
     files.renameFile(formatName(segment.getSequence()), SPARE_NAME);

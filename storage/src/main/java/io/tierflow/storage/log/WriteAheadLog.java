@@ -45,7 +45,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
             executors.backgroundPool(),
             index.getLastSegment().getSequence() + 1,
             recovered.unusedSegment());
-    batchWriter = new BatchWriter(index, pool);
+    batchWriter = new BatchWriter(index, pool, files);
     retention = new LogRetention(files.settings(), index);
     LogCompactor compactor =
         new LogCompactor(index, batchWriter, pool, executors, retention, owners);
@@ -139,6 +139,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   @Override
   public void close() {
     index.getSegments().forEach(segment -> segment.file.close());
-    pool.closeFiles();
+    batchWriter.closeFile();
+pool.closeFiles();
   }
 }
