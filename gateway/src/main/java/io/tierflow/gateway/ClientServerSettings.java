@@ -1,10 +1,10 @@
 package io.tierflow.gateway;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.EventLoopGroup;
 
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpRoute;
@@ -38,6 +38,15 @@ public record ClientServerSettings(
   /** Returns settings with one I/O thread, no TLS and no additions. */
   public static ClientServerSettings createPlaintext(String bindHost, int grpcPort, int httpPort) {
     return new ClientServerSettings(
-        bindHost, grpcPort, httpPort, new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()), null, null, List.of(), List.of(), List.of(), call -> null);
+        bindHost,
+        grpcPort,
+        httpPort,
+        new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        call -> null);
   }
 }

@@ -1,10 +1,10 @@
 package io.tierflow.gateway;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
@@ -55,7 +55,16 @@ class HttpServerTest {
     fixture =
         new ServerFixture(
             new ClientServerSettings(
-                "127.0.0.1", 0, 0, new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory()), null, null, List.of(), List.of(), List.of(echo), filter));
+                "127.0.0.1",
+                0,
+                0,
+                new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory()),
+                null,
+                null,
+                List.of(),
+                List.of(),
+                List.of(echo),
+                filter));
   }
 
   @AfterEach

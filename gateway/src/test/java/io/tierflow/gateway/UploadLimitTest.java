@@ -1,6 +1,4 @@
 package io.tierflow.gateway;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -16,6 +14,8 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.protocol.schema.InstanceView;
@@ -105,7 +105,9 @@ class UploadLimitTest {
     ClientServerSettings settings =
         new ClientServerSettings(
             "127.0.0.1",
-            0, 0, new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
+            0,
+            0,
+            new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
             null,
             null,
             List.of(),

@@ -78,7 +78,7 @@ public final class NodeProcess {
     monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
     monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
     monitoring.addLoopMeters(threads.loopPool);
-core.setDamageSource(directory::listDamages);
+    core.setDamageSource(directory::listDamages);
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);

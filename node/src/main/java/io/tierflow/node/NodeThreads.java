@@ -1,10 +1,10 @@
 package io.tierflow.node;
-import io.netty.channel.EventLoopGroup;
-import io.tierflow.transport.loop.LoopPool;
 
+import io.netty.channel.EventLoopGroup;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import io.tierflow.transport.NettyEventLoop;
+import io.tierflow.transport.loop.LoopPool;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +35,10 @@ final class NodeThreads {
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-final LoopPool loopPool = new LoopPool("loop", CORE_COUNT);
-final EventLoopGroup clientLoops = loopPool.createGroup("client", Math.clamp(CORE_COUNT / 2, 1, 8));
-final NettyEventLoop loop = createLoop("main");
+  final LoopPool loopPool = new LoopPool("loop", CORE_COUNT);
+  final EventLoopGroup clientLoops =
+      loopPool.createGroup("client", Math.clamp(CORE_COUNT / 2, 1, 8));
+  final NettyEventLoop loop = createLoop("main");
   final ExecutorService logWriter = createPool("log-writer", 1);
   final ExecutorService stateWriter = createPool("state-writer", 1);
   final ExecutorService readPool = createPool("read", READ_THREAD_COUNT);
@@ -76,7 +77,7 @@ final NettyEventLoop loop = createLoop("main");
   /** Stops the event loops, and waits for the work that the pools have accepted. */
   void stop() {
     clientLoops.shutdownGracefully().awaitUninterruptibly();
-loops.forEach(NettyEventLoop::close);
+    loops.forEach(NettyEventLoop::close);
     List.of(
             logWriter,
             stateWriter,
@@ -89,10 +90,10 @@ loops.forEach(NettyEventLoop::close);
   }
 
   private NettyEventLoop createLoop(String name) {
-return new NettyEventLoop(loopPool.createLoop(name), NodeThreads::haltProcess);
-}
+    return new NettyEventLoop(loopPool.createLoop(name), NodeThreads::haltProcess);
+  }
 
-private static ExecutorService createPool(String name, int threadCount) {
+  private static ExecutorService createPool(String name, int threadCount) {
     ThreadFactory factory =
         Thread.ofPlatform()
             .name(name + "-", 0)

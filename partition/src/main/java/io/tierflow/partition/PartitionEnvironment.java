@@ -60,8 +60,7 @@ final class PartitionEnvironment {
     this.indexTracker = new IndexTracker(context);
     this.computations = new ComputationQueue(context);
     this.recordLoader = new RecordLoader(context);
-    this.proposalTrigger =
-        new BatchTrigger(context.loop(), 0, proposeBatches);
+    this.proposalTrigger = new BatchTrigger(context.loop(), 0, proposeBatches);
   }
 
   void setMetadata(Metadata updated) {

@@ -7,12 +7,9 @@ package io.tierflow.partition;
  * @param maxQueuedCommands per partition; further requests are refused as overload
  * @param handoffChunkBytes the size of one message, and so of one entry, of a slot move
  */
-public record PartitionSettings(
-    long cacheBytes, int maxQueuedCommands, int handoffChunkBytes) {
+public record PartitionSettings(long cacheBytes, int maxQueuedCommands, int handoffChunkBytes) {
 
   public static PartitionSettings createDefault() {
-    return new PartitionSettings( 8 << 20, 40_000, 128 << 10);
+    return new PartitionSettings(8 << 20, 40_000, 128 << 10);
   }
-
-  
 }

@@ -47,7 +47,7 @@ final class PartitionFixture implements Network, ReportSink {
     process = new SimulatedProcess(scheduler, 0);
     context = process.createLoopContext(this);
     // No cache and small chunks, so that few records exercise eviction and multi-chunk copies.
-    PartitionSettings settings = new PartitionSettings( 0, 1000, 64);
+    PartitionSettings settings = new PartitionSettings(0, 1000, 64);
     host =
         new PartitionHost(
             context,

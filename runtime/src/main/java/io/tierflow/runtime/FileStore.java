@@ -15,8 +15,9 @@ public interface FileStore {
   File openFile(String name);
 
   /**
-   * Opens an existing file for writes that need not be cached, whose offsets and sizes are multiples
-   * of {@code blockBytes}. They still need {@link File#sync}. Do not read through the result.
+   * Opens an existing file for writes that need not be cached, whose offsets and sizes are
+   * multiples of {@code blockBytes}. They still need {@link File#sync}. Do not read through the
+   * result.
    */
   default File openForBlockWrites(String name, int blockBytes) {
     return openFile(name);

@@ -1,7 +1,4 @@
 package io.tierflow.storage;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import com.sun.nio.file.ExtendedOpenOption;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -16,10 +13,13 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system. Interrupting a thread closes the file that it uses. */
 public final class DiskFileStore implements FileStore {
@@ -31,7 +31,7 @@ public final class DiskFileStore implements FileStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(DiskFileStore.class);
 
-private final Path directory;
+  private final Path directory;
 
   /** Durably creates {@code directory} and its parents if they are absent. */
   public DiskFileStore(Path directory) {
@@ -71,13 +71,24 @@ private final Path directory;
   public File openForBlockWrites(String name, int blockBytes) {
     Path path = directory.resolve(name);
     try {
-      if (blockBytes % Files.getFileStore(path).getBlockSize() == 0 && !Boolean.getBoolean("x.buffered")) {
-        return new DiskFile(path, FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT));
+      if (blockBytes % Files.getFileStore(path).getBlockSize() == 0
+          && !Boolean.getBoolean("x.buffered")) {
+        return new DiskFile(path, FileChannel.open(path, WRITE, getDirectOption()));
       }
     } catch (IOException | UnsupportedOperationException e) {
       LOG.debug("Writing {} through the page cache", path, e);
     }
     return openFile(name);
+  }
+
+  /** The JDK exports this option, but javac has a warning for it that cannot be suppressed. */
+  private static OpenOption getDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The module jdk.unsupported is missing", e);
+    }
   }
 
   @Override

@@ -1,20 +1,16 @@
 package io.tierflow.transport;
-import io.tierflow.transport.loop.LoopPool;
-import io.tierflow.transport.loop.MovableLoop;
 
 import io.netty.channel.IoEventLoop;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.WallClock;
+import io.tierflow.transport.loop.LoopPool;
+import io.tierflow.transport.loop.MovableLoop;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** An event loop that runs tasks, timers and sockets. It requires Linux, for epoll. */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
@@ -28,16 +24,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * @param fatalHandler receives, on this loop, whatever a task or a network listener throws
    */
   public NettyEventLoop(MovableLoop ioLoop, Consumer<Throwable> fatalHandler) {
-this.ioLoop = ioLoop;
+    this.ioLoop = ioLoop;
     this.fatalHandler = fatalHandler;
   }
 
   /** Creates a loop that has a thread of its own. */
-public NettyEventLoop(String threadName, Consumer<Throwable> fatalHandler) {
-this(new LoopPool(threadName, 1).createLoop(threadName), fatalHandler);
-}
+  public NettyEventLoop(String threadName, Consumer<Throwable> fatalHandler) {
+    this(new LoopPool(threadName, 1).createLoop(threadName), fatalHandler);
+  }
 
-/** Discards {@code task} if the loop is closed. */
+  /** Discards {@code task} if the loop is closed. */
   @Override
   public void execute(Runnable task) {
     try {
@@ -99,7 +95,8 @@ this(new LoopPool(threadName, 1).createLoop(threadName), fatalHandler);
 
   /** Netty would log an exception and continue with a state machine in an unknown state. */
   void runTask(Runnable task) {
-    // The loop stops only once its queue is empty, which a task that resubmits itself would prevent.
+    // The loop stops only once its queue is empty, which a task that resubmits itself would
+    // prevent.
     if (ioLoop.isShuttingDown()) {
       return;
     }
@@ -109,6 +106,4 @@ this(new LoopPool(threadName, 1).createLoop(threadName), fatalHandler);
       fatalHandler.accept(failure);
     }
   }
-
-  
 }

@@ -1,12 +1,11 @@
 package io.tierflow.gateway.api;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.EventExecutor;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -42,17 +41,17 @@ public final class CoreBridge {
     this.core = core;
     this.loop = loop;
     ioThreads.forEach(ioLoop -> replyQueues.add(new ReplyQueue(loop, ioLoop)));
-}
+  }
 
-/** Returns the reply queue of the calling I/O loop. Other callers get the first one. */
-public ReplyQueue getReplyQueue() {
-for (ReplyQueue replies : replyQueues) {
-if (replies.isOnIoThread()) {
-return replies;
-}
-}
-return replyQueues.getFirst();
-}
+  /** Returns the reply queue of the calling I/O loop. Other callers get the first one. */
+  public ReplyQueue getReplyQueue() {
+    for (ReplyQueue replies : replyQueues) {
+      if (replies.isOnIoThread()) {
+        return replies;
+      }
+    }
+    return replyQueues.getFirst();
+  }
 
   Metadata getMetadata() {
     return core.getMetadata();

@@ -32,10 +32,10 @@ public final class ReplyQueue {
   }
 
   boolean isOnIoThread() {
-return ioThread.inEventLoop();
-}
+    return ioThread.inEventLoop();
+  }
 
-/** Thread-safe. */
+  /** Thread-safe. */
   public void runOnIoThread(Runnable task) {
     try {
       ioThread.execute(task);

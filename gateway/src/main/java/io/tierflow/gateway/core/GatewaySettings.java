@@ -12,7 +12,6 @@ package io.tierflow.gateway.core;
  * @param maxRememberedLeases the most delivered leases, and returned leases, that are remembered
  */
 public record GatewaySettings(
-    
     long resendTimeoutMillis,
     int maxPendingCalls,
     long maxPendingBytes,
@@ -21,6 +20,6 @@ public record GatewaySettings(
     int maxRememberedLeases) {
 
   public static GatewaySettings createDefault() {
-    return new GatewaySettings( 1_000, 80_000, 128 << 20, 64, 50_000, 200_000);
+    return new GatewaySettings(1_000, 80_000, 128 << 20, 64, 50_000, 200_000);
   }
 }

@@ -35,7 +35,7 @@ public enum Setting {
   MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
   VERIFY_RATE("SIZE", "8MiB", "Bytes per second that the background check of checksums reads."),
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
-  
+
   PARTITION_LOOPS(
       "N",
       "",

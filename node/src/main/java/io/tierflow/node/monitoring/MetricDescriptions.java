@@ -58,9 +58,9 @@ final class MetricDescriptions implements MeterFilter {
           entry("disk.verified.bytes", "Bytes whose checksums were verified in the background"),
           entry("state.index.bytes", "Size of the filters and indexes of the state"),
           entry("loop.threads", "Threads that run event loops"),
-entry("loop.period.seconds", "Least time between two iterations of a loop thread"),
-entry("loop.busy.seconds", "Time that an event loop has spent on tasks and sockets"),
-entry("client.connections", "Open connections on the gRPC and HTTP ports"),
+          entry("loop.period.seconds", "Least time between two iterations of a loop thread"),
+          entry("loop.busy.seconds", "Time that an event loop has spent on tasks and sockets"),
+          entry("client.connections", "Open connections on the gRPC and HTTP ports"),
           entry("client.connections.limit", "Limit of the connections on the gRPC and HTTP ports"),
           entry(
               "certificate.expiry.timestamp.seconds",

@@ -1,6 +1,4 @@
 package io.tierflow.node.monitoring;
-import io.tierflow.transport.loop.LoopPool;
-import io.tierflow.transport.loop.MovableLoop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -25,6 +23,8 @@ import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.Traffic;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.transport.loop.LoopPool;
+import io.tierflow.transport.loop.MovableLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -76,14 +76,16 @@ public final class Monitoring {
   }
 
   public void addLoopMeters(LoopPool pool) {
-addGauge("loop.threads", pool::getThreadCount);
-addGauge("loop.period.seconds", () -> pool.getPeriodNanos() / 1e9);
-for (MovableLoop movable : pool.getLoops()) {
-FunctionCounter.builder("tierflow.loop.busy.seconds", movable, it -> it.getBusyNanos() / 1e9).tag("loop", movable.getName()).register(events.registry);
-}
-}
+    addGauge("loop.threads", pool::getThreadCount);
+    addGauge("loop.period.seconds", () -> pool.getPeriodNanos() / 1e9);
+    for (MovableLoop movable : pool.getLoops()) {
+      FunctionCounter.builder("tierflow.loop.busy.seconds", movable, it -> it.getBusyNanos() / 1e9)
+          .tag("loop", movable.getName())
+          .register(events.registry);
+    }
+  }
 
-/** Call on the core's loop. Repeats itself while all loops respond. */
+  /** Call on the core's loop. Repeats itself while all loops respond. */
   public void sampleNode() {
     core.getReplicaLoops()
         .collectStatus(local -> {

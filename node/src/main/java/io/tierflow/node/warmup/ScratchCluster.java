@@ -1,6 +1,4 @@
 package io.tierflow.node.warmup;
-import io.netty.channel.EventLoopGroup;
-import io.tierflow.transport.loop.LoopPool;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Metadata;
@@ -8,6 +6,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.netty.channel.EventLoopGroup;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.ClientServer;
@@ -29,6 +28,7 @@ import io.tierflow.storage.StorageSettings;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.state.StateSettings;
 import io.tierflow.transport.NettyEventLoop;
+import io.tierflow.transport.loop.LoopPool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -69,8 +69,9 @@ final class ScratchCluster implements AutoCloseable {
   private final String secret = UUID.randomUUID().toString();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private final LoopPool loopPool = new LoopPool("warm-up-loop", 1);
-private final EventLoopGroup clientLoops = loopPool.createGroup("client", 1);
-private final NettyEventLoop loop = new NettyEventLoop(loopPool.createLoop("main"), this::recordFailure);
+  private final EventLoopGroup clientLoops = loopPool.createGroup("client", 1);
+  private final NettyEventLoop loop =
+      new NettyEventLoop(loopPool.createLoop("main"), this::recordFailure);
   private final ExecutorService logWriter = createPool(1);
   private final ExecutorService stateWriter = createPool(1);
   private final ExecutorService sharedPool = createPool(4);
@@ -90,7 +91,10 @@ private final NettyEventLoop loop = new NettyEventLoop(loopPool.createLoop("main
         ClientServer.start(
             new ClientServerSettings(
                 HOST,
-                0, 0, clientLoops, null,
+                0,
+                0,
+                clientLoops,
+                null,
                 null,
                 List.of(),
                 List.of(new SecretCheck()),
@@ -122,7 +126,7 @@ private final NettyEventLoop loop = new NettyEventLoop(loopPool.createLoop("main
       clientServer.shutdown(0);
     }
     clientLoops.shutdownGracefully().awaitUninterruptibly();
-loop.close();
+    loop.close();
     List.of(logWriter, stateWriter, sharedPool).forEach(ExecutorService::close);
     directories.forEach(DataDirectory::close);
     Throwable failure = firstFailure.get();

@@ -37,7 +37,7 @@ public final class SimulatedProcess {
   private Latency diskLatency = DEFAULT_DISK_LATENCY;
   private @Nullable Consumer<RuntimeException> exceptionHandler;
   private @Nullable Object currentThread;
-private long loopPeriodNanos;
+  private long loopPeriodNanos;
   private boolean alive = true;
 
   public SimulatedProcess(Scheduler scheduler, int nodeId) {
@@ -87,11 +87,11 @@ private long loopPeriodNanos;
   }
 
   /** Paces the loops as a busy node does: an idle loop resumes only at multiples of the period. */
-public void setLoopPeriodNanos(long periodNanos) {
-loopPeriodNanos = periodNanos;
-}
+  public void setLoopPeriodNanos(long periodNanos) {
+    loopPeriodNanos = periodNanos;
+  }
 
-/** Returns an executor for blocking work that runs tasks in submission order. */
+  /** Returns an executor for blocking work that runs tasks in submission order. */
   public Executor createSerialExecutor() {
     return new SerialExecutor(diskGate, () -> diskLatency);
   }
@@ -205,13 +205,14 @@ loopPeriodNanos = periodNanos;
     private void scheduleDispatch() {
       if (!scheduled && !tasks.isEmpty()) {
         scheduled = true;
-        scheduler.schedule(getPauseNanos() + latency.get().sampleNanos(scheduler.getRandom()), dispatch);
-}
-}
+        scheduler.schedule(
+            getPauseNanos() + latency.get().sampleNanos(scheduler.getRandom()), dispatch);
+      }
+    }
 
-long getPauseNanos() {
-return 0;
-}
+    long getPauseNanos() {
+      return 0;
+    }
 
     private void runNextTask() {
       Runnable task = tasks.remove();
@@ -224,12 +225,14 @@ return 0;
   private final class Loop extends SerialExecutor implements EventLoop {
     Loop() {
       super(loopGate, () -> LOOP_LATENCY);
-}
+    }
 
-@Override
-long getPauseNanos() {
-return loopPeriodNanos == 0 || currentThread == this ? 0 : loopPeriodNanos - getMonotonicNanos() % loopPeriodNanos;
-}
+    @Override
+    long getPauseNanos() {
+      return loopPeriodNanos == 0 || currentThread == this
+          ? 0
+          : loopPeriodNanos - getMonotonicNanos() % loopPeriodNanos;
+    }
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {

@@ -33,7 +33,7 @@ public record ClusterSettings(
       long moveBytesPerSecond,
       long hotPartitionDelayMillis,
       int maxPartitionLoopCount,
-long loopPeriodNanos) {}
+      long loopPeriodNanos) {}
 
   /** The product's defaults, for one event loop and a log whose segments suit a disk in memory. */
   public static ClusterSettings createDefault(int nodeCount, int partitionCount) {
@@ -52,7 +52,9 @@ long loopPeriodNanos) {}
             new LogSettings(64 << 10, 512 << 10, 64),
             control.replacementDelayMillis(),
             control.moveBytesPerSecond(),
-            control.hotPartitionDelayMillis(), 0, 0));
+            control.hotPartitionDelayMillis(),
+            0,
+            0));
   }
 
   /** Small limits make rare paths common: cache misses, snapshots, overload and replacement. */
@@ -66,14 +68,12 @@ long loopPeriodNanos) {}
             .withSnapshotBytesPerSecond(pickValue(random, 100_000, 64 << 20));
     PartitionSettings partition =
         new PartitionSettings(
-            
             pickValue(random, 0, 8_192, 8 << 20),
             pickValue(random, 8, 40_000, 40_000),
             pickValue(random, 200, 2_000, 128 << 10));
     GatewaySettings defaults = GatewaySettings.createDefault();
     GatewaySettings gateway =
         new GatewaySettings(
-            
             pickValue(random, 100, 1_000, 1_000),
             pickValue(random, 16, 80_000, 80_000),
             defaults.maxPendingBytes(),
@@ -102,7 +102,9 @@ long loopPeriodNanos) {}
             log,
             pickValue(random, 1_000, 5_000, 300_000),
             pickValue(random, 20_000, 48 << 20),
-            pickValue(random, 2_000, 60_000), 2, pickValue(random, 0, 1_000_000, 4_000_000)));
+            pickValue(random, 2_000, 60_000),
+            2,
+            pickValue(random, 0, 1_000_000, 4_000_000)));
   }
 
   public ClusterSettings withCatchUpLimits(LogSettings log, long snapshotBytesPerSecond) {
@@ -121,7 +123,8 @@ long loopPeriodNanos) {}
             tuning.replacementDelayMillis,
             tuning.moveBytesPerSecond,
             tuning.hotPartitionDelayMillis,
-            tuning.maxPartitionLoopCount, tuning.loopPeriodNanos));
+            tuning.maxPartitionLoopCount,
+            tuning.loopPeriodNanos));
   }
 
   public static String getClusterAddress(int nodeId) {

@@ -94,7 +94,7 @@ public final class Machine {
     SimulatedProcess started = new SimulatedProcess(scheduler, nodeId, clock);
     process = started;
     started.setLoopPeriodNanos(cluster.getSettings().tuning().loopPeriodNanos());
-started.setDiskLatency(cluster.getSettings().diskLatency());
+    started.setDiskLatency(cluster.getSettings().diskLatency());
     started.addTerminationListener(this::onTerminated);
     started.setExceptionHandler(exception -> onUncaughtException(started, exception));
     started.runTask(() -> openNode(started));

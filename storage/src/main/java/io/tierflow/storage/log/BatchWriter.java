@@ -1,6 +1,6 @@
 package io.tierflow.storage.log;
-import io.tierflow.runtime.FileStore;
 
+import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,10 +21,10 @@ final class BatchWriter {
   private final SegmentPool pool;
   private final SegmentFiles files;
 
-/** The last segment, opened for whole blocks. */
-private FileStore.File batchFile;
+  /** The last segment, opened for whole blocks. */
+  private FileStore.File batchFile;
 
-private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
+  private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
 
   /** After a failed fsync the file's contents are unknown, and a later fsync proves nothing. */
   private boolean failed;
@@ -35,13 +35,13 @@ private ByteBuffer reusedBuffer = ByteBuffer.allocate(0);
   BatchWriter(LogIndex index, SegmentPool pool, SegmentFiles files) {
     this.index = index;
     this.pool = pool;
-this.files = files;
-batchFile = files.openForBatches(index.getLastSegment());
-}
+    this.files = files;
+    batchFile = files.openForBatches(index.getLastSegment());
+  }
 
-void closeFile() {
-batchFile.close();
-}
+  void closeFile() {
+    batchFile.close();
+  }
 
   /** Returns when {@code records} are durable and in the index. A crash preserves a prefix. */
   void writeRecords(List<LogRecord> records) {
@@ -120,8 +120,8 @@ batchFile.close();
     index.applyRecords(records, segment.toPosition(offset + LogFormat.BATCH_HEADER_BYTES));
     if (successor != null) {
       index.addSegment(successor);
-batchFile.close();
-batchFile = files.openForBatches(successor);
+      batchFile.close();
+      batchFile = files.openForBatches(successor);
     }
     pool.startTask();
   }

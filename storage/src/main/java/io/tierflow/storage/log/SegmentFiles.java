@@ -86,10 +86,10 @@ record SegmentFiles(FileStore files, LogSettings settings, long diskId) {
   }
 
   FileStore.File openForBatches(Segment segment) {
-return files.openForBlockWrites(formatName(segment.getSequence()), segment.header.blockBytes());
-}
+    return files.openForBlockWrites(formatName(segment.getSequence()), segment.header.blockBytes());
+  }
 
-/** Keeps the file for the next {@link #createSegment}, in place of any earlier one. */
+  /** Keeps the file for the next {@link #createSegment}, in place of any earlier one. */
   void recycleSegment(Segment segment) {
     segment.file.close();
     files.renameFile(formatName(segment.getSequence()), SPARE_NAME);

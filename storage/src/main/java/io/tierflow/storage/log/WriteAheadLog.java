@@ -140,6 +140,6 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   public void close() {
     index.getSegments().forEach(segment -> segment.file.close());
     batchWriter.closeFile();
-pool.closeFiles();
+    pool.closeFiles();
   }
 }

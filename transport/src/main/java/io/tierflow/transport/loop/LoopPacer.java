@@ -7,7 +7,8 @@ package io.tierflow.transport.loop;
  * #TARGET_UTILIZATION} of one core, and otherwise the shortest that holds them there.
  */
 final class LoopPacer {
-  static final double TARGET_UTILIZATION = Double.parseDouble(System.getProperty("x.target", "0.6"));
+  static final double TARGET_UTILIZATION =
+      Double.parseDouble(System.getProperty("x.target", "0.6"));
   static final long MAX_PERIOD_NANOS = Long.getLong("x.period", 1_000_000);
 
   /** The change of the period per sample, for an error of one whole core. */
@@ -20,7 +21,7 @@ final class LoopPacer {
     return periodNanos;
   }
 
-  /** Takes one sample of the utilization of all loops, in cores.  Calls must not overlap. */
+  /** Takes one sample of the utilization of all loops, in cores. Calls must not overlap. */
   void addSample(double utilization) {
     long changeNanos = Math.round(GAIN_NANOS * (utilization - TARGET_UTILIZATION));
     periodNanos = Math.clamp(getPeriodNanos() + changeNanos, 0, MAX_PERIOD_NANOS);

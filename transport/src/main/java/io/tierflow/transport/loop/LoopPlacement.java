@@ -49,7 +49,8 @@ final class LoopPlacement {
   void addSample(double[] utilizations) {
     double[] planned = new double[utilizations.length];
     for (int index = 0; index < utilizations.length; index++) {
-      recentUtilizations[index] += RECENT_WEIGHT * (utilizations[index] - recentUtilizations[index]);
+      recentUtilizations[index] +=
+          RECENT_WEIGHT * (utilizations[index] - recentUtilizations[index]);
       lastingUtilizations[index] +=
           LASTING_WEIGHT * (utilizations[index] - lastingUtilizations[index]);
       planned[index] = Math.max(recentUtilizations[index], lastingUtilizations[index]);

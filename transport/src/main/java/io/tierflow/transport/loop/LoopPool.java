@@ -28,7 +28,7 @@ public final class LoopPool {
 
   private volatile long sampleNanos = System.nanoTime();
 
-// Guarded by this.
+  // Guarded by this.
   private LoopPlacement placement = new LoopPlacement(0, 1);
   private long[] sampledBusyNanos = new long[0];
 
@@ -86,9 +86,9 @@ public final class LoopPool {
   }
 
   void onIteration() {
-if (isSampleDue()) {
-sampleLoops();
-}
+    if (isSampleDue()) {
+      sampleLoops();
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Callers wait for their loops instead.
@@ -114,13 +114,13 @@ sampleLoops();
   }
 
   private boolean isSampleDue() {
-return System.nanoTime() - sampleNanos >= SAMPLE_INTERVAL_NANOS;
-}
+    return System.nanoTime() - sampleNanos >= SAMPLE_INTERVAL_NANOS;
+  }
 
-private synchronized void sampleLoops() {
-if (!isSampleDue()) {
-return;
-}
+  private synchronized void sampleLoops() {
+    if (!isSampleDue()) {
+      return;
+    }
     int loopCount = loops.size();
     if (placement.getLoopCount() != loopCount) {
       placement = new LoopPlacement(loopCount, threads.size());

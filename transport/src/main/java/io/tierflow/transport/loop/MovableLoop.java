@@ -241,7 +241,9 @@ public final class MovableLoop extends AbstractScheduledEventExecutor implements
     }
   }
 
-  /** After this call, the loop belongs to {@code target}, which must call {@link #attachChannels}. */
+  /**
+   * After this call, the loop belongs to {@code target}, which must call {@link #attachChannels}.
+   */
   void detachChannels(LoopThread target) {
     registrations.forEach(MovableRegistration::detachFromThread);
     thread = target;

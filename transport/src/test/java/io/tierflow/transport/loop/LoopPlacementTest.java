@@ -84,6 +84,8 @@ class LoopPlacementTest {
   }
 
   private List<Integer> getThreadIndexes() {
-    return IntStream.range(0, placement.getLoopCount()).mapToObj(placement::getThreadIndex).toList();
+    return IntStream.range(0, placement.getLoopCount())
+        .mapToObj(placement::getThreadIndex)
+        .toList();
   }
 }

@@ -136,7 +136,8 @@ class LoopPoolTest {
       echoByte(socket);
       first.shutdownGracefully().await();
       echoByte(socket);
-      assertThatThrownBy(() -> first.execute(() -> {})).isInstanceOf(RejectedExecutionException.class);
+      assertThatThrownBy(() -> first.execute(() -> {}))
+          .isInstanceOf(RejectedExecutionException.class);
 
       Thread thread = second.submit(Thread::currentThread).get();
       second.shutdownGracefully().await();
