@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.camunda.client.CamundaClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,9 +79,11 @@ class ReturningNodeTest {
   }
 
   private static void setLargeVariable(CamundaClient client, long instanceKey, int id) {
+    byte[] incompressibleBytes = new byte[500_000];
+    new Random(id).nextBytes(incompressibleBytes);
     client
         .newSetVariablesCommand(instanceKey)
-        .variable("large", id + "x".repeat(500_000))
+        .variable("large", Base64.getEncoder().encodeToString(incompressibleBytes))
         .execute();
   }
 

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.partition.compression.BatchCompressor;
 import io.tierflow.protocol.CreditGrants;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -7,6 +8,7 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,7 @@ final class CommitPipeline {
 
   private final PartitionEnvironment environment;
   private final LeaderSession session;
+  private final BatchCompressor compressor;
   private final PartitionCounters counters;
   private final LeaderHint leader;
   private final IntSupplier queuedCommandCount;
@@ -43,6 +46,12 @@ final class CommitPipeline {
       IntSupplier queuedCommandCount) {
     this.environment = environment;
     this.session = session;
+    LoopContext context = environment.context;
+    compressor =
+        new BatchCompressor(
+            session.getStore(),
+            context.bindExecutor(context.readPool()),
+            context.bindExecutor(context.backgroundPool()));
     this.counters = counters;
     this.leader = leader;
     this.queuedCommandCount = queuedCommandCount;
@@ -133,7 +142,7 @@ final class CommitPipeline {
             .setKey(PartitionCounters.STORAGE_KEY)
             .setValue(proposedHeader.toByteString())
             .build());
-    MutationBatch mutations = entry.proposeEntry(session);
+    MutationBatch mutations = entry.proposeEntry(session, compressor);
     lastProposedIndex = entry.getIndex();
     entry = new PendingEntry();
     for (Runnable action : unproposedApplyActions) {

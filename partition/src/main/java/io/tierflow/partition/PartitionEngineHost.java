@@ -93,7 +93,7 @@ final class PartitionEngineHost implements EngineHost {
       int maxCount,
       int maxTotalBytes,
       Consumer<List<List<KeyValue>>> callback) {
-    KeyValueReader store = state.session.getStore();
+    KeyValueReader store = state.reader;
     List<KeyRange> scannedRanges = List.copyOf(ranges);
     submitIndexScan(() -> store.scanUpToBytes(scannedRanges, maxCount, maxTotalBytes), callback);
   }
@@ -116,7 +116,7 @@ final class PartitionEngineHost implements EngineHost {
       List<KeyRange> ranges,
       int maxCount,
       Consumer<List<List<KeyValue>>> callback) {
-    KeyValueReader store = state.session.getStore();
+    KeyValueReader store = state.reader;
     List<KeyRange> scannedRanges = List.copyOf(ranges);
     state.pipeline.runAfterApply(() ->
         state.environment.searchScans.submitScan(

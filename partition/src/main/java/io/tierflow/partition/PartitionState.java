@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.partition.compression.DecompressingReader;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
@@ -16,6 +17,10 @@ final class PartitionState {
   final PartitionCounters counters;
   final PartitionClock clock;
   final SlotDirectory directory;
+
+  /** The engine's records in the store. The session's store has them compressed. */
+  final DecompressingReader reader;
+
   final StateOverlay overlay;
   final CommitPipeline pipeline;
   final CommandScheduler scheduler;
@@ -44,7 +49,8 @@ final class PartitionState {
     counters.deploymentPosition = header.getDeploymentPosition();
     clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
     directory = new SlotDirectory(session.getGroupId(), slots);
-    overlay = new StateOverlay(session.getStore(), environment.recordLoader);
+    reader = new DecompressingReader(session.getStore(), this::reportMissingDictionary);
+    overlay = new StateOverlay(reader, environment.recordLoader);
     pipeline =
         new CommitPipeline(environment, session, counters, leader, this::getQueuedCommandCount);
     scheduler = new CommandScheduler(environment, overlay, counters, clock, pipeline, directory);
@@ -78,5 +84,22 @@ final class PartitionState {
 
   void writeDirectory() {
     directory.writeTo(pipeline.openEntry());
+  }
+
+  /**
+   * Runs on the reading thread, so its task precedes the read's continuation. A store that was
+   * replaced or found damaged has ended the term by then.
+   */
+  private void reportMissingDictionary(int dictionaryId) {
+    environment
+        .context
+        .loop()
+        .execute(() -> {
+          if (!ended) {
+            throw new IllegalStateException(
+                "Partition %d lacks compression dictionary %d"
+                    .formatted(getPartitionId(), dictionaryId));
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.partition.compression.BatchCompressor;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
@@ -40,7 +41,8 @@ final class PendingEntry {
     return index;
   }
 
-  MutationBatch proposeEntry(LeaderSession session) {
+  /** Returns the mutations with their uncompressed values. */
+  MutationBatch proposeEntry(LeaderSession session, BatchCompressor compressor) {
     MutationBatch.Builder builder = MutationBatch.newBuilder();
     for (Mutation mutation : mutations) {
       if (mutation != null) {
@@ -50,7 +52,7 @@ final class PendingEntry {
     // Cached records keep this object for its index, and must not keep its contents alive.
     mutations = List.of();
     MutationBatch batch = builder.build();
-    index = session.proposeEntry(batch);
+    index = session.proposeEntry(compressor.compressBatch(batch));
     return batch;
   }
 }

@@ -99,7 +99,7 @@ final class SlotCopyStream {
     KeyRange range = Objects.requireNonNull(unreadRange);
     int maxBytes = state.environment.settings.handoffChunkBytes();
     state.runInBackground(
-        () -> reader.scan(List.of(range), Integer.MAX_VALUE, maxBytes).getFirst(),
+        () -> state.reader.scanSnapshot(reader, range, maxBytes),
         records -> {
           // A closed snapshot appears empty, which must not be taken for the end of the range.
           if (!closed) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Disks that the state fills for the most part. An overflow fails the run. */
 class FiniteDiskTest {
   private static final int REGISTER_COUNT = 150;
-  private static final String PADDING = "x".repeat(20_000);
+  private static final int PADDING_BYTES = 20_000;
 
   private final List<Long> registerKeys = new ArrayList<>();
 
@@ -101,7 +101,7 @@ class FiniteDiskTest {
   private static void writePadding(Scenario scenario, long key) {
     ObjectNode variables =
         Commands.createVariables("padded")
-            .put("padding", PADDING + scenario.scheduler.getNowNanos());
+            .put("padding", Padding.createText(scenario.scheduler.getNowNanos(), PADDING_BYTES));
     assertThat(
             scenario
                 .callGateway(scenario.getLeader(1), Commands.setVariables(key, variables))

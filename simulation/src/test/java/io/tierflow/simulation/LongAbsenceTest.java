@@ -7,7 +7,6 @@ import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
-import io.tierflow.simulation.workload.Commands;
 import io.tierflow.storage.log.LogSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ class LongAbsenceTest {
   private void writeForSeconds(int seconds) {
     for (int i = 0; i < 100 * seconds; i++) {
       Machine leader = scenario.getLeader(PARTITION_ID);
-      scenario.startCall(leader, Commands.setVariable(registerKey, "x".repeat(900), writeCount++));
+      scenario.startCall(leader, Padding.setVariable(registerKey, writeCount++));
       scenario.scheduler.runFor(Duration.ofMillis(10));
       peakLogBytes = Math.max(peakLogBytes, leader.getDisk().getLogFiles().getUsedBytes());
     }
@@ -82,7 +81,7 @@ class LongAbsenceTest {
     for (int i = 0; i < 300; i++) {
       scenario.startCall(
           scenario.getLeader(PARTITION_ID),
-          Commands.setVariable(scenario.createRegister(), "x".repeat(900), 0));
+          Padding.setVariable(scenario.createRegister(), writeCount++));
     }
     writeForSeconds(10);
     peakLogBytes = 0;

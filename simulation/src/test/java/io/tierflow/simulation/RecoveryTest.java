@@ -156,7 +156,7 @@ class RecoveryTest {
     scenario.runForMillis(15_000);
     // The groups share one log, so the other partition's writes compact this one up to its end.
     for (int value = 0; value < 2_000; value++) {
-      scenario.startCall(gateway, Commands.setVariable(busyKey, "x".repeat(900), value));
+      scenario.startCall(gateway, Padding.setVariable(busyKey, value));
       scenario.scheduler.runFor(Duration.ofMillis(1));
     }
     List<Envelope> messages = new ArrayList<>();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
+import io.tierflow.partition.compression.DecompressingReader;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
@@ -75,7 +76,9 @@ public final class SlotTransferInvariant implements ClusterObserver {
         new KeyRange(
             StorageKeys.getPrefix(slots.getStart()), StorageKeys.getPrefix(slots.getEnd()));
     List<KeyValue> records =
-        store.scan(List.of(range), Integer.MAX_VALUE, Integer.MAX_VALUE).getFirst();
+        new DecompressingReader(store, SlotTransferInvariant::reportMissingDictionary)
+            .scan(List.of(range), Integer.MAX_VALUE, Integer.MAX_VALUE)
+            .getFirst();
     List<KeyValue> expected = recordsByEpoch.computeIfAbsent(assignment.getEpoch(), _ -> records);
     Violation.require(
         records.equals(expected),
@@ -89,6 +92,11 @@ public final class SlotTransferInvariant implements ClusterObserver {
                         .map(record -> TextFormat.escapeBytes(record.key()))
                         .distinct()
                         .toList()));
+  }
+
+  private static void reportMissingDictionary(int dictionaryId) {
+    Violation.require(
+        false, "a store holds the dictionaries of its values", () -> "id " + dictionaryId);
   }
 
   private void checkHeader(SlotAssignment assignment, PartitionHeader header) {

@@ -8,6 +8,7 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
@@ -94,13 +95,16 @@ final class RocksOptions implements AutoCloseable {
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setFilterPolicy(addResource(new BloomFilter(filterBitsPerKey)))
-            .setBlockSize(8 << 10)
+            .setBlockSize(4 << 10)
+            .setFormatVersion(6)
+            .setChecksumType(ChecksumType.kCRC32c)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setEnableIndexCompression(false);
     return addResource(new ColumnFamilyOptions())
         .setTableFormatConfig(format)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        // The leader has compressed the values. See journal/value-compression.md.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
         // CompactionScheduler chooses the compactions.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setNumLevels(SortedRun.LAST_LEVEL + 1)

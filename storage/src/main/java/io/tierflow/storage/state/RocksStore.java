@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.ExportImportFilesMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -130,7 +131,10 @@ final class RocksStore implements RocksReader {
         () -> {
           try (CompactionOptions options = new CompactionOptions()) {
             options
-                .setCompression(database.options().columnFamily.compressionType())
+                .setCompression(
+                    getDamage() == null && inspector.needsBlockCompression(compaction.inputs())
+                        ? CompressionType.LZ4_COMPRESSION
+                        : CompressionType.NO_COMPRESSION)
                 .setOutputFileSizeLimit(compaction.maxFileBytes());
             List<String> names = compaction.inputs().stream().map(TableFile::name).toList();
             database.db().compactFiles(options, handle, names, compaction.outputLevel(), 0, null);

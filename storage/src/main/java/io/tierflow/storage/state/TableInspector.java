@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.Range;
@@ -21,6 +24,9 @@ import org.rocksdb.SstFileMetaData;
 
 /** Queries about the table files of a column family, whose handle the caller keeps open. */
 record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
+  private static final String UNCOMPRESSED = "NoCompression";
+  private static final int MAX_GROWTH_PERCENT = 20;
+
   TableLayout readLayout() {
     List<SortedRun> runs = new ArrayList<>();
     for (LevelMetaData level : db.getColumnFamilyMetaData(handle).levels()) {
@@ -36,12 +42,34 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
 
   private static TableFile describeFile(SstFileMetaData file) {
     return new TableFile(
-        String.valueOf(Path.of(file.fileName()).getFileName()),
+        getFileName(file.fileName()),
         file.size(),
         ByteString.copyFrom(file.smallestKey()),
         ByteString.copyFrom(file.largestKey()),
         file.numEntries(),
         file.numDeletions());
+  }
+
+  /**
+   * Release 0.1.0 compressed blocks instead of values. A compaction of its records keeps doing so
+   * until most of them have been rewritten, so that an upgrade does not fill the disk.
+   */
+  boolean needsBlockCompression(List<TableFile> inputs) throws RocksDBException {
+    Set<String> names = inputs.stream().map(TableFile::name).collect(Collectors.toSet());
+    long growthBytes =
+        db.getPropertiesOfAllTables(handle).entrySet().stream()
+            .filter(table -> names.contains(getFileName(table.getKey())))
+            .map(Map.Entry::getValue)
+            .filter(table -> !table.getCompressionName().equals(UNCOMPRESSED))
+            // A block stores about half of its keys' bytes.
+            .mapToLong(
+                table -> table.getRawValueSize() + table.getRawKeySize() / 2 - table.getDataSize())
+            .sum();
+    return growthBytes * 100 > TableFile.sumSizes(inputs) * MAX_GROWTH_PERCENT;
+  }
+
+  private static String getFileName(String path) {
+    return String.valueOf(Path.of(path).getFileName());
   }
 
   /** Returns the size of all filters and indexes. */

@@ -14,7 +14,7 @@ public record TableFile(
     long deletionCount) {
   static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
 
-  static long sumSizes(List<TableFile> files) {
+  public static long sumSizes(List<TableFile> files) {
     return files.stream().mapToLong(TableFile::sizeBytes).sum();
   }
 

@@ -1,0 +1,30 @@
+package io.tierflow.partition.compression;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictDecompress;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+
+/** Decompresses the values of one dictionary. Thread-safe. */
+final class ValueDecoder {
+  /** Scratch memory, which holds no state between two calls. */
+  private static final ThreadLocal<ZstdDecompressCtx> CONTEXTS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  static final ValueDecoder WITHOUT_DICTIONARY = new ValueDecoder(ValueEncoder.EMPTY_DICTIONARY);
+
+  private final ZstdDictDecompress tables;
+
+  ValueDecoder(ByteString dictionary) {
+    tables = new ZstdDictDecompress(dictionary.toByteArray());
+  }
+
+  ByteString decodeValue(ByteString compressedValue) {
+    byte[] frame = compressedValue.toByteArray();
+    ValueFormat.restoreMagic(frame);
+    byte[] value = new byte[Math.toIntExact(Zstd.getFrameContentSize(frame))];
+    CONTEXTS.get().loadDict(tables).decompress(value, frame);
+    return UnsafeByteOperations.unsafeWrap(value);
+  }
+}

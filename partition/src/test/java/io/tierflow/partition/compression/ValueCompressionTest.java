@@ -1,0 +1,174 @@
+package io.tierflow.partition.compression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.runtime.BlockingExecutor;
+import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
+import io.tierflow.runtime.WallClock;
+import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class ValueCompressionTest {
+  private static final KeyRange SLOT_ZERO =
+      new KeyRange(StorageKeys.getPrefix(0), StorageKeys.getPrefix(1));
+  private static final ByteString MARKER = ByteString.fromHex("ff00");
+
+  private final Random random = new Random(1);
+  private final SimulatedKeyValueStore store = new SimulatedKeyValueStore();
+  private final SimulatedKeyValueStore expected = new SimulatedKeyValueStore();
+  private final List<Integer> missingDictionaryIds = new ArrayList<>();
+  private final DecompressingReader reader =
+      new DecompressingReader(store, missingDictionaryIds::add);
+  private BatchCompressor compressor = startTerm();
+  private int keyCount;
+
+  @Test
+  void readsAndScansMatchAnUncompressedStoreAtAllLimits() {
+    writeValues(
+        2_000,
+        () ->
+            switch (random.nextInt(5)) {
+              case 0 -> createRandomBytes(random.nextInt(300));
+              case 1 -> MARKER.concat(createRandomBytes(random.nextInt(40)));
+              case 2 -> ByteString.copyFrom(new byte[random.nextInt(20_000)]);
+              default -> createDocument(1);
+            });
+
+    assertThat(readLatestId()).isPositive();
+    assertAllValuesAreReadable();
+    for (int trial = 0; trial < 2_000; trial++) {
+      List<KeyRange> ranges = List.of(SLOT_ZERO.getRangeAfter(createKey(random.nextInt(keyCount))));
+      int maxCount = random.nextInt(12);
+      int maxBytes = random.nextInt(random.nextBoolean() ? 100 : 30_000);
+      assertThat(reader.scan(ranges, maxCount, maxBytes))
+          .isEqualTo(expected.scan(ranges, maxCount, maxBytes));
+    }
+  }
+
+  @Test
+  void dictionaryRemovesWhatValuesHaveInCommon() {
+    long bytesWithoutDictionary = writeValues(100, () -> createDocument(1));
+    writeValues(1_000, () -> createDocument(1));
+
+    assertThat(writeValues(100, () -> createDocument(1))).isLessThan(bytesWithoutDictionary / 2);
+  }
+
+  @Test
+  void onlyChangedContentsGetAnotherDictionary() {
+    writeValues(8_000, () -> createDocument(1));
+    int settledId = readLatestId();
+    assertThat(settledId).isBetween(1, 2);
+
+    writeValues(25_000, () -> createDocument(2));
+
+    assertThat(readLatestId()).isEqualTo(settledId + 1);
+    assertAllValuesAreReadable();
+  }
+
+  @Test
+  void nextTermContinuesWithTheStoredDictionary() {
+    writeValues(1_000, () -> createDocument(1));
+    compressor = startTerm();
+    writeValues(1, () -> createDocument(1));
+
+    assertThat(ValueFormat.getDictionaryId(store.get(createKey(keyCount - 1))))
+        .isEqualTo(readLatestId());
+    assertAllValuesAreReadable();
+  }
+
+  @Test
+  void missingDictionaryIsReported() {
+    writeValues(1_000, () -> createDocument(1));
+    Mutation.Builder deletion = Mutation.newBuilder().setKey(ValueFormat.createDictionaryKey(1));
+    store.write(List.of(MutationBatch.newBuilder().addMutations(deletion).build()));
+
+    assertThat(reader.get(createKey(keyCount - 1))).isNull();
+    assertThat(missingDictionaryIds).containsExactly(1);
+  }
+
+  private void assertAllValuesAreReadable() {
+    List<KeyValue> records = expected.getRecords();
+    assertThat(reader.getAll(records.stream().map(KeyValue::key).toList()))
+        .isEqualTo(records.stream().map(KeyValue::value).toList());
+    assertThat(missingDictionaryIds).isEmpty();
+  }
+
+  private int readLatestId() {
+    return ValueFormat.decodeId(store.get(ValueFormat.LATEST_ID_KEY));
+  }
+
+  /** Returns the size of the log entries. */
+  private long writeValues(int count, Supplier<ByteString> values) {
+    long entryBytes = 0;
+    for (int index = 0; index < count; index++) {
+      MutationBatch batch =
+          MutationBatch.newBuilder()
+              .addMutations(
+                  Mutation.newBuilder().setKey(createKey(keyCount++)).setValue(values.get()))
+              .build();
+      MutationBatch entry = compressor.compressBatch(batch);
+      expected.write(List.of(batch));
+      store.write(List.of(entry));
+      entryBytes += entry.getSerializedSize();
+    }
+    return entryBytes;
+  }
+
+  /** Documents of one {@code schema} have the same field names. */
+  private ByteString createDocument(int schema) {
+    Random names = new Random(schema);
+    StringBuilder document = new StringBuilder();
+    for (int field = 0; field < 20; field++) {
+      document.append("\"%x\":%d,".formatted(names.nextLong(), random.nextInt(100)));
+    }
+    return ByteString.copyFromUtf8(document.toString());
+  }
+
+  private ByteString createRandomBytes(int sizeBytes) {
+    byte[] bytes = new byte[sizeBytes];
+    random.nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
+  private static ByteString createKey(int number) {
+    return ByteString.copyFrom(ByteBuffer.allocate(6).putInt(2, number).array());
+  }
+
+  private BatchCompressor startTerm() {
+    BlockingExecutor executor = new BlockingExecutor(Runnable::run, new DirectLoop());
+    return new BatchCompressor(store, executor, executor);
+  }
+
+  private static final class DirectLoop implements EventLoop {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public WallClock getWallClock() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
