@@ -158,11 +158,14 @@ class CorrelationPropertyTest {
       }
       if (step % 100 == 0) {
         collectResults(client, instances.keySet(), results);
+        publications.forEach(Publication::retryAfterExpiredHold);
       }
     }
     checkResults(instances, results);
     cluster.lossProbability = 0;
     cluster.runFor(10_000);
+    publications.forEach(Publication::retryAfterExpiredHold);
+    cluster.runPending();
     publications.forEach(Publication::checkResponses);
     cluster.assertNoRecordRemains();
   }
@@ -178,7 +181,7 @@ class CorrelationPropertyTest {
     }
   }
 
-  /** The attempts of one request. Only a new term or a slot move may drop a held attempt. */
+  /** The attempts of one request. Only a new term or a slot move may drop one without an answer. */
   private static final class Publication {
     private final TestClient client;
     private final Request.Builder request;
@@ -198,6 +201,16 @@ class CorrelationPropertyTest {
       attemptCountAtLastFault = callIds.size();
       if (getFinalResponses().isEmpty()) {
         submitAttempt(0);
+      }
+    }
+
+    /** A hold lasts for at most 60 s, after which a gateway repeats the request. */
+    void retryAfterExpiredHold() {
+      if (callIds.subList(attemptCountAtLastFault, callIds.size()).stream()
+          .map(client.cluster.responses::get)
+          .anyMatch(response ->
+              response != null && response.getStatus() == Response.Status.INTERRUPTED)) {
+        retryAfterFault();
       }
     }
 

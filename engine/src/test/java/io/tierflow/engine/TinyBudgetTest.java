@@ -33,4 +33,7 @@ class TinyBudgetTest {
 
   @Nested
   class HeldEffect extends HeldEffectTest {}
+
+  @Nested
+  class TimerEntry extends TimerEntryTest {}
 }

@@ -11,7 +11,7 @@ import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
-import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
@@ -79,14 +79,13 @@ public final class DueTasks {
         || (task.hasRemoval() && tryHoldEntry(key, task.getRemoval()))) {
       return;
     }
-    execution.getTransaction().delete(key);
     long dueMillis = DueIndex.getDueMillis(key);
     int eventIndex = (int) task.getIndex();
+    if (!task.hasTimer()) {
+      execution.getTransaction().delete(key);
+    }
     switch (task.getTaskCase()) {
-      case TIMER ->
-          runOnLiveElement(
-              task.getTimer(),
-              owner -> execution.getEvents().fireTimer(owner, eventIndex, dueMillis));
+      case TIMER -> runTimer(key, task.getTimer(), eventIndex);
       case AGENDA -> {
         Instance instance = execution.getState().findInstance(task.getAgenda());
         execution.getInterpreter().resumeAgenda(requireNonNull(instance));
@@ -101,6 +100,9 @@ public final class DueTasks {
       case CLEANUP -> new Retention(execution).runCleanup(getChannel(task.getCleanup()), dueMillis);
       case PAGE_EXPIRY ->
           new Retention(execution).expirePage(getChannel(task.getPageExpiry()), task.getIndex());
+      case PAGE_RUN_EXPIRY ->
+          new Retention(execution)
+              .expirePageRun(getChannel(task.getPageRunExpiry()), task.getIndex());
       case RECORD_EXPIRY -> execution.getTransaction().delete(task.getRecordExpiry());
       case START_TIMER_PROCESS_ID ->
           new StartTimers(execution, task.getStartTimerProcessId()).fireTimer(eventIndex);
@@ -108,14 +110,12 @@ public final class DueTasks {
     }
   }
 
-  void scheduleTimer(long ownerKey, TimerRecord timer, DueTask.Builder task) {
-    int eventIndex = timer.getEventIndex();
-    putTask(createKey(timer.getDueMillis(), ownerKey, eventIndex), task.setIndex(eventIndex));
+  void scheduleTimer(TimerId timer, DueTask.Builder task) {
+    putTask(createKey(timer), task.setIndex(timer.getEventIndex()));
   }
 
-  void cancelTimer(long ownerKey, TimerRecord timer) {
-    ByteString key = createKey(timer.getDueMillis(), ownerKey, timer.getEventIndex());
-    execution.getTransaction().delete(key);
+  void cancelTimer(TimerId timer) {
+    execution.getTransaction().delete(createKey(timer));
   }
 
   /** Continues the agenda of {@code instance} once it is due, or at once if {@code isUrgent}. */
@@ -176,6 +176,22 @@ public final class DueTasks {
     }
   }
 
+  private void runTimer(ByteString key, ElementRef owner, int eventIndex) {
+    Instance instance = execution.getState().findInstance(owner.getInstance());
+    TimerEntries entries = instance == null ? null : new TimerEntries(execution, instance);
+    TimerId entry =
+        TimerEntries.createId(DueIndex.getDueMillis(key), owner.getElementKey(), eventIndex);
+    if (entries != null && entries.tryFireEarlierTimer(entry)) {
+      execution.runUntilIdle();
+      run(key);
+      return;
+    }
+    execution.getTransaction().delete(key);
+    if (entries != null) {
+      entries.runEntry(entry);
+    }
+  }
+
   private void runSoon(ByteString key) {
     DueIndex index = execution.getServices().dueTasks();
     index.runSoon(execution.getTransaction(), new KeyValue(key, ByteString.EMPTY));
@@ -201,6 +217,10 @@ public final class DueTasks {
 
   private void putTask(ByteString key, DueTask.Builder task) {
     execution.getServices().dueTasks().putEntry(execution.getTransaction(), key, task.build());
+  }
+
+  private ByteString createKey(TimerId timer) {
+    return createKey(timer.getDueMillis(), timer.getOwnerKey(), timer.getEventIndex());
   }
 
   private ByteString createKey(long dueMillis, long ownerKey, int discriminator) {

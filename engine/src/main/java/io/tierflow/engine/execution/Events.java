@@ -12,7 +12,6 @@ import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.timer.TimerSchedule;
-import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.FailedEvent;
 import io.tierflow.engine.schema.TimerRecord;
@@ -125,7 +124,7 @@ public final class Events {
       record.clearTimers();
       for (TimerRecord timer : timers) {
         if (filter.test(owner.getDefinition().getNode(timer.getEventIndex()))) {
-          execution.getDueTasks().cancelTimer(owner.getKey(), timer);
+          new TimerEntries(execution, owner.getInstance()).cancelTimer(owner, timer);
         } else {
           record.addTimers(timer);
         }
@@ -239,8 +238,7 @@ public final class Events {
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
       owner.editDetails().addTimers(timer);
-      DueTask.Builder task = DueTask.newBuilder().setTimer(owner.getRef());
-      execution.getDueTasks().scheduleTimer(owner.getKey(), timer, task);
+      new TimerEntries(execution, owner.getInstance()).addTimer(owner, timer);
     }
   }
 

@@ -50,6 +50,7 @@ final class Removals {
     if (element.isRoot()) {
       // Only for a cancellation that version 0.1.0 began: any other instance has ended already.
       execution.getLifecycle().endInstance(element, false);
+      new TimerEntries(execution, element.getInstance()).deleteRetainedEntry();
     }
     element.removeElement();
   }

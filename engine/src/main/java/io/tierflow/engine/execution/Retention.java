@@ -56,13 +56,36 @@ final class Retention {
     }
   }
 
+  void expirePageRun(Channel channel, long id) {
+    long limitMillis = getPurgeLimitMillis(channel);
+    long unconsumedPosition = channel.getAttributes().getUnconsumedPosition();
+    long purgeTimeMillis =
+        channel
+            .getLog()
+            .expireRun(
+                id,
+                limitMillis,
+                unconsumedPosition == 0 ? Long.MAX_VALUE : unconsumedPosition,
+                new ExpiredMessages(execution, channel)::onPurged);
+    if (purgeTimeMillis != 0) {
+      scheduleRunExpiry(
+          channel,
+          id,
+          purgeTimeMillis < limitMillis
+              ? execution.getTimeMillis()
+              : computeDueMillis(purgeTimeMillis));
+    }
+  }
+
   /** Seals a full tail and schedules the tasks that the channel needs. */
   void prepareForSave(Channel channel) {
     MessageLog log = channel.getLog();
     long expiryMillis = new ExpiredMessages(execution, channel).countExpired();
-    MessageLog.IndexedPage page = log.sealFullTail();
-    if (page != null) {
-      schedulePageExpiry(channel, page.number(), page.purgeTimeMillis());
+    MessageLog.ExpiryTask task = log.sealFullTail();
+    if (task != null && task.isRun()) {
+      scheduleRunExpiry(channel, task.id(), computeDueMillis(task.purgeTimeMillis()));
+    } else if (task != null) {
+      schedulePageExpiry(channel, task.id(), task.purgeTimeMillis());
     }
     ChannelAttributes.Builder record = channel.getAttributes();
     if (expiryMillis != 0
@@ -85,6 +108,11 @@ final class Retention {
   private void scheduleCleanup(Channel channel, long dueMillis) {
     channel.getAttributes().setCleanupDueMillis(dueMillis);
     DueTask.Builder task = DueTask.newBuilder().setCleanup(channel.getRef());
+    execution.getDueTasks().scheduleTask(dueMillis, task);
+  }
+
+  private void scheduleRunExpiry(Channel channel, long id, long dueMillis) {
+    DueTask.Builder task = DueTask.newBuilder().setPageRunExpiry(channel.getRef()).setIndex(id);
     execution.getDueTasks().scheduleTask(dueMillis, task);
   }
 

@@ -46,7 +46,7 @@ public final class StartTimers {
       return;
     }
     for (TimerRecord timer : record.getTimersList()) {
-      execution.getDueTasks().cancelTimer(record.getOwnerKey(), timer);
+      execution.getDueTasks().cancelTimer(TimerEntries.createId(record.getOwnerKey(), timer));
     }
     if (latest == null) {
       record.clear();
@@ -100,7 +100,9 @@ public final class StartTimers {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
       record.addTimers(timer);
       DueTask.Builder task = DueTask.newBuilder().setStartTimerProcessId(processId);
-      execution.getDueTasks().scheduleTimer(record.getOwnerKey(), timer, task);
+      execution
+          .getDueTasks()
+          .scheduleTimer(TimerEntries.createId(record.getOwnerKey(), timer), task);
     }
   }
 

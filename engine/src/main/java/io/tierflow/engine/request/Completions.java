@@ -13,7 +13,7 @@ import io.tierflow.protocol.schema.Request;
  * and runs. The completion writes that record anyway.
  */
 final class Completions {
-  private static final int MAX_INLINE_COUNT = 4;
+  private static final int MAX_INLINE_COUNT = 12;
 
   private final Execution execution;
   private final Request request;

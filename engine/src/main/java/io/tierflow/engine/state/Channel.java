@@ -52,7 +52,12 @@ public final class Channel {
                 Subscriber::decode,
                 Subscriber::encode),
             reader);
-    this.log = new MessageLog(state, kind -> mailbox.startKey(kind).addString(name), reader);
+    this.log =
+        new MessageLog(
+            state,
+            kind -> mailbox.startKey(kind).addString(name),
+            new PageRuns(attributes),
+            reader);
   }
 
   public Mailbox getMailbox() {

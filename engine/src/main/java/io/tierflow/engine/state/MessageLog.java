@@ -2,25 +2,31 @@ package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.schema.PageRun;
+import io.tierflow.runtime.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The buffered messages of a channel in publication order, in three tiers.
+ * The buffered messages of a channel in publication order, in four tiers.
  *
  * <ol>
  *   <li>The tail is part of the channel's record and costs no mutation of its own.
  *   <li>A full tail becomes a page record. The channel keeps a summary with fingerprints, so a page
  *       costs one put and one delete, and deduplication reads nothing.
- *   <li>Beyond a fixed number of summaries, a page gets dedup records and an expiry task instead,
- *       which keeps the channel's record small however many messages there are.
+ *   <li>Beyond a fixed number of summaries, a page gets dedup records instead, which keeps the
+ *       channel's record small however many messages there are. It joins one of the {@link
+ *       PageRuns}, and expires with it.
+ *   <li>A page whose purge time fits no run is indexed: it has an expiry task of its own.
  * </ol>
  */
 public final class MessageLog {
@@ -29,7 +35,11 @@ public final class MessageLog {
   private static final int MAX_TAIL_BYTES = 800;
   private static final int MAX_SUMMARY_COUNT = 24;
   private static final int MAX_SKIPPED_PAGES = 8;
+  private static final int EXPIRED_PAGES_PER_TASK = 32;
   private static final int PREFETCHED_PAGE_COUNT = 8;
+
+  /** The point deletes of a shorter run cost less than its two range deletions. */
+  private static final int MIN_RANGE_DELETED_PAGE_COUNT = 64;
 
   private final WorkflowState state;
   private final Function<RecordKind, KeyBuilder> keyPrefix;
@@ -40,6 +50,7 @@ public final class MessageLog {
   /** Earlier pages that are deduplicated by fingerprint and purged on a later publish. */
   private final List<PageSummary> summaries = new ArrayList<>();
 
+  private final PageRuns runs;
   private final Map<Long, List<BufferedMessage>> loadedPages = new HashMap<>();
   private final TimeToLiveRestarts restarts = new TimeToLiveRestarts();
 
@@ -66,11 +77,20 @@ public final class MessageLog {
   public record SearchResult(
       @Nullable BufferedMessage message, long position, long skippedExpiryMillis) {}
 
-  /** A page for which the caller must schedule {@link #expireIndexedPage}. */
-  public record IndexedPage(long number, long purgeTimeMillis) {}
+  /**
+   * A task that the caller must schedule.
+   *
+   * @param id a run's id for {@link #expireRun}, or else a page for {@link #expireIndexedPage}
+   */
+  public record ExpiryTask(boolean isRun, long id, long purgeTimeMillis) {}
 
-  MessageLog(WorkflowState state, Function<RecordKind, KeyBuilder> keyPrefix, RecordReader reader) {
+  MessageLog(
+      WorkflowState state,
+      Function<RecordKind, KeyBuilder> keyPrefix,
+      PageRuns runs,
+      RecordReader reader) {
     this.state = state;
+    this.runs = runs;
     this.keyPrefix = keyPrefix;
     this.endPosition = FIRST_POSITION + reader.readLong();
     this.sealedEndPosition = reader.readLong();
@@ -88,7 +108,7 @@ public final class MessageLog {
   }
 
   public boolean isEmpty() {
-    return tail.isEmpty() && summaries.isEmpty() && indexedPageCount == 0;
+    return tail.isEmpty() && !hasPages();
   }
 
   /** Returns the position of the next message. */
@@ -182,6 +202,7 @@ public final class MessageLog {
     loadedPages.values().forEach(restarts::applyRestarts);
     if (start < sealedEndPosition) {
       maxPageExpiryMillis += maxDelayMillis;
+      runs.postponePurge(start >>> PAGE_BITS, maxDelayMillis);
       summaries.replaceAll(summary ->
           summary.page >= start >>> PAGE_BITS ? summary.postponePurge(maxDelayMillis) : summary);
     }
@@ -190,7 +211,7 @@ public final class MessageLog {
   /** Returns messages that include all those with the message id or request id of {@code probe}. */
   public List<BufferedMessage> findDuplicateCandidates(BufferedMessage probe) {
     List<BufferedMessage> candidates = new ArrayList<>(tail);
-    if (summaries.isEmpty() && indexedPageCount == 0) {
+    if (!hasPages()) {
       return candidates;
     }
     List<ByteString> tokens = probe.getTokens();
@@ -202,13 +223,22 @@ public final class MessageLog {
         }
       }
     }
-    if (indexedPageCount > 0) {
-      tokens.forEach(token -> state.getTransaction().prefetchKey(createDedupKey(token)));
-      for (ByteString token : tokens) {
-        ByteString pageKey = state.getTransaction().get(createDedupKey(token));
-        if (pageKey != null) {
-          candidates.addAll(readPage(KeyBuilder.readLastLong(pageKey)));
-        }
+    List<ByteString> dedupKeys = new ArrayList<>();
+    for (ByteString token : tokens) {
+      if (indexedPageCount > 0) {
+        dedupKeys.add(createDedupKey(token));
+      }
+      for (PageRun run : runs.getRuns()) {
+        dedupKeys.add(createDedupKey(run, token));
+      }
+    }
+    for (ByteString dedupKey : dedupKeys) {
+      state.getTransaction().prefetchKey(dedupKey);
+    }
+    for (ByteString dedupKey : dedupKeys) {
+      ByteString pageNumber = state.getTransaction().get(dedupKey);
+      if (pageNumber != null) {
+        candidates.addAll(readPage(KeyBuilder.readLastLong(pageNumber)));
       }
     }
     return candidates;
@@ -276,8 +306,44 @@ public final class MessageLog {
     return 0;
   }
 
-  /** Moves the tail to a page record if it is full. Returns the page if it is an indexed one. */
-  public @Nullable IndexedPage sealFullTail() {
+  /**
+   * Deletes a run whose purge time is before the limit, as far as the budget allows. Returns 0 if
+   * it is gone, or else its purge time.
+   *
+   * @param minReportedPosition {@code onPurged} gets at least the messages from this position on
+   */
+  public long expireRun(
+      long id,
+      long limitMillis,
+      long minReportedPosition,
+      Consumer<List<BufferedMessage>> onPurged) {
+    PageRun run = runs.getRun(id);
+    if (run.getPurgeTimeMillis() >= limitMillis) {
+      return run.getPurgeTimeMillis();
+    }
+    Transaction transaction = state.getTransaction();
+    long page = run.getFirstPage();
+    if (PageRuns.getPageCount(run) >= MIN_RANGE_DELETED_PAGE_COUNT
+        && run.getEndPage() <= minReportedPosition >>> PAGE_BITS) {
+      KeyRange dedupRange = keyPrefix.apply(RecordKind.RUN_DEDUP).addLong(id).buildRange();
+      transaction.deleteRange(dedupRange.start(), dedupRange.end());
+      transaction.deleteRange(createPageKey(page), createPageKey(run.getEndPage()));
+      page = run.getEndPage();
+    }
+    long endPage = Math.min(run.getEndPage(), page + EXPIRED_PAGES_PER_TASK);
+    LongStream.range(page, endPage).forEach(next -> transaction.prefetchKey(createPageKey(next)));
+    while (page < endPage && (page == run.getFirstPage() || state.getBudget().allowsDelivery())) {
+      List<BufferedMessage> messages = readPage(page);
+      getTokens(messages).forEach(token -> transaction.delete(createDedupKey(run, token)));
+      onPurged.accept(messages);
+      deletePage(page++);
+    }
+    runs.removePagesBefore(id, page);
+    return page == run.getEndPage() ? 0 : run.getPurgeTimeMillis();
+  }
+
+  /** Moves the tail to a page record if it is full. Returns the task that the page needs. */
+  public @Nullable ExpiryTask sealFullTail() {
     int tailBytes = BufferedMessage.estimateSizeBytes(tail);
     long page = getTailPage();
     // The last index stays unused, so that the end position is always in the tail's page.
@@ -292,18 +358,31 @@ public final class MessageLog {
     endPosition = (page + 1) << PAGE_BITS;
     tail.clear();
     int sizeBytes = putPage(page, messages);
-    if (summaries.size() < MAX_SUMMARY_COUNT) {
+    long nowMillis = transaction.getTimeMillis();
+    PageRun extended = runs.tryExtendRun(page, purgeTimeMillis, nowMillis);
+    if (extended != null) {
+      putDedupRecords(extended, page, messages);
+      return null;
+    }
+    // A channel that has just filled a long run would only carry the summaries in its record.
+    if (summaries.size() < MAX_SUMMARY_COUNT
+        && (runs.countPagesBefore(page) < MAX_SUMMARY_COUNT || !runs.hasCapacity())) {
       int[] fingerprints =
           getTokens(messages).stream().mapToInt(BufferedMessage::computeFingerprint).toArray();
       summaries.add(new PageSummary(page, purgeTimeMillis, sizeBytes / 1024, fingerprints));
       return null;
+    }
+    if (runs.hasCapacity()) {
+      PageRun run = runs.startRun(transaction.generateKey(), page, purgeTimeMillis, nowMillis);
+      putDedupRecords(run, page, messages);
+      return new ExpiryTask(true, run.getId(), run.getMaxPurgeTimeMillis());
     }
     getTokens(messages).forEach(id -> transaction.put(createDedupKey(id), encodePageNumber(page)));
     if (indexedPageCount == 0) {
       firstIndexedPage = page;
     }
     indexedPageCount++;
-    return new IndexedPage(page, purgeTimeMillis);
+    return new ExpiryTask(false, page, purgeTimeMillis);
   }
 
   /** Returns a position at or before the first retained message. */
@@ -331,6 +410,17 @@ public final class MessageLog {
     restarts.encode(writer);
   }
 
+  private boolean hasPages() {
+    return !summaries.isEmpty() || indexedPageCount > 0 || !runs.isEmpty();
+  }
+
+  private void putDedupRecords(PageRun run, long page, List<BufferedMessage> messages) {
+    ByteString pageNumber = encodePageNumber(page);
+    for (ByteString token : getTokens(messages)) {
+      state.getTransaction().put(createDedupKey(run, token), pageNumber);
+    }
+  }
+
   private long getTailPage() {
     return getEndPosition() >>> PAGE_BITS;
   }
@@ -338,6 +428,7 @@ public final class MessageLog {
   /** Returns the first page at or after {@code minPage} that may hold messages. */
   private long findRetainedPage(long minPage) {
     long page = indexedPageCount > 0 ? Math.max(minPage, firstIndexedPage) : getTailPage();
+    page = Math.min(page, runs.findPage(minPage));
     for (PageSummary summary : summaries) {
       if (summary.page >= minPage) {
         return Math.min(page, summary.page);
@@ -409,6 +500,11 @@ public final class MessageLog {
 
   private ByteString createPageKey(long page) {
     return keyPrefix.apply(RecordKind.MESSAGE_PAGE).addLong(page).build();
+  }
+
+  private ByteString createDedupKey(PageRun run, ByteString token) {
+    KeyBuilder key = keyPrefix.apply(RecordKind.RUN_DEDUP).addLong(run.getId());
+    return key.addBytes(token.toByteArray()).build();
   }
 
   private ByteString createDedupKey(ByteString token) {

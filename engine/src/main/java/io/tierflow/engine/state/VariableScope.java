@@ -10,6 +10,7 @@ import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.LoopRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A variable is stored in the element's record, unless its value is large, which gets a record
  * of its own, or no expression reads it. The latter kind moves to the scope's cold record once it
- * exceeds a small write buffer, so that a payload which each message replaces costs no cold write.
+ * exceeds a small write buffer. If that replaces a cold value, the variable is volatile: it stays
+ * inline while steps keep writing it, so that a payload which each message replaces costs no cold
+ * read or write.
  *
  * <p>The output collection of a multi-instance body is a read-only variable of that body. A write
  * to it ends there, so that an instance which returns its stale copy loses no sibling's output.
@@ -30,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class VariableScope implements VariableLookup {
   private static final int MAX_INLINE_VALUE_BYTES = 1_024;
   private static final int MAX_BUFFERED_COLD_BYTES = 320;
+
+  /** Rewriting this much with each step costs about as much as a read and a put. */
+  private static final int MAX_VOLATILE_BYTES = 2_048;
+
+  private static final int MAX_VOLATILE_IDLE_COUNT = 4;
 
   /** The work of decoding, setting or copying one variable, beyond that of its bytes. */
   static final int VARIABLE_COST = 8;
@@ -45,6 +53,7 @@ public final class VariableScope implements VariableLookup {
   private @Nullable Map<String, byte[]> coldValues;
   private @Nullable LargeVariables largeVariables;
   private boolean isChanged;
+  private long writtenBytes;
 
   VariableScope(Element element, StoredElement stored) {
     this.stored = stored;
@@ -117,6 +126,7 @@ public final class VariableScope implements VariableLookup {
     if (previous != null && LargeVariables.isReference(previous)) {
       replacedLargeNames.add(name);
     }
+    writtenBytes += value.length;
     isChanged = true;
   }
 
@@ -227,8 +237,12 @@ public final class VariableScope implements VariableLookup {
         bufferedBytes += name.length() + value.length;
       }
     }
-    if (bufferedBytes > MAX_BUFFERED_COLD_BYTES) {
-      flushColdValues();
+    int volatileBytes =
+        stored.hasColdVariables ? element.getDetails().getVolatileVariableBytes() : 0;
+    if (volatileBytes > 0 && countIdleChange(volatileBytes) > MAX_VOLATILE_IDLE_COUNT) {
+      flushColdValues(0);
+    } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes) {
+      flushColdValues(MAX_VOLATILE_BYTES);
     }
     stored.variables = PackedVariables.packVariables(values, element);
   }
@@ -245,13 +259,46 @@ public final class VariableScope implements VariableLookup {
     }
   }
 
-  private void flushColdValues() {
+  /** Returns the number of consecutive changes that wrote far less than {@code volatileBytes}. */
+  private int countIdleChange(int volatileBytes) {
+    int previousCount = element.getDetails().getVolatileIdleCount();
+    int idleCount = writtenBytes < volatileBytes / 4 ? previousCount + 1 : 0;
+    if (idleCount != previousCount) {
+      element.editDetails().setVolatileIdleCount(idleCount);
+    }
+    return idleCount;
+  }
+
+  /** Keeps up to {@code maxVolatileBytes} inline of the values that replace a different one. */
+  private void flushColdValues(int maxVolatileBytes) {
     Map<String, byte[]> cold = getColdValues();
+    int volatileBytes = 0;
+    boolean isColdChanged = false;
     for (String name : List.copyOf(values.keySet())) {
-      if (isBuffered(name, values.get(name))) {
-        cold.put(name, requireNonNull(values.remove(name)));
+      byte[] value = requireNonNull(values.get(name));
+      if (!isBuffered(name, value)) {
+        continue;
+      }
+      byte[] previous = cold.get(name);
+      boolean isUnchanged = Arrays.equals(previous, value);
+      int sizeBytes = name.length() + value.length;
+      if (previous != null && !isUnchanged && volatileBytes + sizeBytes <= maxVolatileBytes) {
+        volatileBytes += sizeBytes;
+      } else {
+        values.remove(name);
+        cold.put(name, value);
+        isColdChanged |= !isUnchanged;
       }
     }
+    if (volatileBytes != element.getDetails().getVolatileVariableBytes()) {
+      element.editDetails().setVolatileVariableBytes(volatileBytes).clearVolatileIdleCount();
+    }
+    if (isColdChanged) {
+      putColdValues(cold);
+    }
+  }
+
+  private void putColdValues(Map<String, byte[]> cold) {
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
     state
         .getTransaction()

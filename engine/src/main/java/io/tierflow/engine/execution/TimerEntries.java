@@ -1,0 +1,150 @@
+package io.tierflow.engine.execution;
+
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.RetainedTimerEntry;
+import io.tierflow.engine.schema.TimerId;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.Instance;
+import java.util.Comparator;
+
+/**
+ * The index entries of an instance's timers. A loop that restarts a timer would delete one entry
+ * and put another in each iteration. Instead, an instance retains one entry of a cancelled timer,
+ * and a later timer reuses it. When that entry is due, it moves to the timer's own due time.
+ *
+ * <p>An entry is retained and reused only while it covers half of the wait, so a timer that is
+ * restarted in time costs one replacement per half of its duration, and no task.
+ */
+final class TimerEntries {
+  /** The order of the index. */
+  private static final Comparator<TimerId> FIRING_ORDER =
+      Comparator.comparingLong(TimerId::getDueMillis)
+          .thenComparingLong(TimerId::getOwnerKey)
+          .thenComparingInt(TimerId::getEventIndex);
+
+  private final Execution execution;
+  private final Instance instance;
+  private final InstanceAttributes.Builder attributes;
+
+  TimerEntries(Execution execution, Instance instance) {
+    this.execution = execution;
+    this.instance = instance;
+    this.attributes = instance.getAttributes();
+  }
+
+  static TimerId createId(long ownerKey, TimerRecord timer) {
+    return createId(timer.getDueMillis(), ownerKey, timer.getEventIndex());
+  }
+
+  static TimerId createId(long dueMillis, long ownerKey, int eventIndex) {
+    return TimerId.newBuilder()
+        .setDueMillis(dueMillis)
+        .setOwnerKey(ownerKey)
+        .setEventIndex(eventIndex)
+        .build();
+  }
+
+  void addTimer(Element owner, TimerRecord timer) {
+    TimerId id = createId(owner.getKey(), timer);
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    TimerId entry = retained.getEntry();
+    if (retained.hasTimer() && entry.equals(id)) {
+      // The new timer's own entry replaces the retained one.
+      attributes.clearRetainedTimerEntry();
+      putEntry(retained.getTimer());
+    } else if (retained.hasEntry() && !retained.hasTimer()) {
+      boolean isEarlier = FIRING_ORDER.compare(entry, id) <= 0;
+      if (isEarlier && coversHalfOfWait(entry, timer)) {
+        attributes.setRetainedTimerEntry(retained.toBuilder().setTimer(id));
+        return;
+      }
+      if (isEarlier || entry.getEventIndex() == id.getEventIndex()) {
+        deleteRetainedEntry();
+      }
+    }
+    putEntry(id);
+  }
+
+  void cancelTimer(Element owner, TimerRecord timer) {
+    TimerId id = createId(owner.getKey(), timer);
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && retained.getTimer().equals(id)) {
+      if (coversHalfOfWait(retained.getEntry(), timer)) {
+        attributes.setRetainedTimerEntry(retained.toBuilder().clearTimer());
+      } else {
+        deleteRetainedEntry();
+      }
+      return;
+    }
+    // Only a repeated cancellation indicates a loop. An entry that is never reused costs a task.
+    int eventBit = 1 << (timer.getEventIndex() % Integer.SIZE);
+    boolean isRepeated = (attributes.getCancelledTimerMask() & eventBit) != 0;
+    attributes.setCancelledTimerMask(attributes.getCancelledTimerMask() | eventBit);
+    if (isRepeated && !retained.hasEntry() && coversHalfOfWait(id, timer)) {
+      attributes.setRetainedTimerEntry(RetainedTimerEntry.newBuilder().setEntry(id));
+    } else {
+      execution.getDueTasks().cancelTimer(id);
+    }
+  }
+
+  /** Must follow the cancellation of the instance's last timer. */
+  void deleteRetainedEntry() {
+    if (attributes.hasRetainedTimerEntry()) {
+      execution.getDueTasks().cancelTimer(attributes.getRetainedTimerEntry().getEntry());
+      attributes.clearRetainedTimerEntry();
+    }
+  }
+
+  /**
+   * Fires the timer that reuses the retained entry, if it precedes the due {@code entry}, and
+   * returns whether it did. After an outage, one scan returns both entries before the retained one
+   * has moved.
+   */
+  boolean tryFireEarlierTimer(TimerId entry) {
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (!retained.hasTimer() || FIRING_ORDER.compare(retained.getTimer(), entry) >= 0) {
+      return false;
+    }
+    deleteRetainedEntry();
+    fireTimer(retained.getTimer());
+    return true;
+  }
+
+  /** Handles a due {@code entry} that the caller has deleted. */
+  void runEntry(TimerId entry) {
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (!retained.hasEntry() || !retained.getEntry().equals(entry)) {
+      fireTimer(entry);
+    } else if (retained.hasTimer() && !retained.getTimer().equals(entry)) {
+      // It stays retained, so that tryFireEarlierTimer still knows the timer.
+      attributes.setRetainedTimerEntry(retained.toBuilder().setEntry(retained.getTimer()));
+      putEntry(retained.getTimer());
+    } else {
+      attributes.clearRetainedTimerEntry();
+      if (retained.hasTimer()) {
+        fireTimer(entry);
+      }
+    }
+  }
+
+  private void fireTimer(TimerId timer) {
+    Element owner = instance.findElement(timer.getOwnerKey());
+    if (owner != null && owner.isLive()) {
+      execution.getEvents().fireTimer(owner, timer.getEventIndex(), timer.getDueMillis());
+    }
+  }
+
+  private boolean coversHalfOfWait(TimerId entry, TimerRecord timer) {
+    long remainingMillis = entry.getDueMillis() - execution.getTimeMillis();
+    return remainingMillis > 0 && remainingMillis >= timer.getWaitMillis() / 2;
+  }
+
+  private void putEntry(TimerId timer) {
+    ElementRef.Builder owner =
+        ElementRef.newBuilder().setInstance(instance.getRef()).setElementKey(timer.getOwnerKey());
+    execution.getDueTasks().scheduleTimer(timer, DueTask.newBuilder().setTimer(owner));
+  }
+}
