@@ -18,6 +18,8 @@ abstract class Command {
 
   final int sizeBytes;
 
+  long arrivalIndex;
+
   /** The records that the last attempt read, while the command is parked. */
   List<StateOverlay.Cell> pinnedCells = List.of();
 
@@ -62,6 +64,11 @@ abstract class Command {
   /** Returns whether a client learns of a failure. Any other command is repeated after one. */
   boolean hasCaller() {
     return false;
+  }
+
+  /** Returns false for a command that another node has sent. */
+  boolean isTask() {
+    return true;
   }
 
   /** The command was not executed. */

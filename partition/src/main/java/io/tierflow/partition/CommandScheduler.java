@@ -41,7 +41,7 @@ final class CommandScheduler {
   private final CommitPipeline pipeline;
   private final SlotDirectory directory;
   private final BatchTrigger runTrigger;
-  private final ArrayDeque<Command> newCommands = new ArrayDeque<>();
+  private final StartQueue newCommands = new StartQueue(MAX_RUN_WORK / 4);
   private final ArrayDeque<Command> resumedCommands = new ArrayDeque<>();
 
   private final ArrayDeque<Command> prefetchCommands = new ArrayDeque<>();
@@ -79,7 +79,7 @@ final class CommandScheduler {
   void submitCommand(Command command) {
     commandCount++;
     commandBytes += command.sizeBytes;
-    newCommands.add(command);
+    newCommands.addCommand(command);
     runTrigger.requestRun();
   }
 
@@ -132,7 +132,7 @@ final class CommandScheduler {
       } else if (!prefetchCommands.isEmpty()) {
         prefetchRecords(prefetchCommands.remove());
       } else if (!newCommands.isEmpty()) {
-        startCommand(newCommands.remove());
+        startCommand(newCommands.removeNext());
       } else {
         break;
       }
@@ -282,7 +282,9 @@ final class CommandScheduler {
       // The gateway would retry the command on each new leader, so it must not stop the node.
       return new IllegalStateException("The step nests too deeply", overflow);
     } finally {
-      runWork += transaction.getWorkMeter().getLoopWork();
+      long work = transaction.getWorkMeter().getLoopWork();
+      runWork += work;
+      newCommands.recordWork(command, work);
     }
   }
 }

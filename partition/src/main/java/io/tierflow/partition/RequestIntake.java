@@ -179,6 +179,11 @@ final class RequestIntake {
     }
 
     @Override
+    boolean isTask() {
+      return false;
+    }
+
+    @Override
     boolean hasCaller() {
       return true;
     }
@@ -210,6 +215,11 @@ final class RequestIntake {
       super(command.getSlot(), command.getSlot(), command.getPayload().size());
       this.fromNodeId = fromNodeId;
       this.payload = command.getPayload();
+    }
+
+    @Override
+    boolean isTask() {
+      return false;
     }
 
     @Override

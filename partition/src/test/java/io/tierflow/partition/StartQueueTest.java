@@ -1,0 +1,68 @@
+package io.tierflow.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.engine.Transaction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StartQueueTest {
+  private static final int WORK = 1_000;
+
+  private final StartQueue queue = new StartQueue(5 * WORK);
+
+  @Test
+  void oneOutstandingTaskGetsAQuarterOfTheWorkBehindALongQueue() {
+    addCommands(false, 2_000);
+    addCommands(true, 1);
+
+    int taskCount = 0;
+    for (int index = 0; index < 1_000; index++) {
+      Command command = runNext();
+      taskCount += command.isTask() ? 1 : 0;
+      addCommands(command.isTask(), 1);
+    }
+
+    assertThat(taskCount).isBetween(245, 255);
+  }
+
+  @Test
+  void aBurstOfTasksOvertakesOnlyBriefly() {
+    addCommands(false, 2_000);
+    IntStream.range(0, 1_900).forEach(_ -> runNext());
+    addCommands(true, 1_000);
+
+    long taskCount = IntStream.range(0, 100).filter(_ -> runNext().isTask()).count();
+
+    assertThat(taskCount).isBetween(25L, 30L);
+  }
+
+  @Test
+  void requestsNeverOvertakeTasks() {
+    addCommands(true, 100);
+    addCommands(false, 1);
+
+    assertThat(IntStream.range(0, 100).allMatch(_ -> runNext().isTask())).isTrue();
+  }
+
+  private Command runNext() {
+    Command command = queue.removeNext();
+    queue.recordWork(command, WORK);
+    return command;
+  }
+
+  private void addCommands(boolean isTask, int count) {
+    for (int index = 0; index < count; index++) {
+      queue.addCommand(
+          new Command(0, null, 0) {
+            @Override
+            void executeCommand(Transaction transaction) {}
+
+            @Override
+            boolean isTask() {
+              return isTask;
+            }
+          });
+    }
+  }
+}
