@@ -27,6 +27,11 @@ public interface Engine {
   /** Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot. */
   void executeSlotCommand(ByteString payload, Transaction transaction);
 
+  /** Returns a value that is equal for all copies of a slot command that its sender repeats. */
+  default Object identifySlotCommand(ByteString payload) {
+    return payload;
+  }
+
   /**
    * Reads and compiles what the deployment {@code summary} needs. Unlike all other methods, it
    * blocks and runs on another thread. Returns null while the node's copy of the contents is

@@ -141,6 +141,14 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
+  public Object identifySlotCommand(ByteString payload) {
+    return Records.parseRecord(SlotCommand.parser(), payload).toBuilder()
+        .clearSentAtMillis()
+        .build()
+        .toByteString();
+  }
+
+  @Override
   public @Nullable Installation prepareInstallation(Deployment summary, long nowMillis) {
     return installations.planInstallation(summary, nowMillis);
   }

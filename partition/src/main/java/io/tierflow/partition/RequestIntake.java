@@ -17,7 +17,9 @@ import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotCommand;
 import io.tierflow.protocol.schema.SlotCommandBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns requests and slot commands into scheduled commands, or refuses them on arrival. */
@@ -29,6 +31,12 @@ final class RequestIntake {
    */
   private static final int SLOT_COMMAND_QUEUE_SHARE_PERCENT = 200;
 
+  /** A shorter queue drains before senders repeat, so identifying commands would only cost time. */
+  private static final int MIN_QUEUED_COUNT_FOR_MERGING = 128;
+
+  private record SlotCommandId(int slot, Object identity) {}
+
+  private final Set<SlotCommandId> queuedSlotCommandIds = new HashSet<>();
   private final PartitionState state;
   private final Engine engine;
   private final SlotLoadCounter loadCounter;
@@ -79,13 +87,21 @@ final class RequestIntake {
   /**
    * Accepts or drops the batch as a whole, so the queue can exceed its limit by one batch. Senders
    * repeat commands in the same order, and dropping only the tail would starve a command on which
-   * the earlier ones wait.
+   * the earlier ones wait. A copy of a queued command is dropped, or else a queue delay above the
+   * senders' timeout would lengthen the queue.
    */
   void acceptSlotCommands(int fromNodeId, SlotCommandBatch batch) {
     if (!exceedsQueueShare(SLOT_COMMAND_QUEUE_SHARE_PERCENT)) {
       for (SlotCommand command : batch.getCommandsList()) {
-        loadCounter.countCommand(command.getSlot());
-        state.scheduler.submitCommand(new RemoteSlotCommand(fromNodeId, command));
+        SlotCommandId id =
+            state.scheduler.getCommandCount() < MIN_QUEUED_COUNT_FOR_MERGING
+                ? null
+                : new SlotCommandId(
+                    command.getSlot(), engine.identifySlotCommand(command.getPayload()));
+        if (id == null || queuedSlotCommandIds.add(id)) {
+          loadCounter.countCommand(command.getSlot());
+          state.scheduler.submitCommand(new RemoteSlotCommand(fromNodeId, command, id));
+        }
       }
     }
   }
@@ -210,11 +226,20 @@ final class RequestIntake {
   private final class RemoteSlotCommand extends Command {
     private final int fromNodeId;
     private final ByteString payload;
+    private final @Nullable SlotCommandId id;
 
-    RemoteSlotCommand(int fromNodeId, SlotCommand command) {
+    RemoteSlotCommand(int fromNodeId, SlotCommand command, @Nullable SlotCommandId id) {
       super(command.getSlot(), command.getSlot(), command.getPayload().size());
       this.fromNodeId = fromNodeId;
       this.payload = command.getPayload();
+      this.id = id;
+    }
+
+    @Override
+    void onDequeued() {
+      if (id != null) {
+        queuedSlotCommandIds.remove(id);
+      }
     }
 
     @Override

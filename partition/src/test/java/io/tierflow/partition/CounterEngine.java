@@ -65,7 +65,12 @@ record CounterEngine(EngineHost host) implements Engine {
   }
 
   @Override
-  public void executeSlotCommand(ByteString payload, Transaction transaction) {}
+  public void executeSlotCommand(ByteString payload, Transaction transaction) {
+    PublishMessage.Builder message =
+        PublishMessage.newBuilder().setCorrelationKey("key").setMessageIdBytes(payload);
+    executeRequest(
+        new GatewayId(0, 0), Request.newBuilder().setPublishMessage(message).build(), transaction);
+  }
 
   @Override
   public Installation prepareInstallation(Deployment summary, long nowMillis) {

@@ -3,6 +3,8 @@ package io.tierflow.partition;
 import static io.tierflow.protocol.CallIds.createCallId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.runtime.testing.Latency;
@@ -33,6 +35,34 @@ class RequestQueueTest {
 
     assertThat(fixture.responses).containsOnlyKeys(createCallId(1, 3), createCallId(2, 1));
     assertThat(fixture.responses.get(createCallId(1, 3)).getKey()).isOne();
+  }
+
+  @Test
+  void copiesOfQueuedSlotCommandsAreDropped() {
+    sendSlotCommands(0, 200);
+    for (int copy = 0; copy < 5; copy++) {
+      sendSlotCommands(200, 500);
+    }
+    runMillis(2_000);
+    assertThat(fixture.awaitResponse(fixture.sendMessage(1, 0, "read", "key")).getKey())
+        .isEqualTo(500);
+
+    sendSlotCommands(200, 500);
+    runMillis(2_000);
+    assertThat(fixture.awaitResponse(fixture.sendMessage(1, 0, "read", "key")).getKey())
+        .as("copies of commands that have left the queue")
+        .isEqualTo(800);
+  }
+
+  private void sendSlotCommands(int firstId, int endId) {
+    Envelope.Builder envelope = Envelope.newBuilder();
+    for (int id = firstId; id < endId; id++) {
+      envelope
+          .getSlotCommandsBuilder()
+          .addCommandsBuilder()
+          .setPayload(ByteString.copyFromUtf8("id" + id));
+    }
+    fixture.host.onMessage(1, 0, envelope.build());
   }
 
   @Test
