@@ -79,3 +79,10 @@ A leader that is cut off with an uncommitted demotion has the same effect with o
 
 The simulator's operator used to confirm every disk every 3 s once a machine was broken for good, which could hide any fault of admission.
 `OutageOperator` now acts only for a replica that awaits the broken node in a group without a leader, or for a group whose current voters need that node.
+
+## A returning node lost replicas
+
+On three VMs with 10 million instances, each return after 10 s deleted one to three of the node's 17 replicas and copied them again, for 24 to 170 s.
+The next kill then stopped those partitions for 23 s. The joint configuration that ends a demotion lists no demoted member, and its outgoing
+voters lack the returning one. A leader that reported in those 50 ms told the control group that the replica had been removed, so it got a new identity.
+No data was at risk, and the small stores of the tests were copied too quickly for anything to notice. The report now includes each incoming member whose identity is older than the change.

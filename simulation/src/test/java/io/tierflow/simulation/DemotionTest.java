@@ -78,6 +78,24 @@ class DemotionTest {
         "a leader", () -> scenario.cluster.findLeader(PARTITION_ID) != null, RECOVERY_LIMIT);
   }
 
+  /** With many groups and returns, some leader reports while the promotion is in progress. */
+  @Test
+  void returningVoterKeepsItsReplicas() {
+    Scenario large = new Scenario(2, 3, 24);
+    for (int absence = 0; absence < 6; absence++) {
+      Machine machine = large.cluster.getMachine(absence % 3);
+      machine.stop(Termination.KILL);
+      large.runForMillis(12_000 + 170 * absence);
+      machine.start();
+      large.waitForConvergence();
+      large.runForMillis(2_000);
+    }
+
+    assertThat(large.cluster.getActiveGroups())
+        .extracting(group -> group.getTarget().getEpoch())
+        .containsOnly(1L);
+  }
+
   @Test
   void secondSilentVoterIsNotDemoted() {
     nodeC.stop(Termination.KILL);

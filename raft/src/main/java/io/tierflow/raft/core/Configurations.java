@@ -22,22 +22,28 @@ public final class Configurations {
   }
 
   /**
-   * Returns the outgoing voters of a joint configuration, and otherwise its voters. A demotion
-   * changes neither.
+   * Returns the members before the change of a joint configuration, and otherwise its members. The
+   * control group deletes a replica that is missing here, so neither a demotion nor the promotion
+   * that ends it may change the result.
    */
   public static Assignment toSettledAssignment(Configuration configuration) {
-    boolean joint = isJoint(configuration);
-    if (configuration.getMembersCount() > 0
-        && (!joint || configuration.getOutgoingEpoch() == configuration.getEpoch())) {
+    List<ReplicaId> members = getRankedMembers(configuration);
+    if (!isJoint(configuration)) {
       return Assignment.newBuilder()
           .setEpoch(configuration.getEpoch())
-          .addAllReplicas(configuration.getMembersList())
+          .addAllReplicas(members)
           .build();
     }
+    // An incoming member with an identity from before the change is no learner, but was demoted.
+    long epoch = configuration.getOutgoingEpoch();
+    Stream<ReplicaId> earlierMembers =
+        members.stream().filter(member -> member.getEpoch() <= epoch);
     return Assignment.newBuilder()
-        .setEpoch(joint ? configuration.getOutgoingEpoch() : configuration.getEpoch())
+        .setEpoch(epoch)
         .addAllReplicas(
-            joint ? configuration.getOutgoingVotersList() : configuration.getVotersList())
+            Stream.concat(configuration.getOutgoingVotersList().stream(), earlierMembers)
+                .distinct()
+                .toList())
         .build();
   }
 

@@ -2,6 +2,7 @@ package io.tierflow.raft.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
@@ -35,6 +36,37 @@ class ConfigurationsTest {
       assertThat(Configurations.hasQuorum(configuration, isSupporter))
           .isEqualTo(isQuorum(configuration, isSupporter));
     }
+  }
+
+  @Test
+  void demotedVoterStaysInTheSettledAssignment() {
+    List<ReplicaId> all = List.of(createId(0, 1), createId(1, 1), createId(2, 1));
+    List<ReplicaId> voters = all.subList(0, 2);
+    List<ReplicaId> demoted = all.subList(2, 3);
+    List<ReplicaId> replaced = List.of(all.get(0), all.get(2), createId(3, 2));
+
+    for (Configuration configuration :
+        List.of(
+            createConfiguration(1, all, demoted, all),
+            createConfiguration(1, all, demoted, List.of()),
+            createConfiguration(1, all, List.of(), voters),
+            createConfiguration(2, replaced, demoted, voters))) {
+      Assignment settled = Configurations.toSettledAssignment(configuration);
+      assertThat(settled.getEpoch()).isEqualTo(1);
+      assertThat(settled.getReplicasList()).containsExactlyElementsOf(all);
+    }
+  }
+
+  private static Configuration createConfiguration(
+      long epoch, List<ReplicaId> members, List<ReplicaId> demoted, List<ReplicaId> outgoing) {
+    return Configurations.setMembers(Configuration.newBuilder().setEpoch(epoch), members, demoted)
+        .addAllOutgoingVoters(outgoing)
+        .setOutgoingEpoch(outgoing.isEmpty() ? 0 : 1)
+        .build();
+  }
+
+  private static ReplicaId createId(int nodeId, long epoch) {
+    return ReplicaId.newBuilder().setNodeId(nodeId).setEpoch(epoch).build();
   }
 
   private List<ReplicaId> selectVoters() {
