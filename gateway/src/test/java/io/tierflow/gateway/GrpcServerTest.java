@@ -222,6 +222,32 @@ class GrpcServerTest {
   }
 
   @Test
+  void aFeedPipelinesOneKeyAndRepeatsTheMessagesBehindADuplicate() throws Exception {
+    fixture.cluster.responder =
+        request ->
+            FakeCluster.createResponse(
+                request.getPublishMessage().getTimeToLiveMillis() % 100 == 99
+                    ? Response.Status.ALREADY_EXISTS
+                    : Response.Status.OK);
+    MessageBatch.Builder batch = MessageBatch.newBuilder();
+    IntStream.range(0, 500)
+        .forEach(index -> batch.addMessages(MESSAGE.toBuilder().setTimeToLive(index)));
+    Recorder<BatchResult> recorder = new Recorder<>();
+    StreamObserver<MessageBatch> feed = openFeed(recorder);
+    feed.onNext(batch.build());
+    feed.onCompleted();
+    assertThat(recorder.end.get()).isEqualTo(Status.Code.OK);
+    assertThat(recorder.responses.getFirst().getResultsList())
+        .filteredOn(result -> result.getCode() != 0)
+        .hasSize(5)
+        .allMatch(result -> result.getCode() == Status.Code.ALREADY_EXISTS.value());
+    List<PublishMessage> published =
+        fixture.cluster.appliedRequests.stream().map(Request::getPublishMessage).toList();
+    assertThat(published).extracting(PublishMessage::getTimeToLiveMillis).hasSize(495).isSorted();
+    assertThat(published).filteredOn(PublishMessage::hasPredecessor).hasSizeGreaterThan(400);
+  }
+
+  @Test
   void feedsShareOneLimitOfUnansweredBytes() throws Exception {
     deposeAllLeaders();
     // Each feed keeps 12 MiB unanswered, of which only the first message reaches the core.

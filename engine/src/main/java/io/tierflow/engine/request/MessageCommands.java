@@ -13,6 +13,7 @@ import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
+import io.tierflow.protocol.schema.PrecedingMessage;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -67,6 +68,10 @@ final class MessageCommands {
         return Response.newBuilder().setKey(candidate.getKey()).build();
       }
     }
+    if (command.hasPredecessor() && !canFollowPredecessor(command)) {
+      throw new Rejection(
+          Response.Status.FAILED_PRECONDITION, "The preceding message is not published yet");
+    }
     for (BufferedMessage candidate : candidates) {
       if (!command.getMessageId().isEmpty()
           && candidate.getMessageId().equals(message.getMessageId())
@@ -95,6 +100,23 @@ final class MessageCommands {
     execution
         .getTransaction()
         .runAfterSuccess(() -> answers.addAnswer(call, Response.getDefaultInstance(), conditions));
+  }
+
+  /**
+   * Returns whether publishing now has the same result as after the predecessor's response. While
+   * that response is held, only a message that queues behind it in the same channel, and that no
+   * wait can miss, has.
+   */
+  private boolean canFollowPredecessor(PublishMessage command) {
+    PrecedingMessage predecessor = command.getPredecessor();
+    Channel channel = getChannel().getMailbox().getChannel(predecessor.getName());
+    BufferedMessage message =
+        channel.getLog().findRecentMessage(RequestRecords.encodeId(predecessor.getRequestId()));
+    if (message == null || execution.getPendingStarts().isPending(message.getKey())) {
+      return false;
+    }
+    return !LiveMessages.isLive(channel, message.getKey())
+        || (predecessor.getName().equals(command.getName()) && command.getTimeToLiveMillis() > 0);
   }
 
   /** The TTL of a live message has not started. */

@@ -37,6 +37,7 @@ public final class MessageLog {
   private static final int MAX_SKIPPED_PAGES = 8;
   private static final int EXPIRED_PAGES_PER_TASK = 32;
   private static final int PREFETCHED_PAGE_COUNT = 8;
+  private static final int RECENT_PAGE_COUNT = 16;
 
   /** The point deletes of a shorter run cost less than its two range deletions. */
   private static final int MIN_RANGE_DELETED_PAGE_COUNT = 64;
@@ -242,6 +243,19 @@ public final class MessageLog {
       }
     }
     return candidates;
+  }
+
+  /** Returns the message of a request if it is in one of the last few pages. */
+  public @Nullable BufferedMessage findRecentMessage(ByteString requestId) {
+    long minPage = Math.max(findRetainedPage(0), getTailPage() - RECENT_PAGE_COUNT);
+    for (long page = getTailPage(); page >= minPage; page--) {
+      for (BufferedMessage message : readPage(page)) {
+        if (message.getRequestId().equals(requestId)) {
+          return message;
+        }
+      }
+    }
+    return null;
   }
 
   /** Removes the tail's messages and the summarized pages with a purge time before the limit. */

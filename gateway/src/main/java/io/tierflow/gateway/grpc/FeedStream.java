@@ -13,6 +13,7 @@ import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
 import io.tierflow.gateway.feed.MessageResult;
 import io.tierflow.protocol.schema.Request;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One PublishMessages call. Confined to its I/O thread. */
 final class FeedStream extends ServerCall.Listener<MessageBatch> {
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final int MAX_BATCH_MESSAGES = 10_000;
 
   /** No further batch is read while this much is unanswered. */
@@ -81,7 +83,8 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
     Status failure =
         Status.ABORTED.withDescription("A message was not published; continue in a new stream");
     publisher =
-        new OrderedPublisher(bridge.getLoop(), () -> replies.addReply(() -> endStream(failure)));
+        new OrderedPublisher(
+            bridge.getLoop(), RANDOM.nextLong(), () -> replies.addReply(() -> endStream(failure)));
     call.sendHeaders(new Metadata());
   }
 

@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.RequestId;
@@ -230,9 +231,14 @@ public final class FakeCluster {
     if (stored != null) {
       return stored.toBuilder();
     }
-    Response.Builder response = requireNonNull(executeRequest(request));
+    Response.Builder response =
+        lacksPredecessor(request.getPublishMessage())
+            ? createResponse(Response.Status.FAILED_PRECONDITION)
+            : requireNonNull(executeRequest(request));
     boolean isApplied = response.getStatus() == Response.Status.OK;
-    boolean isRejected = response.getStatus() == Response.Status.NOT_FOUND;
+    boolean isRejected =
+        response.getStatus() == Response.Status.NOT_FOUND
+            || response.getStatus() == Response.Status.FAILED_PRECONDITION;
     if (isRecordingRequests && (isApplied || (isRejected && request.getIsRetry()))) {
       records.put(request.getRequestId(), response.build());
     }
@@ -240,6 +246,12 @@ public final class FakeCluster {
       appliedRequests.add(request);
     }
     return response;
+  }
+
+  private boolean lacksPredecessor(PublishMessage message) {
+    Response predecessor = records.get(message.getPredecessor().getRequestId());
+    return message.hasPredecessor()
+        && (predecessor == null || predecessor.getStatus() != Response.Status.OK);
   }
 
   private Response.@Nullable Builder executeRequest(Request request) {
