@@ -6,6 +6,7 @@
       <pattern>%d{HH:mm:ss.SSS} %msg %ex{1}%n</pattern>
     </encoder>
   </appender>
+  <logger name="io.tierflow" level="INFO"/>
   <root level="${TRIAL_LOG_LEVEL:-OFF}">
     <appender-ref ref="stderr"/>
   </root>

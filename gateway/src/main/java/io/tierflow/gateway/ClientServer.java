@@ -201,12 +201,14 @@ public final class ClientServer {
 
   /**
    * Stops delivering jobs, and waits up to {@code timeoutMillis} until the delivered ones have
-   * ended. All other calls are still served, since a worker may know only this node. Blocks.
+   * ended and no client keeps a pooled HTTP connection. All other calls are still served, since a
+   * worker may know only this node, or send it the result of another node's job. Blocks.
    *
    * @return the number of jobs that have not ended
    */
   public int drainJobs(long timeoutMillis) {
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
+    httpServer.retireConnections();
     bridge.runOnCore(GatewayCore::stopJobDelivery);
     AtomicInteger jobCount = new AtomicInteger(-1);
     AtomicLong servedNanos = new AtomicLong(System.nanoTime());
@@ -218,7 +220,7 @@ public final class ClientServer {
         }
       });
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(SHUTDOWN_POLL_MILLIS));
-    } while (jobCount.get() != 0
+    } while ((jobCount.get() != 0 || httpServer.hasReusableConnection())
         && System.nanoTime() - servedNanos.get() < MAX_DRAIN_OUTAGE_NANOS
         && System.nanoTime() - deadlineNanos < 0);
     return Math.max(0, jobCount.get());

@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.Response;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -219,6 +220,24 @@ class HttpServerTest {
     }
 
     fixture.waitUntil(() -> fixture.cluster.jobs.returnedLeaseIds.size() == 1);
+  }
+
+  @Test
+  void aDrainingServerWaitsForAPooledConnectionAndEndsItWithAResponse() throws Exception {
+    String request = formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}");
+    try (Socket socket = writeRequests(request)) {
+      fixture.waitUntil(() -> socket.getInputStream().available() > 0);
+
+      Thread drain = Thread.startVirtualThread(() -> fixture.server.drainJobs(50_000));
+      fixture.waitUntil(fixture.core::isJobDeliveryStopped);
+      assertThat(drain.join(Duration.ofMillis(200))).isFalse();
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence(
+              "HTTP/1.1 200", "keep-alive: timeout=5", "HTTP/1.1 200", "connection: close");
+      drain.join();
+    }
   }
 
   @Test

@@ -12,9 +12,12 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Workers with one default client each, and the creation of their jobs at a fixed rate. */
 final class StockFleet {
+  private static final Logger LOG = LoggerFactory.getLogger(StockFleet.class);
   private static final String NAME = "trial";
   private static final Duration HANDLER_TIME = Duration.ofMillis(200);
   private static final Duration COMPLETION_RETRY_DELAY = Duration.ofMillis(500);
@@ -82,7 +85,8 @@ final class StockFleet {
   }
 
   private void handleJob(JobClient client, ActivatedJob job) throws InterruptedException {
-    log.recordStart(job.getProcessInstanceKey());
+    long instanceKey = job.getProcessInstanceKey();
+    log.recordStart(instanceKey);
     Thread.sleep(HANDLER_TIME);
     while (true) {
       try {
@@ -92,13 +96,14 @@ final class StockFleet {
         if (failure instanceof ProblemException problem && problem.code() == 404) {
           break;
         }
+        LOG.info("The completion of instance {} failed: {}", instanceKey, failure.toString());
         if (!retriesCompletions) {
           throw failure;
         }
         Thread.sleep(COMPLETION_RETRY_DELAY);
       }
     }
-    log.recordCompletion(job.getProcessInstanceKey());
+    log.recordCompletion(instanceKey);
   }
 
   private CamundaClient openClient(int nodeId) {

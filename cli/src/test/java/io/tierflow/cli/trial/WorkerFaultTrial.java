@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Spec;
     description = "Exits with 1 if a job was late or ran twice without a fault, or after SIGTERM.")
 @SuppressWarnings("NullAway.Init") // picocli sets the specification.
 public final class WorkerFaultTrial implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerFaultTrial.class);
   private static final Path HOME = Path.of(System.getProperty("tierflow.home"));
   private static final Duration WAIT_LIMIT = Duration.ofSeconds(15);
 
@@ -117,7 +120,7 @@ public final class WorkerFaultTrial implements Callable<Integer> {
 
   private Fault injectFault(BalancedCluster cluster, Signal signal, int nodeId)
       throws IOException, InterruptedException {
-    command.commandLine().getErr().println("SIG" + signal + " to node " + nodeId);
+    LOG.info("SIG{} to node {}", signal, nodeId);
     long startNanos = System.nanoTime();
     cluster.sendSignal(nodeId, signal.name());
     if (signal != Signal.STOP) {

@@ -1,5 +1,7 @@
 package io.tierflow.gateway.http;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -25,9 +27,19 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
+  /** Announced in each response. Clients take no connection from their pool after this time. */
+  private static final int KEEP_ALIVE_SECONDS = 5;
+
+  /** Adds a margin for the response's way to the client, and for the next request's way back. */
+  private static final long REUSE_NANOS = SECONDS.toNanos(KEEP_ALIVE_SECONDS + 1);
+
+  /** The clients of other paths are probes, which a closed connection does not harm. */
+  private static final String API_PATH_PREFIX = "/v2/";
+
   private final HttpServer server;
   private final Channel channel;
   private boolean hasRefusedNextCall;
+  private volatile long reusableUntilNanos = System.nanoTime();
 
   /** The first call is being served. More are present only if the client pipelines. */
   private final Deque<HttpCall> calls = new ArrayDeque<>();
@@ -46,10 +58,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     return channel.isActive();
   }
 
+  /** Returns whether an API client may still take this connection from its pool. Thread-safe. */
+  boolean isReusable() {
+    return System.nanoTime() - reusableUntilNanos < 0;
+  }
+
   /**
-   * Answers the next request of an idle connection in advance. If the server only closed it, a
-   * request on its way would have an unknown outcome, and the stock worker would run its job again.
-   * After a 503 it repeats the request. Thread-safe.
+   * Answers the next request of an idle connection in advance, for a client that ignores {@link
+   * #KEEP_ALIVE_SECONDS}. If the server only closed the connection, a request on its way would have
+   * an unknown outcome. Thread-safe.
    */
   void refuseNextCall() {
     channel
@@ -122,8 +139,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       return;
     }
     FullHttpResponse response = createResponse(reply);
-    boolean isKeepAlive = call.isKeepAlive && server.isAccepting();
+    // Before the server's flag is read, so that a stopping server sees this or ends the connection.
+    if (call.getPath().startsWith(API_PATH_PREFIX)) {
+      reusableUntilNanos = System.nanoTime() + REUSE_NANOS;
+    }
+    boolean isKeepAlive = call.isKeepAlive && server.isKeepingConnections();
     HttpUtil.setKeepAlive(response, isKeepAlive);
+    if (isKeepAlive) {
+      response.headers().set("keep-alive", "timeout=" + KEEP_ALIVE_SECONDS);
+    }
     if (reply.body().length >= BufferBudget.MIN_RESPONSE_BYTES) {
       // It is too late to refuse this response, but it keeps later ones out.
       unsentResponse.reserveBytes(reply.body().length);

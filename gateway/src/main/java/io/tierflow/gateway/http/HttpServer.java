@@ -55,6 +55,7 @@ public final class HttpServer {
   final BufferBudget responseBudget;
   private volatile boolean isLoopback;
   private volatile boolean isAccepting = true;
+  private volatile boolean isKeepingConnections = true;
   private @Nullable Channel listener;
   private int port;
   private final Set<HttpConnection> connections = ConcurrentHashMap.newKeySet();
@@ -128,8 +129,23 @@ public final class HttpServer {
     return port;
   }
 
+  /**
+   * Ends each connection with its next response. That and the expiry of its keep-alive time are the
+   * only ends of an HTTP/1.1 connection that cannot coincide with a request. A stock worker whose
+   * completion meets a closing connection fails its job, which then runs twice.
+   */
+  public void retireConnections() {
+    isKeepingConnections = false;
+  }
+
+  /** Returns whether a client may still send a request on a connection that it has used before. */
+  public boolean hasReusableConnection() {
+    return connections.stream().anyMatch(HttpConnection::isReusable);
+  }
+
   /** Closes the port and refuses further requests. Calls in progress are still answered. */
   public void stopAccepting() {
+    retireConnections();
     isAccepting = false;
     if (listener != null) {
       listener.close().awaitUninterruptibly();
@@ -144,8 +160,8 @@ public final class HttpServer {
         && (connections.isEmpty() || System.nanoTime() - stoppedNanos > LINGER_NANOS);
   }
 
-  boolean isAccepting() {
-    return isAccepting;
+  boolean isKeepingConnections() {
+    return isKeepingConnections;
   }
 
   void countCalls(int difference) {
