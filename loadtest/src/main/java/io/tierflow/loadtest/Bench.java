@@ -26,6 +26,7 @@ import java.util.function.Supplier;
  * @param scales the steps, each with its own warm-up and measured window
  * @param findsMax whether to add steps until the highest sustained scale is known within 5%
  * @param listsSeconds whether the report has a timeline
+ * @param reconnectInterval the time between resets of all workers' connections, or zero
  * @param serverCpuClock returns the total CPU time of all nodes, if it is known
  * @param stepListener receives each step as it ends, without the results that are still outstanding
  */
@@ -36,6 +37,7 @@ public record Bench(
     Duration duration,
     boolean findsMax,
     boolean listsSeconds,
+    Duration reconnectInterval,
     Supplier<Optional<Duration>> serverCpuClock,
     Consumer<StepReport> stepListener) {
   /** How long a step's last requests get before the listener is called. */
@@ -57,7 +59,7 @@ public record Bench(
       ScaleSearch search = new ScaleSearch();
       while (!pendingScales.isEmpty() && !run.hasViolations()) {
         double scale = pendingScales.remove();
-        windows.add(measureStep(run, scale));
+        windows.add(measureStep(run, scale, progress));
         measurements.add(windows.getLast().readMeasurement(true));
         StepReport step =
             createReports(measurements, run.getTimeline(), !run.hasViolations()).getLast();
@@ -85,10 +87,12 @@ public record Bench(
     }
   }
 
-  private ClosedWindow measureStep(LoadRun run, double scale) throws InterruptedException {
+  private ClosedWindow measureStep(LoadRun run, double scale, Consumer<String> progress) throws InterruptedException {
     run.warmUp(scale, warmUp);
     OpenWindow openWindow = new OpenWindow(run, scale, serverCpuClock);
-    run.holdLoad("measuring", duration);
+    try (var _ = new PeriodicReconnects(run, reconnectInterval, progress)) {
+      run.holdLoad("measuring", duration);
+    }
     ClosedWindow window = openWindow.closeWindow();
     Thread.sleep(LISTENER_DELAY);
     return window;

@@ -51,6 +51,13 @@ public final class BenchCommand implements Callable<Integer> {
       description = "After the given scales, search for the highest sustained one.")
   boolean findsMax;
 
+  @Option(
+      names = "--reconnect-interval",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "Reset all workers' connections when the clock is a multiple of this time.")
+  Duration reconnectInterval = Duration.ZERO;
+
   @Mixin LoadOptions options = new LoadOptions();
 
   @Mixin CaseOptions caseOptions = new CaseOptions();
@@ -93,6 +100,7 @@ public final class BenchCommand implements Callable<Integer> {
                   options.duration,
                   findsMax,
                   options.listsSeconds,
+ reconnectInterval,
                   () -> sumCpuTimes(nodes),
                   step -> progress.accept(options.formatStep(step)))
               .runBenchmark(progress);

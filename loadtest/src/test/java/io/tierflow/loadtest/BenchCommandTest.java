@@ -93,6 +93,16 @@ class BenchCommandTest {
   }
 
   @Test
+  void reconnectsAllWorkersPeriodically() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(2, Defect.NONE)) {
+      CommandResult result = runBench(cluster, "--reconnect-interval 300ms --job-timeout 1s");
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      assertThat(result.toString()).contains("all workers were served again");
+    }
+  }
+
+  @Test
   void reportsRefusalsWithoutViolations() throws IOException {
     try (FakeCluster cluster = new FakeCluster(2, Defect.REFUSE_COMMAND)) {
       CommandResult result = runBench(cluster, "--json");

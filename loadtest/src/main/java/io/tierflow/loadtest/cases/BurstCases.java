@@ -79,6 +79,11 @@ final class BurstCases {
         run.size(),
         jobs,
         () -> jobs.startWorkers(WORKERS_PER_MODE, WORKERS_PER_MODE));
+    run.client()
+        .progress
+        .accept(
+            "jobs: none arrived more than %,d positions after its position by age"
+                .formatted(jobs.computeMaxPositionLag()));
   }
 
   /** Creates timers that are due in the same millisecond, each followed by a job. */

@@ -36,6 +36,9 @@ import java.util.function.Consumer;
 final class CaseClient implements AutoCloseable {
   private static final int MAX_LOOP_COUNT = 4;
 
+  /** Receives lines for the user. */
+  final Consumer<String> progress;
+
   private final LoadSettings settings;
   private final EventLoopGroup loops;
   private final GatewayDirectory directory;
@@ -44,6 +47,7 @@ final class CaseClient implements AutoCloseable {
   private final LongAdder refusalCount = new LongAdder();
 
   CaseClient(LoadSettings settings, Consumer<String> progress) {
+    this.progress = progress;
     this.settings = settings;
     int loopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOP_COUNT);
     loops =

@@ -13,6 +13,7 @@ import io.tierflow.loadtest.history.Answer;
 import io.tierflow.loadtest.load.LoadRun;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -78,6 +79,15 @@ final class JobSink implements Worker.Listener {
   long awaitJob(int index, Duration extraTimeout) throws IOException, InterruptedException {
     return client.awaitResult(
         arrivalNanos.get(index), "job " + index + " of " + jobType, extraTimeout);
+  }
+
+  /** Returns the most by which a job's rank by arrival exceeds its index. All must have arrived. */
+  int computeMaxPositionLag() {
+    long[] sortedNanos = arrivalNanos.stream().mapToLong(CompletableFuture::join).sorted().toArray();
+    return IntStream.range(0, sortedNanos.length)
+        .map(index -> Arrays.binarySearch(sortedNanos, arrivalNanos.get(index).join()) - index)
+        .max()
+        .orElse(0);
   }
 
   /** Waits until all jobs are completed, and throws the first violation. */

@@ -39,6 +39,7 @@ public record ChaosReport(
     REJOIN_STALL("rejoinStallMs", "rejoin", FaultReport::rejoinStallMs),
     FAILOVER_WAIT("failoverWaitMs", "failover", FaultReport::failoverWaitMs),
     JOB_WAIT("jobWaitMs", "job wait", FaultReport::jobWaitMs),
+    JOB_WAIT_P999("jobWaitP999Ms", "job p99.9", FaultReport::jobWaitP999Ms),
     RECOVERY("recoveryMs", "p99 ok", FaultReport::recoveryMs),
     LEADERS_MATCHED("leadersMatchedMs", "matched", FaultReport::leadersMatchedMs),
     WORKERS_SERVED("workersServedMs", "workers", FaultReport::workersServedMs),

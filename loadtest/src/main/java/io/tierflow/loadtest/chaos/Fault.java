@@ -162,6 +162,7 @@ final class Fault {
         rejoinNanos == null ? null : timeline.sumInterval(splitNanos, toNanos).getMaxWaitMs(),
         whole.getMaxFailoverWaitMs(),
         whole.getMaxJobWaitMs(),
+        timeline.computeJobWaitP999Ms(startNanos),
         recoveryNanos.isPresent() ? Counters.convertToMs(recoveryNanos.getAsLong()) : null,
         leadersMatchedMs,
         workersServedMs != null && workersServedMs.isDone() ? workersServedMs.join() : null,

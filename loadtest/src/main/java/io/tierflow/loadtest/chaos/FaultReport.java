@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param rejoinStallMs the same, after they came back
  * @param failoverWaitMs the longest wait of a request that had to change its gateway
  * @param jobWaitMs the longest time from a message to the arrival of its job at a worker
+ * @param jobWaitP999Ms p99.9 of that time, for the messages of the 5 s around the fault
  * @param recoveryMs until the 99th percentiles were under 50 ms for a second
  * @param leadersMatchedMs until the recorded leaders and the running engines matched
  * @param workersServedMs until every reconnecting worker had an activation answered
@@ -23,6 +24,7 @@ public record FaultReport(
     @Nullable Double rejoinStallMs,
     double failoverWaitMs,
     double jobWaitMs,
+    double jobWaitP999Ms,
     @Nullable Double recoveryMs,
     @Nullable Double leadersMatchedMs,
     @Nullable Double workersServedMs,

@@ -1,6 +1,8 @@
 package io.tierflow.loadtest.metrics;
 
 import io.grpc.Status;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Counters {
   /** The limit for the 99th percentile of a sustained load. */
   public static final long LATENCY_LIMIT_MS = 50;
+
+  static final long LATENCY_LIMIT_NANOS = LATENCY_LIMIT_MS * 1_000_000;
 
   long messageCount;
 
@@ -22,7 +26,7 @@ public final class Counters {
   long skippedCount;
   long timedOutJobCount;
   long repeatedJobCount;
-  long maxJobWaitNanos;
+  private long maxJobWaitNanos;
   long maxWaitNanos;
   long maxFailoverWaitNanos;
 
@@ -31,12 +35,20 @@ public final class Counters {
 
   long slowRequestCount;
 
-  /** Jobs that messages triggered, and those of them that arrived over the limit. */
-  long jobCount;
+  /** Jobs that messages triggered, and the waits of those that arrived over the limit. */
+  private long jobCount;
 
-  long slowJobCount;
+  private final LongArrayList slowJobWaitsNanos = new LongArrayList();
 
   private final Map<Status.Code, Status> problems = new EnumMap<>(Status.Code.class);
+
+  void addJobArrival(long waitNanos) {
+    jobCount++;
+    maxJobWaitNanos = Math.max(maxJobWaitNanos, waitNanos);
+    if (waitNanos > LATENCY_LIMIT_NANOS) {
+      slowJobWaitsNanos.add(waitNanos);
+    }
+  }
 
   void addProblem(@Nullable Status status) {
     if (status != null) {
@@ -67,13 +79,13 @@ public final class Counters {
     requestCount += other.requestCount;
     slowRequestCount += other.slowRequestCount;
     jobCount += other.jobCount;
-    slowJobCount += other.slowJobCount;
+    slowJobWaitsNanos.addAll(other.slowJobWaitsNanos);
   }
 
   public boolean isWithinLatencyLimit() {
     return requestCount > 0
         && slowRequestCount * 100 <= requestCount
-        && slowJobCount * 100 <= jobCount;
+        && slowJobWaitsNanos.size() * 100L <= jobCount;
   }
 
   public long getMessageCount() {
@@ -116,6 +128,18 @@ public final class Counters {
   /** Returns the longest time from a message to the arrival of its job at a worker. */
   public double getMaxJobWaitMs() {
     return convertToMs(maxJobWaitNanos);
+  }
+
+  /**
+   * Returns the time within which 99.9% of the jobs reached a worker after their message. A result
+   * of {@link #LATENCY_LIMIT_MS} or less is an upper bound.
+   */
+  public double computeJobWaitP999Ms() {
+    long[] waitsNanos = slowJobWaitsNanos.toLongArray();
+    Arrays.sort(waitsNanos);
+    long index = waitsNanos.length - 1 - jobCount / 1_000;
+    return convertToMs(
+        index < 0 ? Math.min(maxJobWaitNanos, LATENCY_LIMIT_NANOS) : waitsNanos[(int) index]);
   }
 
   /** Returns the stall: the longest wait of a request whose gateway did not fail. */

@@ -9,6 +9,8 @@ public final class Timeline {
   public static final long SECOND_NANOS = 1_000_000_000;
   private static final long BUCKET_NANOS = 50_000_000;
 
+  private static final long JOB_WINDOW_NANOS = 5 * SECOND_NANOS;
+
   private final long originNanos;
   private final List<Counters> buckets = new ArrayList<>();
 
@@ -35,6 +37,24 @@ public final class Timeline {
       sum.addCounters(buckets.get(index));
     }
     return sum;
+  }
+
+  /** Returns p99.9 of message to job, for the messages of the 5 s around {@code centerNanos}. */
+  public double computeJobWaitP999Ms(long centerNanos) {
+    return sumInterval(centerNanos - JOB_WINDOW_NANOS / 2, centerNanos + JOB_WINDOW_NANOS / 2)
+        .computeJobWaitP999Ms();
+  }
+
+  /** Returns the highest such value of the 5 s windows in the interval, one for each second. */
+  public double findWorstJobWaitP999Ms(long fromNanos, long toNanos) {
+    double worstMs = 0;
+    long start = fromNanos;
+    do {
+      Counters window = sumInterval(start, Math.min(start + JOB_WINDOW_NANOS, toNanos));
+      worstMs = Math.max(worstMs, window.computeJobWaitP999Ms());
+      start += SECOND_NANOS;
+    } while (start - SECOND_NANOS + JOB_WINDOW_NANOS < toNanos);
+    return worstMs;
   }
 
   /**

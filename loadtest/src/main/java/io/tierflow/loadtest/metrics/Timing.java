@@ -8,8 +8,6 @@ import io.tierflow.loadtest.metrics.WindowStats.Measure;
  * its results belong, however late they arrive.
  */
 public record Timing(long scheduledNanos, WindowStats window, Counters bucket) {
-  private static final long LATENCY_LIMIT_NANOS = Counters.LATENCY_LIMIT_MS * 1_000_000;
-
   /** Records the reply to a request, and its latency if it succeeded. */
   public void recordReply(Measure measure, Reply<?> reply, boolean isSuccess) {
     long waitNanos = isSuccess ? recordLatency(measure) : 0;
@@ -31,16 +29,13 @@ public record Timing(long scheduledNanos, WindowStats window, Counters bucket) {
     } else {
       counters.maxWaitNanos = Math.max(counters.maxWaitNanos, waitNanos);
       counters.requestCount++;
-      counters.slowRequestCount += waitNanos > LATENCY_LIMIT_NANOS ? 1 : 0;
+      counters.slowRequestCount += waitNanos > Counters.LATENCY_LIMIT_NANOS ? 1 : 0;
     }
   }
 
   /** Records that the job which this message triggered has reached a worker. */
   public void recordJobArrival() {
-    bucket.jobCount++;
-    long waitNanos = recordLatency(Measure.MESSAGE_TO_JOB);
-    bucket.slowJobCount += waitNanos > LATENCY_LIMIT_NANOS ? 1 : 0;
-    bucket.maxJobWaitNanos = Math.max(bucket.maxJobWaitNanos, waitNanos);
+    bucket.addJobArrival(recordLatency(Measure.MESSAGE_TO_JOB));
   }
 
   public void recordIfRefused(Reply<?> reply) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param stallMs the longest wait of a request whose gateway did not fail
  * @param failoverWaitMs the longest wait of a request that had to change its gateway
  * @param jobWaitMs the longest time from a message to the arrival of its job at a worker
+ * @param jobWaitP999Ms p99.9 of that time, in the worst 5 s
  * @param repeatedJobs the jobs that ran again without having failed
  * @param partitionShares the percentage of the shipmentId messages by partition id, according to
  *     the slot map at the end of the window
@@ -44,6 +45,7 @@ public record StepReport(
     double stallMs,
     double failoverWaitMs,
     double jobWaitMs,
+    double jobWaitP999Ms,
     @Nullable Double serverCpuMicrosPerMessage,
     @Nullable Double generatorCpuMicrosPerMessage,
     Map<Integer, Double> partitionShares,
@@ -57,6 +59,7 @@ public record StepReport(
    * @param startEpochMillis relates the second to faults that are injected from outside
    * @param goodput the messages that were acknowledged in this second, whenever they were scheduled
    * @param withinLatencyLimit whether p99 of requests and of message to job is at most 50 ms
+   * @param jobWaitP999Ms p99.9 of message to job, in the 5 s around the middle of this second
    */
   public record Second(
       int second,
@@ -71,6 +74,7 @@ public record StepReport(
       double maxFailoverWaitMs,
       boolean withinLatencyLimit,
       double maxJobWaitMs,
+      double jobWaitP999Ms,
       long timedOutJobs,
       long repeatedJobs) {}
 
@@ -136,6 +140,7 @@ public record StepReport(
                 sum.getMaxFailoverWaitMs(),
                 sum.isWithinLatencyLimit(),
                 sum.getMaxJobWaitMs(),
+ timeline.computeJobWaitP999Ms(fromNanos + Timeline.SECOND_NANOS / 2),
                 sum.getTimedOutJobCount(),
                 sum.getRepeatedJobCount());
           })
@@ -168,6 +173,7 @@ public record StepReport(
           counters.getMaxWaitMs(),
           counters.getMaxFailoverWaitMs(),
           summarizeMeasure(Measure.MESSAGE_TO_JOB).maxMs(),
+ timeline.findWorstJobWaitP999Ms(startNanos, endNanos),
           computeMicrosPerMessage(serverCpuTime),
           computeMicrosPerMessage(generatorCpuTime),
           partitionShares,
@@ -198,8 +204,8 @@ public record StepReport(
         "  stall %.1f ms, wait after a gateway failure %.1f ms, longest wait for a job %.1f ms%n"
             .formatted(stallMs, failoverWaitMs, jobWaitMs));
     text.append(
-        "  %,d jobs waited for their timeout, %,d ran twice%n"
-            .formatted(timedOutJobs, repeatedJobs));
+        "  %,d jobs waited for their timeout, %,d ran twice; job p99.9 in the worst 5 s %.1f ms%n"
+            .formatted(timedOutJobs, repeatedJobs, jobWaitP999Ms));
     text.append(
         "  CPU per message in us: servers %s, generator %s%n"
             .formatted(

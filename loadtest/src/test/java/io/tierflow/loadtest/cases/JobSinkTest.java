@@ -1,5 +1,6 @@
 package io.tierflow.loadtest.cases;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
@@ -8,6 +9,7 @@ import io.tierflow.loadtest.fake.FakeCluster;
 import io.tierflow.loadtest.fake.FakeEngine.Defect;
 import io.tierflow.loadtest.load.LoadSettings;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,6 +21,22 @@ class JobSinkTest {
             CaseRequests.formatVariables(
                 "process", index, CaseRequests.formatPayload(payloadIndex, 10)))
         .build();
+  }
+
+  @Test
+  void measuresHowFarAnOldJobIsOvertaken() throws IOException {
+    try (FakeCluster cluster = new FakeCluster(1, Defect.NONE);
+        CaseClient client =
+            new CaseClient(LoadSettings.createDefault(cluster.getAddresses(), 0.01), _ -> {})) {
+      JobSink sink = new JobSink(client, "process", 5, JobSink.expectPayload(10));
+      Worker worker = client.createWorker("process", false, sink);
+
+      for (int index : new int[] {0, 2, 3, 4, 1}) {
+        sink.onJob(worker, createJob(index + 1, index, index));
+      }
+
+      assertThat(sink.computeMaxPositionLag()).isEqualTo(3);
+    }
   }
 
   @ParameterizedTest

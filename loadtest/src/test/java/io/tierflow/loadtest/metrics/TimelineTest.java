@@ -35,6 +35,21 @@ class TimelineTest {
   }
 
   @Test
+  void computesTheJobPercentileOfFiveSecondsAroundAFault() {
+    Timeline timeline = new Timeline(0);
+    for (long ms = 0; ms < 20_000; ms++) {
+      // Of the 5,000 jobs of a window, the five slowest lie above the percentile.
+      long waitMs = ms >= 10_000 && ms < 10_007 ? 1_000 * (ms - 9_999) : 10;
+      timeline.getBucket(ms * 1_000_000).addJobArrival(waitMs * 1_000_000);
+    }
+
+    assertThat(timeline.computeJobWaitP999Ms(10 * SECOND_NANOS)).isEqualTo(2_000);
+    assertThat(timeline.computeJobWaitP999Ms(7 * SECOND_NANOS)).isEqualTo(10);
+    assertThat(timeline.findWorstJobWaitP999Ms(0, 20 * SECOND_NANOS)).isEqualTo(2_000);
+    assertThat(timeline.findWorstJobWaitP999Ms(0, 10 * SECOND_NANOS)).isEqualTo(10);
+  }
+
+  @Test
   void findsTheFirstSecondWithinTheLatencyLimit() {
     Timeline timeline = new Timeline(0);
     for (long ms = 0; ms < 3_000; ms++) {
