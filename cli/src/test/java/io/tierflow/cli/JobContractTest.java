@@ -173,14 +173,14 @@ class JobContractTest extends BothProtocolsTest {
     assertThat(activation.execute().getJobs()).isEmpty();
     IntStream.range(0, 12).forEach(index -> createInstance("{}"));
 
-    // A poll with jobs does not wait for a slow partition, but none is empty while a job remains.
-    int jobCount = 0;
-    while (jobCount < 12) {
-      var jobs = activation.execute().getJobs();
-      assertThat(jobs).isNotEmpty();
-      jobCount += jobs.size();
+    for (int remainingCount = 12; remainingCount > 0; ) {
+      long startNanos = System.nanoTime();
+      int jobCount = activation.execute().getJobs().size();
+      // Only a poll that has reached its time limit may omit the jobs of a slow partition.
+      boolean hasReachedLimit = System.nanoTime() - startNanos >= Duration.ofMillis(700).toNanos();
+      assertThat(jobCount).isBetween(hasReachedLimit ? 1 : remainingCount, remainingCount);
+      remainingCount -= jobCount;
     }
-    assertThat(jobCount).isEqualTo(12);
   }
 
   @Test

@@ -59,6 +59,9 @@ public interface Engine {
   /** {@link EngineHost#getTimeOffsetMillis} has changed for some slots. */
   default void onTimeOffsetsChanged() {}
 
+  /** A message of {@code gateway} has just arrived. Jobs leave only for a gateway that is alive. */
+  default void recordGatewayContact(GatewayId gateway) {}
+
   /** The gateway on {@code nodeId} has probably failed. It gets no lease until its next demand. */
   default void suspendJobDemand(int nodeId) {}
 

@@ -7,6 +7,7 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What a partition offers its engine. No method calls the engine before it returns.
@@ -90,7 +91,11 @@ public interface EngineHost {
 
   void sendResponse(GatewayId gateway, Response response);
 
-  void sendJobEvent(GatewayId gateway, JobEvent event);
+  /** An effect whose content {@code source} decides when it is released. */
+  void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source);
+
+  /** No effect: sends at once events that describe no state, or whose effect was released. */
+  void sendCommittedJobEvents(GatewayId gateway, List<JobEvent> events);
 
   void sendSlotCommand(int slot, ByteString payload);
 

@@ -77,7 +77,12 @@ public final class WorkflowEngine implements Engine {
             (transaction, entry, consumer) ->
                 executeAction(
                     transaction,
-                    execution -> execution.getJobs().leaseFromBacklog(entry, consumer)));
+                    execution -> execution.getJobs().leaseFromBacklog(entry, consumer)),
+            (transaction, lease) ->
+                executeAction(
+                    transaction,
+                    execution ->
+                        execution.getJobs().revokeLease(lease.getJobKey(), lease.getLeaseId())));
     this.failedGatewayLeases =
         new FailedGatewayLeases(
             host,
@@ -113,7 +118,6 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
-    services.jobDispatcher().recordContact(gateway);
     if (!request.hasPublishMessage()
         || tryLoadMailbox(transaction, request.getPublishMessage().getCorrelationKey())) {
       Execution.runTransaction(
@@ -156,6 +160,11 @@ public final class WorkflowEngine implements Engine {
   @Override
   public void updateJobDemand(GatewayId gateway, JobDemand demand) {
     services.jobDispatcher().updateDemand(gateway, demand);
+  }
+
+  @Override
+  public void recordGatewayContact(GatewayId gateway) {
+    services.jobDispatcher().recordContact(gateway);
   }
 
   @Override

@@ -118,11 +118,11 @@ class JobDispatchTest extends EngineFixture {
     JobSubscription.Builder subscription = createSubscription(WORK, 999);
     client.sendDemand(GATEWAY, 1, subscription);
     client.sendDemand(OTHER, 1, subscription);
+    cluster.silentGateways.add(OTHER);
     cluster.runFor(40);
 
     createJobs(WORK, 10, "");
-    cluster.runFor(120);
-    client.sendDemand(GATEWAY, 1, subscription);
+    cluster.runFor(140);
 
     assertThat(countLeases(GATEWAY)).isEqualTo(10);
     assertThat(eventsByGateway.get(OTHER))
@@ -131,6 +131,54 @@ class JobDispatchTest extends EngineFixture {
     client.sendDemand(OTHER, 1, subscription);
     createJobs(WORK, 2, "");
     assertThat(countLeases(OTHER)).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pushThatHasNotLeftWhenItsGatewayFailsGoesToAnother(boolean isReset) {
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 3));
+    List<Runnable> releases = new ArrayList<>();
+    cluster.jobEventCommits = releases::add;
+    createJobs(WORK, 3, "");
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 9));
+    assertThat(getBacklog()).isZero();
+
+    cluster.silentGateways.add(OTHER);
+    if (isReset) {
+      cluster.partitions.getFirst().engine.suspendJobDemand(OTHER.nodeId());
+    } else {
+      cluster.runFor(20);
+    }
+    cluster.jobEventCommits = Runnable::run;
+    releases.forEach(Runnable::run);
+    cluster.runFor(isReset ? 1 : 140);
+
+    assertThat(countLeases(OTHER)).isZero();
+    assertThat(countLeases(GATEWAY)).isEqualTo(3);
+    // The gateway was only cut off. It has all of its credit, and has missed no event.
+    client.sendDemand(GATEWAY, 1);
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 3));
+    createJobs(WORK, 5, "");
+    assertThat(countLeases(OTHER)).isEqualTo(3);
+  }
+
+  @Test
+  void jobForAnIdleGatewayIsLeasedAtItsCreationAndSentAfterAPing() {
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    cluster.silentGateways.add(OTHER);
+    cluster.runFor(1_000);
+    client.jobEvents.clear();
+
+    createJobs(WORK, 1, "");
+    assertThat(getBacklog()).isZero();
+    assertThat(countLeases(OTHER)).isZero();
+    cluster.partitions.getFirst().engine.recordGatewayContact(OTHER);
+
+    assertThat(client.jobEvents)
+        .extracting(JobEvent::getEventCase)
+        .containsExactly(JobEvent.EventCase.EVENT_NOT_SET, JobEvent.EventCase.LEASED);
+    assertThat(client.jobEvents.getLast().getSequence())
+        .isEqualTo(client.jobEvents.getFirst().getSequence() + 1);
   }
 
   @Test
@@ -238,6 +286,7 @@ class JobDispatchTest extends EngineFixture {
     createJobs(WORK, 2, "");
     client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
     long silentJobKey = client.takePushedJobs().getFirst().getLease().getJobKey();
+    cluster.silentGateways.add(OTHER);
     client.activateJob(WORK);
 
     List<LeasedJob> jobs = new ArrayList<>();
@@ -250,6 +299,19 @@ class JobDispatchTest extends EngineFixture {
       assertThat(jobs).as("second " + second).hasSize(limitMillis > 0 && second >= 10 ? 1 : 0);
     }
     assertThat(jobs).allMatch(job -> job.getLease().getJobKey() == silentJobKey);
+  }
+
+  @Test
+  void switchKeepsTheLeaseOfAnIdleGatewayThatAnswersPings() {
+    cluster.failedGatewayLeaseMillis = 2_000;
+    cluster.restartPartition(0);
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+
+    cluster.runFor(10_000);
+
+    assertThat(countLeases(OTHER)).isOne();
+    assertThat(getBacklog()).isZero();
   }
 
   private void createJobs(String type, int count, String payload) {

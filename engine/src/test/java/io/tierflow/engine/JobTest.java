@@ -98,17 +98,17 @@ class JobTest extends EngineFixture {
   }
 
   @Test
-  void anExtraTimeoutEndsWithTheFirstUnconfirmedPush() {
-    client.extraDemandTimeoutMillis = 20_000;
+  void demandLastsForItsRefreshInterval() {
+    client.demandRefreshIntervalMillis = 20_000;
     client.sendDemand(GATEWAY, 1, TestClient.createSubscription("work", 5));
-    cluster.runFor(10_000);
+    cluster.runFor(22_000);
     client.createInstance(PROCESS, "k", "");
+    cluster.runPending();
     assertThat(client.takePushedJobs()).hasSize(1);
-    cluster.runFor(3_200);
+    cluster.runFor(1_100);
     client.createInstance(PROCESS, "k", "");
-    assertThat(client.jobEvents)
-        .extracting(JobEvent::getEventCase)
-        .containsExactly(JobEvent.EventCase.EVENT_NOT_SET);
+    cluster.runPending();
+    assertThat(client.takePushedJobs()).isEmpty();
   }
 
   @Test

@@ -30,9 +30,11 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -79,6 +81,12 @@ final class MemoryCluster {
 
   long maxScanBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
+
+  /** The other gateways answer pings at once. */
+  final Set<GatewayId> silentGateways = new HashSet<>();
+
+  /** Runs the release of each job event. By default, a commit takes no time. */
+  Executor jobEventCommits = Runnable::run;
 
   /** The index of the partition that owns the lower and the upper half of the slots. */
   private final int[] owners = {0, 1};
@@ -399,8 +407,19 @@ final class MemoryCluster {
     }
 
     @Override
-    public void sendJobEvent(GatewayId gateway, JobEvent event) {
-      jobEventListener.accept(gateway, event);
+    public void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source) {
+      jobEventCommits.execute(() -> sendCommittedJobEvents(gateway, source.get()));
+    }
+
+    @Override
+    public void sendCommittedJobEvents(GatewayId gateway, List<JobEvent> jobEvents) {
+      for (JobEvent event : jobEvents) {
+        jobEventListener.accept(gateway, event);
+        if (event.getEventCase() == JobEvent.EventCase.EVENT_NOT_SET
+            && !silentGateways.contains(gateway)) {
+          scheduleAction(0, () -> engine.recordGatewayContact(gateway));
+        }
+      }
     }
 
     @Override

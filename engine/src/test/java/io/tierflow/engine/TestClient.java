@@ -47,7 +47,7 @@ final class TestClient {
 
   final MemoryCluster cluster;
   final List<JobEvent> jobEvents = new ArrayList<>();
-  long extraDemandTimeoutMillis;
+  long demandRefreshIntervalMillis;
 
   /** By default, demands acknowledge any number of pushed bytes. */
   long receivedJobBytes = Long.MAX_VALUE;
@@ -290,7 +290,7 @@ final class TestClient {
         JobDemand.newBuilder()
             .setRegistration(registration)
             .setSequence(++sequence)
-            .setExtraTimeoutMillis(extraDemandTimeoutMillis)
+            .setRefreshIntervalMillis(demandRefreshIntervalMillis)
             .setReceivedBytes(receivedJobBytes)
             .setRequestSync(true);
     Arrays.stream(subscriptions).forEach(demand::addSubscriptions);

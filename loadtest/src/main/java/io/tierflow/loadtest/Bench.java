@@ -87,7 +87,8 @@ public record Bench(
     }
   }
 
-  private ClosedWindow measureStep(LoadRun run, double scale, Consumer<String> progress) throws InterruptedException {
+  private ClosedWindow measureStep(LoadRun run, double scale, Consumer<String> progress)
+      throws InterruptedException {
     run.warmUp(scale, warmUp);
     OpenWindow openWindow = new OpenWindow(run, scale, serverCpuClock);
     try (var _ = new PeriodicReconnects(run, reconnectInterval, progress)) {

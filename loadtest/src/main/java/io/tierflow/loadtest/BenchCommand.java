@@ -100,7 +100,7 @@ public final class BenchCommand implements Callable<Integer> {
                   options.duration,
                   findsMax,
                   options.listsSeconds,
- reconnectInterval,
+                  reconnectInterval,
                   () -> sumCpuTimes(nodes),
                   step -> progress.accept(options.formatStep(step)))
               .runBenchmark(progress);

@@ -1,9 +1,11 @@
 package io.tierflow.partition;
 
 import io.tierflow.engine.Engine;
+import io.tierflow.engine.GatewayId;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
@@ -80,7 +82,9 @@ final class ActivePartition {
 
   void onMessage(int fromNodeId, Envelope envelope) {
     if (envelope.hasRequests()) {
-      intake.acceptRequests(fromNodeId, envelope.getRequests());
+      RequestBatch batch = envelope.getRequests();
+      engine.recordGatewayContact(new GatewayId(fromNodeId, batch.getGatewayIncarnation()));
+      intake.acceptRequests(fromNodeId, batch);
     } else if (envelope.hasSlotCommands()) {
       intake.acceptSlotCommands(fromNodeId, envelope.getSlotCommands());
     } else if (envelope.getHandoff().hasChunk()) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntBinaryOperator;
+import java.util.function.Supplier;
 
 /** The effects that wait for one commit. */
 final class EffectBatch {
@@ -30,6 +31,9 @@ final class EffectBatch {
     }
   }
 
+  private record JobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {}
+
+  private final List<JobEventSource> jobEventSources = new ArrayList<>();
   private final List<GatewayEffects> gatewayEffects = new ArrayList<>();
   private final Map<GatewayId, GatewayEffects> lastEffectsByGateway = new HashMap<>();
   private final List<SlotCommand> slotCommands = new ArrayList<>();
@@ -43,8 +47,8 @@ final class EffectBatch {
     reserveBytes(gateway, Long.BYTES).addUnknownCallIds(callId);
   }
 
-  void addJobEvent(GatewayId gateway, JobEvent event) {
-    reserveBytes(gateway, event.getSerializedSize()).addJobEvents(event);
+  void addJobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {
+    jobEventSources.add(new JobEventSource(gateway, events));
   }
 
   void addSlotCommand(SlotCommand command) {
@@ -56,7 +60,10 @@ final class EffectBatch {
   }
 
   boolean isEmpty() {
-    return gatewayEffects.isEmpty() && slotCommands.isEmpty() && actions.isEmpty();
+    return gatewayEffects.isEmpty()
+        && jobEventSources.isEmpty()
+        && slotCommands.isEmpty()
+        && actions.isEmpty();
   }
 
   /** {@code grantCredit} takes a gateway's node id and its number of responses. */
@@ -65,6 +72,11 @@ final class EffectBatch {
       LeaderHint leader,
       PartitionCounters counters,
       IntBinaryOperator grantCredit) {
+    for (JobEventSource source : jobEventSources) {
+      for (JobEvent event : source.events().get()) {
+        reserveBytes(source.gateway(), event.getSerializedSize()).addJobEvents(event);
+      }
+    }
     for (GatewayEffects effects : gatewayEffects) {
       effects
           .batch

@@ -135,8 +135,15 @@ final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
-  public void sendJobEvent(GatewayId gateway, JobEvent event) {
-    state.pipeline.openEffects().addJobEvent(gateway, event);
+  public void sendJobEventsAfterCommit(GatewayId gateway, Supplier<List<JobEvent>> source) {
+    state.pipeline.openEffects().addJobEventSource(gateway, source);
+  }
+
+  @Override
+  public void sendCommittedJobEvents(GatewayId gateway, List<JobEvent> events) {
+    EffectBatch batch = new EffectBatch();
+    batch.addJobEventSource(gateway, () -> events);
+    batch.releaseEffects(state.environment, state.leader, state.counters, (_, _) -> 0);
   }
 
   @Override

@@ -54,7 +54,8 @@ class FailoverTest {
         "a new leader", () -> scenario.getLeader(PARTITION_ID) != leader, Scenario.TIMEOUT);
     scenario.writeRegister(other, registerKey, 2);
     scenario.callGateway(other, Commands.cancelInstance(cancelledKey));
-    long newKey = scenario.createRegister();
+    // Through the absent node, this would wait until that node refuses all calls as cut off.
+    long newKey = scenario.createRegister(other);
     List<CallResult> read = scenario.startCall(leader, Commands.getInstance(registerKey));
     List<CallResult> readOfNew = scenario.startCall(leader, Commands.getInstance(newKey));
     List<CallResult> write =

@@ -128,6 +128,15 @@ final class Scenario {
     return waitForResult(results).response().getInstance().getInstanceKey();
   }
 
+  long createRegister(Machine gateway) {
+    List<CallResult> results = new ArrayList<>();
+    RunningNode node = gateway.getNode();
+    Request request = Commands.createRegister("register").setSlot(0).build();
+    node.loop()
+        .execute(() -> node.core().getGateway().submitRequest(request, 20_000, null, results::add));
+    return waitForResult(results).response().getInstance().getInstanceKey();
+  }
+
   void writeRegister(Machine gateway, long instanceKey, int value) {
     assertThat(callGateway(gateway, Commands.setVariable(instanceKey, "value", value)).outcome())
         .isEqualTo(Outcome.OK);

@@ -8,6 +8,7 @@ import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
@@ -26,7 +27,7 @@ class WorkerSimulationTest {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration HANDLER_TIME = Duration.ofMillis(200);
 
-  private final Scenario scenario = new Scenario(1, 3, 4);
+  private Scenario scenario = new Scenario(1, 3, 4);
   private final List<StockWorkerModel> workers = new ArrayList<>();
 
   @ParameterizedTest
@@ -123,6 +124,32 @@ class WorkerSimulationTest {
     createInstances(50, 20);
 
     assertEachJobArrivesOnce(150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gatewayThatFailsWhileItsLeasesCommitStrandsNoJob(boolean isKilled) {
+    scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(1);
+    Machine failing = scenario.getFollowers(1).getFirst();
+    for (int index = 0; index < 20; index++) {
+      Machine gateway = index % 2 == 0 ? leader : failing;
+      addWorker(leader.getNodeId(), DEFAULT_TIMEOUT).openStream(() -> gateway);
+    }
+    scenario.runForMillis(4_000);
+
+    scenario.getFollowers(1).forEach(each -> each.getNode().process().setDiskStalled(true));
+    IntStream.range(0, 20).forEach(_ -> startInstance(leader.getNodeId()));
+    scenario.runForMillis(10);
+    if (isKilled) {
+      failing.stop(Termination.KILL);
+    } else {
+      failing.getNode().process().setPaused(true);
+    }
+    scenario.runForMillis(20);
+    scenario.cluster.getRunningNodes().forEach(each -> each.process().setDiskStalled(false));
+
+    assertEachJobArrivesOnce(60);
   }
 
   @Test

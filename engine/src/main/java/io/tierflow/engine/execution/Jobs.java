@@ -92,6 +92,14 @@ public final class Jobs {
     activatable.add(element);
   }
 
+  /** Revokes the lease {@code leaseId}, unless it has ended. */
+  public void revokeLease(long jobKey, long leaseId) {
+    Element element = findJob(jobKey);
+    if (element != null && isInState(element, JobRecord.State.LEASED, leaseId)) {
+      revokeLease(element);
+    }
+  }
+
   public void delayJob(Element element, long backoffMillis) {
     long dueMillis = addDuration(backoffMillis);
     changeState(element, JobRecord.State.BACKING_OFF)

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Shares one type's jobs among its consumers in proportion to their free workers, by stride
  * scheduling: a round is one job for each worker, and the consumer with the fewest rounds is next.
  *
- * <p>Only a gateway that has just been heard from gets a job. Another that is next is passed over
- * until it is a whole round behind; the job then waits until that gateway has answered a ping.
+ * <p>A gateway that would have to answer a ping first is passed over until it is a whole round
+ * behind.
  */
 final class ConsumerSelector {
   /** A consumer that had no credit makes up for this many rounds at most. */
@@ -23,7 +23,7 @@ final class ConsumerSelector {
   }
 
   /**
-   * Returns the consumer for the next job. Its gateway may have to answer a ping first.
+   * Returns the consumer for the next job. Its gateway may have to acknowledge bytes first.
    *
    * @param reserved the consumers to which the current transaction has leased jobs of this type
    */
@@ -32,11 +32,14 @@ final class ConsumerSelector {
     double selectedRank = Double.MAX_VALUE;
     for (JobConsumer consumer : consumers) {
       int reservedCount = Collections.frequency(reserved, consumer);
-      if (consumer.getCredit() > reservedCount && !consumer.registration.isSuspect(nowMillis)) {
+      GatewayLiveness liveness = consumer.registration.liveness;
+      if (consumer.getCredit() > reservedCount && !liveness.isSuspect(nowMillis)) {
+        boolean needsPing =
+            !liveness.hasRecentContact(nowMillis) || !consumer.registration.hasByteCredit();
         double rank =
             getServedRounds(consumer)
                 + (double) (reservedCount + consumer.reservedCount) / consumer.getWorkerCount()
-                + (consumer.registration.isResponsive(nowMillis) ? 0 : 1);
+                + (needsPing ? 1 : 0);
         if (rank < selectedRank) {
           selected = consumer;
           selectedRank = rank;

@@ -87,8 +87,12 @@ public final class FailedGatewayLeases {
       waitingSlots.set(slots.getStart(), slots.getEnd());
     }
     silentGateways.removeIf(gateway -> !registrations.containsKey(gateway) || !isSilent(gateway));
-    for (GatewayId gateway : registrations.keySet()) {
-      if (isSilent(gateway) && silentGateways.add(gateway)) {
+    for (GatewayRegistration registration : registrations.values()) {
+      // A gateway without traffic may refresh its demand less often than the limit requires.
+      if (getSilenceMillis(registration) >= halfLimitMillis / 2) {
+        registration.events.addPing();
+      }
+      if (isSilent(registration.gateway) && silentGateways.add(registration.gateway)) {
         waitingSlots.or(settledSlots);
       }
     }
@@ -100,8 +104,11 @@ public final class FailedGatewayLeases {
 
   private boolean isSilent(GatewayId gateway) {
     GatewayRegistration registration = registrations.get(gateway);
-    return registration == null
-        || registration.getSilenceMillis(host.getMonotonicMillis()) >= halfLimitMillis;
+    return registration == null || getSilenceMillis(registration) >= halfLimitMillis;
+  }
+
+  private long getSilenceMillis(GatewayRegistration registration) {
+    return registration.liveness.getSilenceMillis(host.getMonotonicMillis());
   }
 
   private void shortenLeases(List<GatewayLease> leases) {

@@ -5,44 +5,35 @@ import io.tierflow.engine.GatewayId;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
-/** One registration of a gateway incarnation: its job subscriptions and its event sequence. */
+/** One registration of a gateway incarnation: its job subscriptions and what was sent for them. */
 final class GatewayRegistration {
-  private static final long DEMAND_TIMEOUT_MILLIS = 3_000;
-
-  /**
-   * A gateway gets jobs for this long after its last message. A lease whose push reaches a failed
-   * gateway must wait for its deadline, so this bounds the jobs that a failure delays.
-   */
-  private static final long CONTACT_VALIDITY_MILLIS = 20;
-
-  /** Jobs wait this long for a gateway's answer to a ping, and then go to other gateways. */
-  private static final long PING_TIMEOUT_MILLIS = 100;
-
-  private static final long NO_PING = Long.MAX_VALUE;
+  /** The demand is dropped when its refresh is this late. */
+  private static final long REFRESH_GRACE_MILLIS = 3_000;
 
   final GatewayId gateway;
   final long number;
   final Map<Long, JobConsumer> consumers = new LinkedHashMap<>();
+  final GatewayLiveness liveness = new GatewayLiveness();
+  final JobEventQueue events;
 
   long demandSequence;
   long refreshedAtMillis;
-  private long extraTimeoutMillis;
-  private long expiresAtMillis;
+  private long refreshIntervalMillis;
 
-  /** The demand was not refreshed in time. The counters stay, since it may be refreshed later. */
+  /** The demand was dropped. The counters stay, since it may be refreshed later. */
   boolean isExpired;
 
   boolean isSyncRequested;
-  boolean isReplaced;
 
   private final EngineHost host;
-  private long eventSequence;
-  private long contactMillis;
-  private long pingDeadlineMillis = NO_PING;
+  private boolean isReplaced;
   private long sentBytes;
   private long receivedBytes;
 
@@ -50,48 +41,29 @@ final class GatewayRegistration {
     this.host = host;
     this.gateway = gateway;
     this.number = number;
+    events = new JobEventQueue(host, gateway, number, liveness);
   }
 
   void recordDemand(JobDemand demand) {
     demandSequence = demand.getSequence();
     isSyncRequested |= demand.getRequestSync();
     receivedBytes = demand.getReceivedBytes();
-    pingDeadlineMillis = NO_PING;
-    recordContact();
     refreshedAtMillis = host.getMonotonicMillis();
-    extraTimeoutMillis = demand.getExtraTimeoutMillis();
-    expiresAtMillis = getIdleExpiryMillis();
+    refreshIntervalMillis = demand.getRefreshIntervalMillis();
+    recordContact();
   }
 
   void recordContact() {
-    contactMillis = host.getMonotonicMillis();
+    liveness.recordContact(host.getMonotonicMillis());
+    events.sendDueEvents();
   }
 
-  /** Excludes the extra time that an idle gateway takes between its refreshes. */
-  long getSilenceMillis(long nowMillis) {
-    return nowMillis - contactMillis - extraTimeoutMillis;
+  boolean isRefreshOverdue(long nowMillis) {
+    return nowMillis - refreshedAtMillis > refreshIntervalMillis + REFRESH_GRACE_MILLIS;
   }
 
   boolean hasByteCredit() {
     return sentBytes - receivedBytes < Limits.BATCH_BYTES;
-  }
-
-  /** Returns whether the gateway may be sent a job without a ping. */
-  boolean isResponsive(long nowMillis) {
-    return nowMillis - contactMillis <= CONTACT_VALIDITY_MILLIS && hasByteCredit();
-  }
-
-  /** Returns whether the gateway has left a ping unanswered, so that nothing should wait for it. */
-  boolean isSuspect(long nowMillis) {
-    return nowMillis > pingDeadlineMillis && !isResponsive(nowMillis);
-  }
-
-  /** Asks for the gateway's demand, unless a ping is unanswered. */
-  void sendPing() {
-    if (pingDeadlineMillis == NO_PING) {
-      pingDeadlineMillis = host.getMonotonicMillis() + PING_TIMEOUT_MILLIS;
-      sendEvent(JobEvent.newBuilder());
-    }
   }
 
   void sendJob(LeasedJob job) {
@@ -99,30 +71,36 @@ final class GatewayRegistration {
     sendEvent(JobEvent.newBuilder().setLeased(job));
   }
 
-  private long getIdleExpiryMillis() {
-    return refreshedAtMillis + DEMAND_TIMEOUT_MILLIS + extraTimeoutMillis;
-  }
-
-  boolean isRefreshOverdue(long nowMillis) {
-    return !isExpired && nowMillis > expiresAtMillis;
-  }
-
-  /** Call when the demand is dropped. An idle gateway would not notice until its next refresh. */
-  void requestRefresh() {
-    if (extraTimeoutMillis > 0 && !isExpired) {
-      sendEvent(JobEvent.newBuilder());
-    }
-  }
-
   void sendEvent(JobEvent.Builder event) {
-    // A gateway that has failed gets jobs for one timeout at most, whatever its extra timeout.
-    expiresAtMillis =
-        event.hasSynced()
-            ? getIdleExpiryMillis()
-            : Math.min(expiresAtMillis, host.getMonotonicMillis() + DEMAND_TIMEOUT_MILLIS);
     if (!isReplaced) {
-      host.sendJobEvent(
-          gateway, event.setRegistration(number).setSequence(++eventSequence).build());
+      events.addEvent(event);
     }
+  }
+
+  /** Takes back the pushes that have not left the node, and returns their leases. */
+  List<Lease> withdrawPushes() {
+    if (!events.hasPush()) {
+      return List.of();
+    }
+    List<Lease> leases = new ArrayList<>();
+    for (JobEvent.Builder push : events.removeEvents(JobEvent.Builder::hasLeased)) {
+      LeasedJob job = push.getLeased();
+      sentBytes -= job.getSerializedSize();
+      JobConsumer consumer = consumers.get(job.getSubscriptionId());
+      if (consumer != null) {
+        consumer.refundCredit();
+      }
+      leases.add(job.getLease());
+    }
+    // A queued confirmation would claim that these jobs have been sent or reported as backlog.
+    isSyncRequested |= !events.removeEvents(JobEvent.Builder::hasSynced).isEmpty();
+    events.sendDueEvents();
+    return leases;
+  }
+
+  /** Call after {@link #withdrawPushes}. The gateway ignores this registration's events. */
+  void markReplaced() {
+    isReplaced = true;
+    events.removeEvents(_ -> true);
   }
 }

@@ -78,6 +78,11 @@ public final class JobConsumer {
     registration.sendJob(job.setSubscriptionId(subscription.getSubscriptionId()).build());
   }
 
+  /** A push was withdrawn before the gateway saw it. */
+  void refundCredit() {
+    issuedCount--;
+  }
+
   void reportBacklog(
       boolean hasBacklog, boolean hasReturnableJobs, long oldestMillis, long nowMillis) {
     long toleranceMillis = MIN_AGE_CHANGE_MILLIS + (nowMillis - oldestMillis) / 16;

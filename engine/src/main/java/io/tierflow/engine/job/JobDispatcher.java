@@ -6,13 +6,16 @@ import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.SlotProbe;
+import io.tierflow.engine.background.TaskQueue;
 import io.tierflow.engine.schema.BacklogEntry;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.JobSubscription;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
@@ -35,10 +38,20 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     void leaseJob(Transaction transaction, KeyValue entry, JobConsumer consumer);
   }
 
+  /**
+   * Makes the job of a lease that no worker has got available again, unless the lease has ended.
+   */
+  @FunctionalInterface
+  public interface RevocationHandler {
+    void revokeLease(Transaction transaction, Lease lease);
+  }
+
   final Map<GatewayId, GatewayRegistration> registrations = new LinkedHashMap<>();
 
   private final EngineHost host;
   private final BacklogHandler handler;
+  private final RevocationHandler revocationHandler;
+  private final TaskQueue revocations;
   private final LeaseOffers leaseOffers;
   private final Progress progress = new Progress();
   private final BacklogDirectory directory;
@@ -51,16 +64,22 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   /** The acquired slots of which it is not yet known whether they have a backlog. */
   private final BitSet unprobedSlots = new BitSet();
 
-  public JobDispatcher(EngineHost host, DueIndex leases, BacklogHandler handler) {
+  public JobDispatcher(
+      EngineHost host,
+      DueIndex leases,
+      BacklogHandler handler,
+      RevocationHandler revocationHandler) {
     this.host = host;
     this.handler = handler;
+    this.revocationHandler = revocationHandler;
+    this.revocations = new TaskQueue(host);
     this.leaseOffers = new LeaseOffers(host, leases);
     this.directory = new BacklogDirectory(host, this::addDiscoveredSlots);
   }
 
   /**
    * Returns a consumer for a job that would otherwise join the backlog, or null if older jobs need
-   * all credit or no gateway is known to be alive.
+   * all credit or no gateway can take it now.
    *
    * @param reserved the consumers to which the current transaction has leased jobs of this type
    */
@@ -122,7 +141,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     return directory.getEntryCount();
   }
 
-  /** Notes that {@code gateway} has sent a request, and so was alive a moment ago. */
+  /** Notes that a message of {@code gateway} has arrived, so it was alive a moment ago. */
   public void recordContact(GatewayId gateway) {
     GatewayRegistration registration = registrations.get(gateway);
     if (registration != null) {
@@ -181,6 +200,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   public void releaseSlots(SlotRange slots) {
     directory.releaseSlots(slots);
+    revocations.releaseSlots(slots);
     unprobedSlots.clear(slots.getStart(), slots.getEnd());
     queues.getQueues().forEach(queue -> queue.releaseSlots(slots));
   }
@@ -191,6 +211,12 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     for (GatewayRegistration registration : registrations.values()) {
       if (registration.isRefreshOverdue(nowMillis)) {
         dropDemand(registration);
+      } else if (registration.isExpired || registration.liveness.isSuspect(nowMillis)) {
+        withdrawPushes(registration);
+        // A gateway that is alive may have seen neither the reset nor the previous ping.
+        if (registration.liveness.isPingRepeatDue(nowMillis)) {
+          registration.events.sendPing();
+        }
       }
     }
     List<JobQueue> due = List.copyOf(pingingQueues);
@@ -204,8 +230,8 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
       // A late demand of a dead incarnation must not evict the node's live one.
       if (old.gateway.equals(gateway)
           || (old.isExpired && old.gateway.nodeId() == gateway.nodeId() && isAbandoned(old))) {
-        old.isReplaced = true;
-        detachConsumers(old);
+        dropDemand(old);
+        old.markReplaced();
         registrations.remove(old.gateway);
       }
     }
@@ -244,14 +270,21 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   private void dropDemand(GatewayRegistration registration) {
-    registration.requestRefresh();
-    detachConsumers(registration);
-  }
-
-  private void detachConsumers(GatewayRegistration registration) {
     if (!registration.isExpired) {
       registration.isExpired = true;
       registration.consumers.values().forEach(queues::detachConsumer);
+      withdrawPushes(registration);
+    }
+  }
+
+  /** Offers again the jobs whose pushes have not left the node, and so have reached no worker. */
+  private void withdrawPushes(GatewayRegistration registration) {
+    for (Lease lease : registration.withdrawPushes()) {
+      int slot = Keys.getSlot(lease.getJobKey());
+      // A slot's new owner offers the lease to its gateway instead.
+      if (host.ownsSlot(slot)) {
+        revocations.addTask(slot, transaction -> revocationHandler.revokeLease(transaction, lease));
+      }
     }
   }
 
@@ -278,6 +311,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private void answerSyncRequest(GatewayRegistration registration) {
     if (!registration.isSyncRequested
         || registration.isExpired
+        || revocations.getSize() > 0
         || !unprobedSlots.isEmpty()
         || !directory.isComplete()) {
       return;

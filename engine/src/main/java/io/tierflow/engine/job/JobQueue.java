@@ -88,7 +88,7 @@ final class JobQueue {
       return null;
     }
     JobConsumer consumer = selector.selectConsumer(reserved, nowMillis);
-    return consumer != null && consumer.registration.isResponsive(nowMillis) ? consumer : null;
+    return consumer != null && consumer.registration.hasByteCredit() ? consumer : null;
   }
 
   void pushJob(JobConsumer consumer, LeasedJob.Builder job) {
@@ -140,7 +140,7 @@ final class JobQueue {
       if (consumer == null) {
         break;
       }
-      if (!consumer.registration.isResponsive(nowMillis)) {
+      if (!consumer.registration.hasByteCredit()) {
         pingGateway(consumer);
         break;
       }
@@ -177,7 +177,7 @@ final class JobQueue {
     for (JobConsumer consumer : consumers) {
       if (!consumer.equals(asking)
           && consumer.hasUnsettledJobs()
-          && !consumer.registration.isSuspect(nowMillis)) {
+          && !consumer.registration.liveness.isSuspect(nowMillis)) {
         pingGateway(consumer);
         hasUnsettledJobs = true;
       }
@@ -186,7 +186,7 @@ final class JobQueue {
   }
 
   private void pingGateway(JobConsumer consumer) {
-    consumer.registration.sendPing();
+    consumer.registration.events.addPing();
     listener.onGatewayPinged(this);
   }
 
@@ -207,7 +207,7 @@ final class JobQueue {
   private long getCredit(long nowMillis) {
     long credit = 0;
     for (JobConsumer consumer : consumers) {
-      credit += consumer.registration.isSuspect(nowMillis) ? 0 : consumer.getCredit();
+      credit += consumer.registration.liveness.isSuspect(nowMillis) ? 0 : consumer.getCredit();
     }
     return credit;
   }
@@ -220,9 +220,7 @@ final class JobQueue {
     }
   }
 
-  /**
-   * Its consumer is chosen at submission, so a long queue cannot make every gateway look silent.
-   */
+  /** Leases one backlog entry to the consumer whose credit it has reserved. */
   private final class LeaseTask implements EngineHost.Task {
     final KeyValue entry;
     private final JobConsumer consumer;

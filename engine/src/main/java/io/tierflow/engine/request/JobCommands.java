@@ -97,10 +97,7 @@ final class JobCommands {
   }
 
   Response returnJob(ReturnJob command) {
-    Element element = execution.getJobs().findJob(command.getJobKey());
-    if (element != null && Jobs.isInState(element, JobRecord.State.LEASED, command.getLeaseId())) {
-      execution.getJobs().revokeLease(element);
-    }
+    execution.getJobs().revokeLease(command.getJobKey(), command.getLeaseId());
     return OK;
   }
 

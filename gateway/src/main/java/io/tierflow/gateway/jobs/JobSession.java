@@ -12,11 +12,14 @@ import java.util.Map;
 
 /** The gateway's job registration with one partition's leader. */
 final class JobSession {
-  /** The engine drops demand 3 seconds after an event that no refresh has followed. */
-  private static final long REFRESH_NANOS = MILLISECONDS.toNanos(800);
+  /**
+   * A refresh repairs the loss of a last message without a reset of its connection. It detects no
+   * failure, since the engine pings a silent gateway before it sends a job.
+   */
+  private static final long MIN_REFRESH_NANOS = MILLISECONDS.toNanos(5_000);
 
-  /** Limits the refreshes of idle sessions to 80 a second, whatever the number of partitions. */
-  private static final long IDLE_REFRESH_NANOS_PER_PARTITION = 12_500_000;
+  /** Limits the refreshes to 80 a second, whatever the number of partitions. */
+  private static final long REFRESH_NANOS_PER_PARTITION = 12_500_000;
 
   /** The gateway registers again if a refresh is still unconfirmed this long after it was due. */
   private static final long REGISTRATION_GRACE_NANOS = MILLISECONDS.toNanos(1_200);
@@ -90,11 +93,7 @@ final class JobSession {
   private boolean needsRegistration = true;
   private boolean needsUpdate;
   private boolean needsSync;
-  private long sentSequence;
-  private long idleRefreshNanos = REFRESH_NANOS;
-
-  /** The engine has confirmed the newest demand, and has sent no event since. */
-  private boolean isIdle;
+  private long refreshNanos = MIN_REFRESH_NANOS;
 
   /** The last demand that had subscriptions. Until a later one is confirmed, a push may be lost. */
   private long lastActiveSequence;
@@ -133,7 +132,7 @@ final class JobSession {
 
   /** Returns whether an update is due, and requests the periodic refresh. */
   boolean checkRefresh(long nowNanos) {
-    if (nowNanos - sentNanos >= (isIdle ? idleRefreshNanos : REFRESH_NANOS) || needsRegistration) {
+    if (nowNanos - sentNanos >= refreshNanos || needsRegistration) {
       requestUpdate(true);
     }
     return needsUpdate;
@@ -143,7 +142,7 @@ final class JobSession {
   boolean renewRegistration(long nowNanos) {
     if (!needsRegistration
         && term == link.getTerm()
-        && nowNanos - syncedNanos < idleRefreshNanos + REGISTRATION_GRACE_NANOS) {
+        && nowNanos - syncedNanos < refreshNanos + REGISTRATION_GRACE_NANOS) {
       return false;
     }
     needsRegistration = false;
@@ -164,15 +163,13 @@ final class JobSession {
     if (!needsUpdate) {
       return;
     }
-    idleRefreshNanos = Math.max(REFRESH_NANOS, partitionCount * IDLE_REFRESH_NANOS_PER_PARTITION);
-    sentSequence = sequence;
-    isIdle = false;
+    refreshNanos = Math.max(MIN_REFRESH_NANOS, partitionCount * REFRESH_NANOS_PER_PARTITION);
     JobDemand.Builder demand =
         JobDemand.newBuilder()
             .setRegistration(registration)
             .setTerm(term)
             .setSequence(sequence)
-            .setExtraTimeoutMillis(NANOSECONDS.toMillis(idleRefreshNanos - REFRESH_NANOS))
+            .setRefreshIntervalMillis(NANOSECONDS.toMillis(refreshNanos))
             .setReceivedBytes(receivedBytes)
             .setRequestSync(needsSync);
     for (Subscription subscription : subscriptions) {
@@ -198,7 +195,6 @@ final class JobSession {
     }
     eventSequence++;
     receivedBytes += event.hasLeased() ? event.getLeased().getSerializedSize() : 0;
-    isIdle = event.hasSynced() && event.getSynced() >= sentSequence;
     if (event.hasSynced()) {
       syncedSequence = Math.max(syncedSequence, event.getSynced());
       syncedNanos = nowNanos;

@@ -8,6 +8,9 @@ import java.util.List;
 
 /** A poll, which ends with its first delivery or at its timeout. */
 final class PollWorker extends Worker {
+  /** A long poll that is not full waits this long for the jobs of other partitions. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(50);
+
   final PollRequest request;
 
   /** The first demand whose confirmation shows the backlog that this poll must see. */
@@ -53,17 +56,32 @@ final class PollWorker extends Worker {
     return true;
   }
 
+  /**
+   * A poll that does not wait gets all existing jobs, because its caller may take a partial answer
+   * for the whole backlog. It waits for every partition until it ends, or until its first job has
+   * spent a tenth of its timeout.
+   */
   @Override
-  boolean takeJobs() {
-    if (subscription.shouldGatherJobs(getFreeCapacity(), requiredSequence)) {
-      return false;
+  long getGatherNanos() {
+    if (!subscription.canGatherJobs(getFreeCapacity())) {
+      return 0;
     }
+    if (!request.isImmediate()) {
+      return subscription.broker.mayHaveBacklog(subscription, requiredSequence) ? GATHER_NANOS : 0;
+    }
+    long timeoutShareMillis = subscription.selection.timeoutMillis() / 10;
+    return subscription.broker.isBacklogEmpty(subscription, requiredSequence)
+        ? 0
+        : MILLISECONDS.toNanos(Math.min(timeoutShareMillis, request.getMaxDurationMillis()));
+  }
+
+  @Override
+  void takeJobs() {
     int jobCount = Math.min(getFreeCapacity(), subscription.getPollShare());
     List<LeasedJob> jobs = subscription.takeHeldJobs(jobCount, this);
     if (!jobs.isEmpty()) {
       finishPoll(jobs);
     }
-    return true;
   }
 
   @Override
@@ -74,6 +92,9 @@ final class PollWorker extends Worker {
   /** Ends the poll with the held jobs, if any. */
   void answerPoll() {
     List<LeasedJob> jobs = subscription.takeHeldJobs(getCapacity(), this);
+    if (jobs.isEmpty() && !request.isShort()) {
+      subscription.keepIdleCredit();
+    }
     if (jobs.isEmpty()
         && request.isImmediate()
         && !subscription.broker.isBacklogEmpty(subscription, requiredSequence)) {

@@ -31,14 +31,13 @@ final class StreamWorker extends Worker {
 
   /** Takes one job, so that the workers of a subscription get jobs in turn. */
   @Override
-  boolean takeJobs() {
+  void takeJobs() {
     List<LeasedJob> jobs = subscription.takeHeldJobs(1, this);
     if (!jobs.isEmpty()) {
       unfinishedCount++;
       subscription.updateCapacity(this);
       host.deferCallback(() -> receiver.onJobs(jobs));
     }
-    return true;
   }
 
   @Override

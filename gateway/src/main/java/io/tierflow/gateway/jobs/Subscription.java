@@ -15,13 +15,13 @@ final class Subscription {
   /** A job without a worker waits this long for a poller's next call, and is then returned. */
   private static final long HOLD_NANOS = MILLISECONDS.toNanos(25);
 
-  /** A sole poll that is not full waits this long for the jobs of other partitions. */
-  private static final long GATHER_NANOS = MILLISECONDS.toNanos(50);
-
   /** Standing credit outlasts its capacity by this much, to span the gap between polls. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final long NO_EXCESS = -1;
+  /** The same after a long poll without a job, so that its renewal sends no partition a demand. */
+  private static final long IDLE_LINGER_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long NO_EXCESS = Long.MAX_VALUE;
 
   final long id;
   final JobSelection selection;
@@ -54,7 +54,7 @@ final class Subscription {
   private long streamerNames;
 
   private boolean hasStreamAwaitingBacklog;
-  private long excessSinceNanos = NO_EXCESS;
+  private long excessUntilNanos = NO_EXCESS;
 
   Subscription(
       JobHost host, JobBroker broker, long id, JobSelection selection, long firstSequence) {
@@ -225,10 +225,13 @@ final class Subscription {
     while (!heldJobs.isEmpty()
         && pool.getWorkerCount() > 0
         && !broker.stalls.isRecovering(host.getNanos())) {
-      if (!pool.selectWorker().takeJobs()) {
-        deadlineTimer.runWithin(GATHER_NANOS - heldJobs.getOldestHoldNanos());
+      Worker worker = pool.selectWorker();
+      long gatherNanos = worker.getGatherNanos() - heldJobs.getOldestHoldNanos();
+      if (gatherNanos > 0) {
+        deadlineTimer.runWithin(gatherNanos);
         return;
       }
+      worker.takeJobs();
     }
     heldJobs.returnSurplusJobs(HOLD_NANOS);
     if (!heldJobs.isEmpty()) {
@@ -241,12 +244,16 @@ final class Subscription {
     }
   }
 
-  boolean shouldGatherJobs(int maxJobs, long requiredSequence) {
+  /** Returns whether a poll for {@code maxJobs} is the only worker, and has room for more jobs. */
+  boolean canGatherJobs(int maxJobs) {
     return pool.getWorkerCount() == 1
         && heldJobs.getCount() < maxJobs
-        && !heldJobs.isResponseFull()
-        && heldJobs.getOldestHoldNanos() < GATHER_NANOS
-        && broker.mayHaveBacklog(this, requiredSequence);
+        && !heldJobs.isResponseFull();
+  }
+
+  /** Call when a long poll has ended without a job. Its worker will poll again at once. */
+  void keepIdleCredit() {
+    excessUntilNanos = host.getNanos() + IDLE_LINGER_NANOS;
   }
 
   /** Returns the most held jobs that one poll takes. Without a backlog, the workers share them. */
@@ -265,19 +272,19 @@ final class Subscription {
 
   void allocateCredit(List<JobSession.Credit> credits) {
     long nowNanos = host.getNanos();
-    boolean mayKeepExcess =
-        excessSinceNanos == NO_EXCESS || nowNanos - excessSinceNanos < LINGER_NANOS;
+    if (excessUntilNanos == NO_EXCESS || !heldJobs.isEmpty()) {
+      // A job without a worker ends an idle period.
+      excessUntilNanos = Math.min(excessUntilNanos, nowNanos + LINGER_NANOS);
+    }
+    boolean mayKeepExcess = nowNanos < excessUntilNanos;
     long capacity =
         Math.min(pool.getTotalCapacity(), pool.getWorkerCount() * heldJobs.getJobsPerResponse());
     if (!CreditAllocator.allocateCredit(
         credits, Math.max(0, capacity - heldJobs.getCount()), mayKeepExcess)) {
-      excessSinceNanos = NO_EXCESS;
+      excessUntilNanos = NO_EXCESS;
       return;
     }
-    if (excessSinceNanos == NO_EXCESS) {
-      excessSinceNanos = nowNanos;
-    }
-    deadlineTimer.runWithin(excessSinceNanos + LINGER_NANOS - nowNanos);
+    deadlineTimer.runWithin(excessUntilNanos - nowNanos);
   }
 
   void shutDown() {

@@ -28,8 +28,13 @@ abstract class Worker implements JobHandle {
   /** Returns false if the worker is known to be working on a job. */
   abstract boolean isIdle();
 
-  /** Takes some of the subscription's held jobs. Returns false to wait for more of them. */
-  abstract boolean takeJobs();
+  /** Returns how long a held job may wait for others, so that one response carries them all. */
+  long getGatherNanos() {
+    return 0;
+  }
+
+  /** Takes some of the subscription's held jobs. */
+  abstract void takeJobs();
 
   /** One of the worker's jobs has ended, {@code durationNanos} after its delivery. */
   abstract void finishJob(long durationNanos);

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobDeliveryTest {
   private static final long JOB_TIMEOUT_MILLIS = 7_200_000;
@@ -138,7 +140,7 @@ class JobDeliveryTest {
   }
 
   @Test
-  void idleSessionsOfManyPartitionsRefreshRarelyUntilAJobArrives() {
+  void sessionsOfManyPartitionsRefreshRarely() {
     startCluster(1, 512);
     openStream(core, job -> {});
     fixture.runMillis(4_000);
@@ -148,7 +150,28 @@ class JobDeliveryTest {
     createJobs(1, 1);
     fixture.runMillis(1_000);
     assertThat(delivered).hasSize(1);
-    assertThat(fixture.cluster.demandCount).isBetween(512 + 1, 512 + 3);
+    assertThat(fixture.cluster.demandCount).isBetween(512, 512 + 1);
+  }
+
+  @Test
+  void renewingAnIdleLongPollSendsNoDemand() {
+    startCluster(1, 16);
+    pollWithPauses();
+    fixture.runMillis(500);
+    fixture.cluster.demandCount = 0;
+
+    fixture.runMillis(4_000);
+
+    assertThat(fixture.cluster.demandCount).isZero();
+  }
+
+  /** The stock worker pauses for 100 ms after an empty poll. */
+  private void pollWithPauses() {
+    core.pollJobs(
+        SELECTION,
+        32,
+        1_000,
+        _ -> fixture.scheduler.schedule(Duration.ofMillis(100), this::pollWithPauses));
   }
 
   @Test
@@ -359,6 +382,24 @@ class JobDeliveryTest {
     core.pollJobs(SELECTION, 1, -1, delivered::addAll);
     fixture.runMillis(700);
     assertThat(delivered).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7200000, 150, 8", "7200000, 400, 8", "7200000, 5000, 5", "1000, 400, 5"})
+  void anImmediatePollWithJobsWaitsForASlowPartitionWithinItsLimits(
+      long jobTimeoutMillis, long delayMillis, int expectedCount) {
+    startCluster(1, 2);
+    createJobs(1, 3);
+    createJobs(2, 5);
+    fixture.network.addFilter(
+        (from, to, envelope) -> from == 0 ? MILLISECONDS.toNanos(delayMillis) : 0);
+    List<List<LeasedJob>> responses = new ArrayList<>();
+
+    core.pollJobs(
+        new JobSelection(FakeJobs.TYPE, jobTimeoutMillis, List.of()), 100, -1, responses::add);
+    fixture.runMillis(701);
+
+    assertThat(responses).extracting(List::size).containsExactly(expectedCount);
   }
 
   @Test

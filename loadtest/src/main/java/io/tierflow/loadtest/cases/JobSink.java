@@ -83,7 +83,8 @@ final class JobSink implements Worker.Listener {
 
   /** Returns the most by which a job's rank by arrival exceeds its index. All must have arrived. */
   int computeMaxPositionLag() {
-    long[] sortedNanos = arrivalNanos.stream().mapToLong(CompletableFuture::join).sorted().toArray();
+    long[] sortedNanos =
+        arrivalNanos.stream().mapToLong(CompletableFuture::join).sorted().toArray();
     return IntStream.range(0, sortedNanos.length)
         .map(index -> Arrays.binarySearch(sortedNanos, arrivalNanos.get(index).join()) - index)
         .max()

@@ -140,7 +140,7 @@ public record StepReport(
                 sum.getMaxFailoverWaitMs(),
                 sum.isWithinLatencyLimit(),
                 sum.getMaxJobWaitMs(),
- timeline.computeJobWaitP999Ms(fromNanos + Timeline.SECOND_NANOS / 2),
+                timeline.computeJobWaitP999Ms(fromNanos + Timeline.SECOND_NANOS / 2),
                 sum.getTimedOutJobCount(),
                 sum.getRepeatedJobCount());
           })
@@ -173,7 +173,7 @@ public record StepReport(
           counters.getMaxWaitMs(),
           counters.getMaxFailoverWaitMs(),
           summarizeMeasure(Measure.MESSAGE_TO_JOB).maxMs(),
- timeline.findWorstJobWaitP999Ms(startNanos, endNanos),
+          timeline.findWorstJobWaitP999Ms(startNanos, endNanos),
           computeMicrosPerMessage(serverCpuTime),
           computeMicrosPerMessage(generatorCpuTime),
           partitionShares,

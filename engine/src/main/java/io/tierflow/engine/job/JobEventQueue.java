@@ -1,0 +1,116 @@
+package io.tierflow.engine.job;
+
+import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.GatewayId;
+import io.tierflow.protocol.schema.JobEvent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The events of one registration that have not left the node. They leave in order, after their
+ * commit. A push also waits until the gateway is known to be alive, and until then it can be
+ * withdrawn. An event gets its sequence when it leaves, so a withdrawal causes no gap.
+ */
+final class JobEventQueue {
+  private static final class Entry {
+    final JobEvent.Builder event;
+    boolean isCommitted;
+
+    Entry(JobEvent.Builder event) {
+      this.event = event;
+    }
+  }
+
+  private final EngineHost host;
+  private final GatewayId gateway;
+  private final long registration;
+  private final GatewayLiveness liveness;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private long sequence;
+  private boolean hasQueuedPing;
+
+  JobEventQueue(EngineHost host, GatewayId gateway, long registration, GatewayLiveness liveness) {
+    this.host = host;
+    this.gateway = gateway;
+    this.registration = registration;
+    this.liveness = liveness;
+  }
+
+  void addEvent(JobEvent.Builder event) {
+    Entry entry = new Entry(event);
+    entries.add(entry);
+    host.sendJobEventsAfterCommit(
+        gateway,
+        () -> {
+          entry.isCommitted = true;
+          return takeDueEvents();
+        });
+  }
+
+  /** Asks for a demand that reflects all earlier events, unless a ping is under way. */
+  void addPing() {
+    if (!hasQueuedPing && !liveness.hasUnansweredPing()) {
+      hasQueuedPing = true;
+      addEvent(JobEvent.newBuilder());
+    }
+  }
+
+  /** Pings ahead of the queued events. */
+  void sendPing() {
+    host.sendCommittedJobEvents(gateway, List.of(numberEvent(JobEvent.newBuilder())));
+  }
+
+  /** Call after a contact or a removal, which may end the wait of committed events. */
+  void sendDueEvents() {
+    List<JobEvent> events = takeDueEvents();
+    if (!events.isEmpty()) {
+      host.sendCommittedJobEvents(gateway, events);
+    }
+  }
+
+  /** Returns the removed events, which the gateway will never see. */
+  List<JobEvent.Builder> removeEvents(Predicate<JobEvent.Builder> filter) {
+    List<JobEvent.Builder> removed =
+        entries.stream().map(each -> each.event).filter(filter).toList();
+    entries.removeIf(entry -> filter.test(entry.event));
+    return removed;
+  }
+
+  boolean hasPush() {
+    return entries.stream().anyMatch(entry -> entry.event.hasLeased());
+  }
+
+  private List<JobEvent> takeDueEvents() {
+    if (entries.isEmpty() || !entries.getFirst().isCommitted) {
+      return List.of();
+    }
+    boolean isAlive = liveness.hasRecentContact(host.getMonotonicMillis());
+    List<JobEvent> events = new ArrayList<>();
+    while (!entries.isEmpty() && entries.getFirst().isCommitted) {
+      if (entries.getFirst().event.hasLeased() && !isAlive) {
+        if (!liveness.hasUnansweredPing()) {
+          events.add(numberEvent(JobEvent.newBuilder()));
+        }
+        break;
+      }
+      JobEvent.Builder event = entries.removeFirst().event;
+      hasQueuedPing &= !isPing(event);
+      events.add(numberEvent(event));
+    }
+    return events;
+  }
+
+  private JobEvent numberEvent(JobEvent.Builder event) {
+    if (isPing(event)) {
+      liveness.recordPing(host.getMonotonicMillis());
+    }
+    return event.setRegistration(registration).setSequence(++sequence).build();
+  }
+
+  private static boolean isPing(JobEvent.Builder event) {
+    return event.getEventCase() == JobEvent.EventCase.EVENT_NOT_SET;
+  }
+}
