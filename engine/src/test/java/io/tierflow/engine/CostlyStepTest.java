@@ -309,12 +309,17 @@ class CostlyStepTest extends EngineFixture {
 
   @Test
   void turnsAStepThatThrowsIntoAnIncident() {
-    String userTask = createNode("userTask", "review", createExtensions("<zeebe:userTask/>"));
+    String userTask =
+        createNode(
+            "userTask",
+            "review",
+            createExtensions("<zeebe:userTask/>"),
+            Models.createLoop(true, "", ""));
     long key =
         deployAndStart(
-            "{'count':0}",
+            "{'count':0,'items':[1,2]}",
             connectItems(START, DELAY, createScript("before", "count", "=count + 1"), userTask));
-    failWrites(RecordKind.USER_TASK);
+    failWrites(RecordKind.LOOP_INPUT);
 
     cluster.runFor(2_000);
 

@@ -25,6 +25,11 @@ abstract class EngineFixture {
     cluster.workLimit = WorkBudget.DEFAULT_LIMIT;
   }
 
+  void restartPartitions() {
+    cluster.restartPartition(0);
+    cluster.restartPartition(1);
+  }
+
   Response throwError(LeasedJob job, String code, String variables) {
     long key = job.getLease().getJobKey();
     ThrowError.Builder command =

@@ -254,7 +254,8 @@ class HeldEffectTest extends EngineFixture {
     search.getListUserTasksBuilder().setInstanceKey(key).setStartKey(key).setLimit(1_000);
     cluster.statistics.resetCounters();
     assertThat(client.sendAndExpectOk(search).getPage().getUserTasksList()).hasSize(taskCount);
-    assertThat(cluster.statistics.scannedRangeCount).isLessThanOrEqualTo(1);
+    // The slot's markers and its records.
+    assertThat(cluster.statistics.scannedRangeCount).isLessThanOrEqualTo(2);
 
     long callId = client.submitRequest(search, 0);
     cluster.runNextEvent();

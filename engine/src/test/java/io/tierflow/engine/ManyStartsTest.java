@@ -30,6 +30,13 @@ class ManyStartsTest extends EngineFixture {
     SIGNAL
   }
 
+  enum Ending {
+    COMPLETION,
+    CANCELLATION,
+    MESSAGE,
+    MESSAGE_WITH_OTHER_KEY
+  }
+
   @ParameterizedTest
   @EnumSource
   void startsEachProcessOnceWithinTheBudget(Trigger trigger) {
@@ -93,9 +100,12 @@ class ManyStartsTest extends EngineFixture {
     deployProcesses(Trigger.MESSAGE_WITH_KEY, 100, createTask("work"));
     cluster.pauseTasks();
     long callId = client.submitHeldRequest(createRequest(Trigger.MESSAGE_WITH_KEY, "{'n':1}"));
-    client.publishMessage("order", "k", TestClient.TTL_MILLIS, "{'n':2}");
+    long laterCallId =
+        client.submitHeldRequest(
+            client.createPublishRequest("order", "k", TestClient.TTL_MILLIS, "{'n':2}"));
     cluster.resumeTasks();
     client.waitForResponse(callId);
+    client.waitForResponse(laterCallId);
 
     for (String expected : List.of("1", "2")) {
       for (LeasedJob job : assertOneJobPerProcess(100)) {
@@ -115,6 +125,37 @@ class ManyStartsTest extends EngineFixture {
 
     assertThat(cluster.countRecords()).containsEntry(RecordKind.BACKLOG, 30);
     assertThat(cluster.statistics.maxReadBytes).isLessThan(4L << 20);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void endsTheInstancesOfOneKeyWithLinearWork(Ending ending) {
+    String wait = createCatch("wait", createMessage("scan"));
+    deployProcesses(
+        Trigger.MESSAGE_WITH_KEY,
+        MAX_PROCESS_COUNT,
+        ending == Ending.COMPLETION ? createTask("work") : wait);
+    String waitKey = ending == Ending.MESSAGE_WITH_OTHER_KEY ? "other" : "k";
+    client.sendAndExpectOk(createRequest(Trigger.MESSAGE_WITH_KEY, "{'key':'" + waitKey + "'}"));
+    List<Long> instanceKeys = client.findInstances("k", MAX_PROCESS_COUNT);
+    List<LeasedJob> jobs = client.activateJobs("work");
+    assertThat(instanceKeys).hasSize(MAX_PROCESS_COUNT);
+    cluster.statistics.resetCounters();
+
+    switch (ending) {
+      case COMPLETION -> jobs.forEach(job -> client.completeJob(job, "{}"));
+      case CANCELLATION -> instanceKeys.forEach(client::cancelInstance);
+      case MESSAGE, MESSAGE_WITH_OTHER_KEY -> client.publishMessage("scan", waitKey, 0, "{}");
+    }
+
+    // One record with all processes would take about 20 KB per end.
+    assertThat(cluster.statistics.writtenBytes).isLessThan(2_500L * MAX_PROCESS_COUNT);
+    assertThat(cluster.statistics.totalWork)
+        .isLessThan(250L * WorkBudget.UNITS_PER_STEP * MAX_PROCESS_COUNT);
+    assertThat(cluster.statistics.maxWork)
+        .isLessThan((long) WorkBudget.DEFAULT_LIMIT * WorkBudget.UNITS_PER_STEP);
+    assertThat(client.findInstances("k")).isEmpty();
+    cluster.assertNoRecordRemains();
   }
 
   private void deployProcesses(Trigger trigger, int count, String... nodes) {

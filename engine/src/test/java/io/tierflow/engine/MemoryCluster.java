@@ -142,6 +142,15 @@ final class MemoryCluster {
     runPending();
   }
 
+  /** Runs the withheld tasks, and withholds those that they submit. */
+  void runPausedTasksOnce() {
+    areTasksPaused = false;
+    pausedTasks.forEach(Runnable::run);
+    pausedTasks.clear();
+    areTasksPaused = true;
+    advanceTime(TICK_MILLIS);
+  }
+
   /** Assigns the next sequence. */
   void installDeployment(Deployment contents) {
     Deployment deployment =

@@ -20,6 +20,7 @@ final class Statistics {
   long slotCommandCount;
   long maxMutationCount;
   long scannedRangeCount;
+  long totalWork;
   long maxWork;
   long maxLoopWork;
   long maxReadBytes;
@@ -33,7 +34,7 @@ final class Statistics {
   void resetCounters() {
     transactionCount = readCount = putCount = deleteCount = 0;
     writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
-    scannedRangeCount = maxWork = maxLoopWork = maxReadBytes = 0;
+    scannedRangeCount = totalWork = maxWork = maxLoopWork = maxReadBytes = 0;
     countsByKind.clear();
   }
 
@@ -48,6 +49,7 @@ final class Statistics {
 
   void addTransaction(MemoryTransaction transaction) {
     transactionCount++;
+    totalWork += transaction.getWorkMeter().getWork();
     maxWork = Math.max(maxWork, transaction.getWorkMeter().getWork());
     maxLoopWork = Math.max(maxLoopWork, transaction.getWorkMeter().getLoopWork());
     maxReadBytes = Math.max(maxReadBytes, transaction.getWorkMeter().getReadBytes());

@@ -11,10 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.Response.Status;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +144,71 @@ class SuccessorTest extends EngineFixture {
     cluster.assertNoRecordRemains();
   }
 
+  @Test
+  void searchFindsExactlyOneInstanceAfterEachTransaction() {
+    long key = startWithBufferedSuccessor("{'key':'k'}", ORDER_START, RECEIVE, END);
+    cluster.workLimit = 1;
+    long callId = client.submitRequest(client.createPublishRequest("scan", "k", 0, ""), 0);
+    cluster.pauseTasks();
+    cluster.runPending();
+
+    while (!cluster.responses.containsKey(callId)) {
+      assertThat(searchExactly()).containsExactly(key);
+      cluster.runPausedTasksOnce();
+    }
+
+    assertThat(searchExactly()).hasSize(1).doesNotContain(key);
+  }
+
+  @Test
+  void returnedMessageStartsTheSuccessorWhateverTheBudget() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(SCAN_START, createTask("work"), END),
+            Models.createBoundary("repeated", "work", true, createMessage("scan"))));
+    client.publishMessage("scan", "k", 0, "{'key':'k'}");
+    long jobKey = client.activateJob("work").getLease().getJobKey();
+    cluster.workLimit = 1;
+    cluster.pauseTasks();
+    client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
+    long callId = client.submitHeldRequest(client.createPublishRequest("scan", "k", 0, REMOTE));
+
+    cluster.lossProbability = 1;
+    cluster.resumeTasks();
+    finishAfterOutage(callId);
+
+    assertThat(client.activateJobs("work")).hasSize(1);
+    assertSuccessorTakesLastMessage();
+  }
+
+  /** Its answer would show that the first message has started an instance. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publicationThatMeetsTheLockOfAnUnsettledStartWaits(boolean isCorrelation) {
+    client.deployResource(createProcess(PROCESS, connectItems(ORDER_START, RECEIVE, END)));
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(client.createPublishRequest("order", "k", 0, REMOTE));
+    restartPartitions();
+    Request.Builder second = client.createPublishRequest("order", "k", 0, REMOTE);
+    second.getPublishMessageBuilder().setRequireCorrelation(isCorrelation);
+
+    Response response = finishAfterOutage(client.submitHeldRequest(second));
+
+    assertThat(response.getStatus()).isEqualTo(isCorrelation ? Status.NOT_FOUND : Status.OK);
+    assertSuccessorTakesLastMessage();
+  }
+
+  /** Returns the hits that need no confirmation. */
+  private List<Long> searchExactly() {
+    Request.Builder search = client.startRequest(Slots.getSlotOfCorrelationKey("k"));
+    search.clearRequestId().getFindInstancesBuilder().setCorrelationKey("k");
+    Page page = client.sendAndExpectOk(search).getPage();
+    List<Long> keys = new ArrayList<>(page.getInstanceKeysList());
+    page.getUnconfirmedHitsList().forEach(hit -> keys.remove(Long.valueOf(hit.getKey())));
+    return keys;
+  }
+
   private long startWithBufferedSuccessor(String variables, String... nodes) {
     client.deployResource(createProcess(PROCESS, connectItems(nodes)));
     client.publishMessage("order", "k", 0, variables);
@@ -151,11 +220,6 @@ class SuccessorTest extends EngineFixture {
     Request.Builder query = client.startRequestForKey(instanceKey).clearRequestId();
     query.getGetInstanceBuilder().setInstanceKey(instanceKey);
     return client.submitHeldRequest(query);
-  }
-
-  private void restartPartitions() {
-    cluster.restartPartition(0);
-    cluster.restartPartition(1);
   }
 
   private void assertSuccessorTakesLastMessage() {

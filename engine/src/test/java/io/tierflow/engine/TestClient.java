@@ -259,9 +259,13 @@ final class TestClient {
   }
 
   List<Long> findInstances(String correlationKey) {
+    return findInstances(correlationKey, 0);
+  }
+
+  List<Long> findInstances(String correlationKey, int limit) {
     Request.Builder request =
         startRequest(Slots.getSlotOfCorrelationKey(correlationKey)).clearRequestId();
-    request.getFindInstancesBuilder().setCorrelationKey(correlationKey);
+    request.getFindInstancesBuilder().setCorrelationKey(correlationKey).setLimit(limit);
     return sendAndExpectOk(request).getPage().getInstanceKeysList();
   }
 

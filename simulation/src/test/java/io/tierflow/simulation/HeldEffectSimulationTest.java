@@ -16,8 +16,10 @@ import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.CaseFactory;
 import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.StateGraphCaseType;
+import io.tierflow.simulation.workload.SuccessionCaseType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,13 +38,16 @@ class HeldEffectSimulationTest {
           FaultType.CLOCK_SKEW,
           FaultType.RESIZE);
 
-  /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test
   void passesSeeds() {
-    new SeedRunner(HeldEffectSimulationTest::runSeed)
-        .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-16")),
-            Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
+    runSeeds(HeldEffectSimulationTest::runSeed);
+  }
+
+  @Test
+  void passesSeedsOfSuccessions() {
+    runSeeds(seed ->
+        RandomSimulation.runSeed(
+            seed, FAULT_TYPES, SuccessionCaseType.values(), SuccessionCaseType.PROCESS_IDS));
   }
 
   /** Messages arrive faster than the instance consumes them, one per round trip. */
@@ -178,6 +183,14 @@ class HeldEffectSimulationTest {
         Commands.createInstance("child", Commands.createVariables("").put("key", key));
     Request.Builder query = Commands.getInstance(createInOtherPartition(scenario, creation, key));
     return scenario.callGateway(gateway, query).outcome() == Outcome.NOT_FOUND;
+  }
+
+  /** Reads the system properties simulation.seeds and simulation.threads. */
+  private static void runSeeds(LongFunction<RandomSimulation.Summary> runSeed) {
+    new SeedRunner(runSeed)
+        .runSeeds(
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-16")),
+            Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 
   private static RandomSimulation.Summary runSeed(long seed) {

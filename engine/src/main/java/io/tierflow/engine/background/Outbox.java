@@ -58,9 +58,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   /** The sequence of each tracked open of a signal subscription, in ascending order. */
   private final SequencedMap<ByteString, Long> signalOpenSequences = new LinkedHashMap<>();
 
-  /** The number of tracked opens per slot. */
-  private final int[] openCounts = new int[Slots.COUNT];
-
   /** The acquired slots that have not been probed. */
   private final BitSet unprobedSlots = new BitSet();
 
@@ -81,7 +78,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     final int targetSlot;
     final int sizeBytes;
     final long purgeBoundMillis;
-    final boolean isOpen;
     final long trackedAtMillis;
     long timeoutMillis;
     long resendAtMillis;
@@ -93,7 +89,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
       this.targetSlot = record.getTargetSlot();
       this.sizeBytes = record.getSerializedSize();
       this.purgeBoundMillis = getPurgeBoundMillis(record);
-      this.isOpen = record.getCommand().hasOpen();
       this.trackedAtMillis = trackedAtMillis;
     }
   }
@@ -151,11 +146,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
    */
   public long getPurgeBoundMillis() {
     return unprobedSlots.isEmpty() ? purgeBoundMillis : 0;
-  }
-
-  /** Returns false if every subscription of {@code slot} is certainly drained. */
-  public boolean mayHaveOpens(int slot) {
-    return openCounts[slot] > 0 || unprobedSlots.get(slot) || unscannedSlots.containsKey(slot);
   }
 
   /** Returns a sequence above those of all opens of signal subscriptions so far. */
@@ -250,7 +240,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     TrackedEntry entry = new TrackedEntry(key, record, host.getMonotonicMillis());
     entry.timeoutMillis = getFirstTimeoutMillis(entry);
     trackedEntries.put(key, entry);
-    openCounts[getSlot(key)] += entry.isOpen ? 1 : 0;
     return entry;
   }
 
@@ -259,7 +248,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     if (entry != null) {
       isBoundStale = true;
       resendQueue.remove(entry);
-      openCounts[getSlot(key)] -= entry.isOpen ? 1 : 0;
       signalOpenSequences.remove(key);
     }
   }

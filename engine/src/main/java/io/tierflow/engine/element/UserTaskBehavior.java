@@ -32,14 +32,19 @@ record UserTaskBehavior(UserTask task) implements Behavior {
     element.indexKey();
     element.editDetails().setUserTask(true);
     execution
-        .getTransaction()
-        .put(RecordKind.USER_TASK.createKey(element.getKey()), view.toByteString());
+        .getListedRecords()
+        .putRecord(
+            element.getInstance(),
+            RecordKind.USER_TASK.createKey(element.getKey()),
+            view.toByteString());
   }
 
   @Override
   public void releaseRecords(Execution execution, Element element) {
     if (element.getDetails().getUserTask()) {
-      execution.getTransaction().delete(RecordKind.USER_TASK.createKey(element.getKey()));
+      execution
+          .getListedRecords()
+          .deleteRecord(element.getInstance(), RecordKind.USER_TASK.createKey(element.getKey()));
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.engine.schema.InstanceRef;
-import io.tierflow.engine.schema.LatestDefinition;
 import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.SubscriptionAddress;
@@ -11,6 +10,7 @@ import io.tierflow.engine.state.Definitions;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.MessageLog;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.StartLock;
 import io.tierflow.engine.state.Subscriber;
 import io.tierflow.engine.state.SubscriberGroup;
 import io.tierflow.protocol.Keys;
@@ -78,7 +78,7 @@ public final class Correlator {
     }
     new ExpiredMessages(execution, channel).onPublished(position);
     execution.getState().getBudget().chargeBytes(message.getVariables().size());
-    for (SubscriberGroup group : channel.getGroups()) {
+    for (SubscriberGroup group : channel.getGroups().loadAll()) {
       group.setFanOutAgain(channel.isSignal());
       requests.add(new MatchRequest(channel, group, 0));
     }
@@ -98,6 +98,27 @@ public final class Correlator {
   public boolean canStartInstance(Channel channel) {
     return readStartSubscriptions(channel).stream()
         .anyMatch(start -> !channel.getMailbox().isStartLocked(start.getProcessId()));
+  }
+
+  /**
+   * Returns a lock in transition that decides whether a message published now starts an instance.
+   * The answer to the publication would show that transition, so the publication must wait.
+   */
+  public @Nullable StartLock findLockInTransition(Mailbox mailbox, String name) {
+    if (!mailbox.hasStartLocks()) {
+      return null;
+    }
+    List<StartSubscription> starts = execution.getState().getDefinitions().getMessageStarts(name);
+    if (starts.size() > 1) {
+      mailbox.loadStartLocks();
+    }
+    for (StartSubscription start : starts) {
+      StartLock lock = mailbox.findStartLock(start.getProcessId());
+      if (lock != null && lock.isInTransition()) {
+        return lock;
+      }
+    }
+    return null;
   }
 
   /** Registers a subscriber unless it is registered, and answers its open when that is due. */
@@ -174,20 +195,12 @@ public final class Correlator {
 
   void continueMatching(Channel channel) {
     channel.getAttributes().setMatchScheduled(false);
-    execution.getSuccessions().resumePredecessors(channel);
-    for (SubscriberGroup group : channel.getGroups()) {
+    for (SubscriberGroup group : channel.getGroups().takeUnmatched()) {
       requestMatch(channel, group, 0);
       SiblingOrder.resumeSiblings(this, channel, group.getProcessId());
     }
-  }
-
-  /** Lets the oldest buffered message of each start event of the latest version start it. */
-  void releaseStartLock(Mailbox mailbox, String processId) {
-    mailbox.unlockStart(processId);
-    LatestDefinition latest = execution.getState().getDefinitions().readLatest(processId);
-    for (String name : latest.getStartMessageNamesList()) {
-      Channel channel = mailbox.getChannel(name);
-      requests.add(new MatchRequest(channel, channel.getGroup(processId), 0));
+    if (channel.getGroups().hasUnmatched()) {
+      scheduleMatch(channel);
     }
   }
 
@@ -212,17 +225,31 @@ public final class Correlator {
     Channel channel = request.channel();
     SubscriberGroup group = request.group();
     matchedChannels.add(channel);
+    execution.getSuccessions().resumePredecessor(channel.getMailbox(), group.getProcessId());
     boolean isFinished =
         channel.isSignal()
             ? matchSignals(channel, group, request.subscriberKey())
             : matchMessages(channel, group);
-    if (!isFinished && !channel.getAttributes().getMatchScheduled()) {
+    if (!isFinished) {
+      channel.getGroups().markUnmatched(group);
+      scheduleMatch(channel);
+    }
+  }
+
+  private void scheduleMatch(Channel channel) {
+    if (!channel.getAttributes().getMatchScheduled()) {
       channel.getAttributes().setMatchScheduled(true);
       execution.getDueTasks().scheduleMatch(channel);
     }
   }
 
   private boolean matchMessages(Channel channel, SubscriberGroup group) {
+    if (channel.getGroups().isPaged()
+        && group.getFirstSubscriberKey() != 0
+        && !execution.getState().getBudget().allowsDelivery()) {
+      // Reading the subscribers of all groups would exceed the budget many times.
+      return false;
+    }
     Deliveries deliveries = new Deliveries(execution, channel, group);
     while (group.getFirstSubscriberKey() != 0) {
       if (!requests.isEmpty() && isOlderMessageQueued(deliveries.peekLocalMessageKey())) {
@@ -338,7 +365,7 @@ public final class Correlator {
     Mailbox mailbox = channel.getMailbox();
     boolean hasKey = !mailbox.getCorrelationKey().isEmpty();
     if (hasKey) {
-      mailbox.lockStart(start.getProcessId());
+      mailbox.lockStart(start.getProcessId(), message.getKey());
     }
     execution.getEventStarts().startOrDefer(start, channel, message, !hasKey && !startsLocally);
   }

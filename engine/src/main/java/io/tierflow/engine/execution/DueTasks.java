@@ -90,7 +90,10 @@ public final class DueTasks {
         Instance instance = execution.getState().findInstance(task.getAgenda());
         execution.getInterpreter().resumeAgenda(requireNonNull(instance));
       }
-      case REMOVAL -> runOnElement(task.getRemoval(), execution.getInterpreter()::resumeRemoval);
+      case REMOVAL -> {
+        execution.getListedRecords().deleteMarker(task.getRemoval().getElementKey());
+        runOnElement(task.getRemoval(), execution.getInterpreter()::resumeRemoval);
+      }
       case CONTINUATION ->
           runOnElement(task.getContinuation(), execution.getInterpreter()::resumeElement);
       case JOB_BACKOFF -> runOnLiveElement(task.getJobBackoff(), execution.getJobs()::activateJob);
@@ -134,6 +137,7 @@ public final class DueTasks {
   void scheduleRemovalTask(Element element) {
     ByteString key = createKey(execution.getTimeMillis(), element.getKey(), REMOVAL);
     putTask(key, DueTask.newBuilder().setRemoval(element.getRef()));
+    execution.getListedRecords().putMarker(element.getKey());
     runSoon(key);
   }
 

@@ -74,7 +74,6 @@ final class EventStarts {
       Instance instance =
           startInstance(start, channel.getRef(), message.getKey(), message.getVariables());
       PendingCorrelations.onStarted(channel, message.getKey(), instance.getKey());
-      execution.getSuccessions().onInstanceStarted(instance, channel, start.getProcessId());
     }
   }
 

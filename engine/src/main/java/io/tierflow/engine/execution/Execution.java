@@ -124,6 +124,10 @@ public final class Execution {
     return new Incidents(this);
   }
 
+  public ListedRecords getListedRecords() {
+    return new ListedRecords(this);
+  }
+
   public Lifecycle getLifecycle() {
     return new Lifecycle(this);
   }

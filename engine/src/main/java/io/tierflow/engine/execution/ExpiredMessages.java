@@ -67,11 +67,7 @@ final class ExpiredMessages {
 
   /** Live and reserved messages do not expire. */
   private boolean isDelivering() {
-    return attributes.getMatchScheduled()
-        || channel.getGroups().stream()
-            .anyMatch(group ->
-                group.getCursor().getPendingSubscriberKey() != 0
-                    || (group.hasSubscribers() && group.getFirstSubscriberKey() == 0));
+    return attributes.getMatchScheduled() || channel.getGroups().isAnyDelivering();
   }
 
   private MessageLog.SearchResult countUntil(Predicate<BufferedMessage> isEnd) {

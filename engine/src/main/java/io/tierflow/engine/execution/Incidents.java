@@ -66,14 +66,19 @@ public final class Incidents {
     element.indexKey();
     element.editDetails().setIncidentKey(incidentKey).setHadIncident(true);
     execution
-        .getTransaction()
-        .put(RecordKind.INCIDENT.createKey(incidentKey), record.toByteString());
+        .getListedRecords()
+        .putRecord(
+            element.getInstance(),
+            RecordKind.INCIDENT.createKey(incidentKey),
+            record.toByteString());
   }
 
   void deleteIncident(Element element) {
     long incidentKey = element.getDetails().getIncidentKey();
     if (incidentKey != 0) {
-      execution.getTransaction().delete(RecordKind.INCIDENT.createKey(incidentKey));
+      execution
+          .getListedRecords()
+          .deleteRecord(element.getInstance(), RecordKind.INCIDENT.createKey(incidentKey));
       element.editDetails().clearIncidentKey();
       element.getInstance().retireIncidentKey(incidentKey);
     }

@@ -8,7 +8,6 @@ import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
-import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Limits;
@@ -64,10 +63,7 @@ public final class Lifecycle {
   void endInstance(Element root, boolean isCompleted) {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
-      Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
-      String processId = root.getDefinition().getProcessId();
-      execution.getCorrelator().releaseStartLock(mailbox, processId);
-      execution.getSuccessions().onLockReleased(instance, processId);
+      execution.getSuccessions().releaseLock(instance, root.getDefinition().getProcessId());
     }
     for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
       execution

@@ -3,13 +3,16 @@ package io.tierflow.engine.execution;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.MessageLog;
+import io.tierflow.engine.state.StartLock;
 import io.tierflow.engine.state.SubscriberGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message is <em>live</em> for a process that had a subscriber at its publication, until that
- * process consumes it or has no subscriber left. A live message matches every subscriber, whatever
- * its TTL, and its publication is not answered. Any other retained message is <em>buffered</em>.
+ * process consumes it or has no subscriber left, and no start of that process is undecided. A live
+ * message matches every subscriber, whatever its TTL, and its publication is not answered. Any
+ * other retained message is <em>buffered</em>.
  */
 public final class LiveMessages {
   private LiveMessages() {}
@@ -25,15 +28,7 @@ public final class LiveMessages {
 
   /** Returns the oldest live message. Every later one is live too. */
   static @Nullable BufferedMessage findFirstLive(Channel channel) {
-    BufferedMessage first = null;
-    for (SubscriberGroup group : channel.getGroups()) {
-      BufferedMessage message =
-          group.hasSubscribers() && !channel.isSignal() ? findUnconsumed(channel, group) : null;
-      if (message != null && (first == null || message.getKey() < first.getKey())) {
-        first = message;
-      }
-    }
-    return first;
+    return channel.getLog().findMessage(channel.getGroups().getFirstLivePosition());
   }
 
   /**
@@ -41,13 +36,12 @@ public final class LiveMessages {
    * the publications that are no longer live. Must follow all matching.
    */
   static void resolveMessages(Execution execution, Channel channel) {
-    for (SubscriberGroup group : channel.getGroups()) {
-      BufferedMessage returned = group.hasSubscribers() ? null : findUnconsumed(channel, group);
-      if (returned != null) {
-        long endPosition = channel.getLog().getEndPosition();
-        channel
-            .getLog()
-            .restartTimeToLive(returned.getPosition(), endPosition, execution.getTimeMillis());
+    for (SubscriberGroup group : channel.getGroups().getLoaded()) {
+      if (group.hasLostSubscriber()) {
+        group.setAwaitingStart(tryAwaitStart(channel, group));
+        if (!group.isAwaitingStart() && !group.hasSubscribers()) {
+          bufferReturnedMessages(execution, channel, group);
+        }
       }
     }
     HeldAnswers answers = execution.getServices().holds().getAnswers();
@@ -66,15 +60,24 @@ public final class LiveMessages {
     return message == null ? Deliveries.NO_MESSAGE : message.getKey();
   }
 
-  /**
-   * Returns the group's first unconsumed message among those published while it had subscribers.
-   */
-  private static @Nullable BufferedMessage findUnconsumed(Channel channel, SubscriberGroup group) {
-    long cursorPosition = group.getCursor().getPosition();
-    long livePosition =
-        cursorPosition < channel.getLog().getEndPosition() ? channel.getLivePosition(group) : 0;
-    return livePosition == 0
-        ? null
-        : channel.getLog().findMessage(Math.max(cursorPosition, livePosition));
+  /** Returns true, and makes sure that matching resumes, if a start of the process is undecided. */
+  private static boolean tryAwaitStart(Channel channel, SubscriberGroup group) {
+    StartLock lock = channel.getMailbox().findStartLock(group.getProcessId());
+    if (lock == null) {
+      return group.getStartPosition() != 0 && channel.getGroups().isUnmatched(group);
+    }
+    if (lock.isInTransition()) {
+      lock.addWaitingChannel(channel.getName());
+    }
+    return lock.isInTransition();
+  }
+
+  private static void bufferReturnedMessages(
+      Execution execution, Channel channel, SubscriberGroup group) {
+    MessageLog log = channel.getLog();
+    BufferedMessage first = log.findMessage(channel.getGroups().getUnconsumedLivePosition(group));
+    if (first != null) {
+      log.restartTimeToLive(first.getPosition(), log.getEndPosition(), execution.getTimeMillis());
+    }
   }
 }

@@ -57,10 +57,15 @@ public final class Settlement {
 
   /** Runs {@code input} after the instance has settled. Returns false if too much is held. */
   public boolean tryHoldInput(Instance instance, HeldInputs.Input input) {
+    return tryHoldInput(instance.getKey(), input);
+  }
+
+  /** {@code awaitedKey} is that of an instance, or of the transition of a start lock. */
+  public boolean tryHoldInput(long awaitedKey, HeldInputs.Input input) {
     HeldInputs inputs = execution.getServices().holds().getInputs();
-    boolean hasCapacity = inputs.hasCapacity(instance.getKey(), input.source());
+    boolean hasCapacity = inputs.hasCapacity(awaitedKey, input.source());
     if (hasCapacity) {
-      execution.getTransaction().runAfterSuccess(() -> inputs.addInput(instance.getKey(), input));
+      execution.getTransaction().runAfterSuccess(() -> inputs.addInput(awaitedKey, input));
     }
     return hasCapacity;
   }
@@ -69,9 +74,17 @@ public final class Settlement {
     localAnswers.add(answer);
   }
 
-  /** Releases the local answers, and then the closes, of the instances that have settled. */
+  /**
+   * Releases the locks, listed records, local answers and closes of the instances that have
+   * settled.
+   */
   void releaseSettledInstances() {
-    execution.getSuccessions().releasePredecessors();
+    execution.getSuccessions().releaseSettledStarts();
+    for (Instance instance : execution.getState().getLoadedInstances()) {
+      if (instance.getAttributes().getHeldChangesCount() > 0 && isSettled(instance)) {
+        execution.getListedRecords().releaseChanges(instance);
+      }
+    }
     for (int index = 0; index < localAnswers.size(); index++) {
       if (isSettled(localAnswers.get(index).instance())) {
         localAnswers.remove(index--).onSettled().run();
@@ -103,12 +116,16 @@ public final class Settlement {
     for (Instance instance : execution.getState().getLoadedInstances()) {
       boolean isSettled = isSettled(instance);
       instance.saveRetiredKeys(isSettled);
-      if (isSettled) {
-        execution.getPendingStarts().onInstanceSettled(instance);
-        execution
-            .getTransaction()
-            .runAfterSuccess(() -> holds.onInstanceSettled(instance.getKey()));
+      if (!isSettled) {
+        execution.getListedRecords().limitHeldChanges(instance);
+        continue;
       }
+      execution.getListedRecords().releaseChanges(instance);
+      // A loop that has just become endless ends its lock's transition in its next transaction.
+      if (!execution.getSuccessions().isStarting(instance)) {
+        execution.getPendingStarts().onInstanceSettled(instance);
+      }
+      execution.getTransaction().runAfterSuccess(() -> holds.onInstanceSettled(instance.getKey()));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
@@ -10,14 +11,16 @@ import io.tierflow.engine.schema.Succession;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.StartLock;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an instance whose end releases a start lock unsettled, until the successor that a buffered
- * message starts has settled, or none can start. Both are in the lock's slot. A successor that ends
- * unsettled passes its predecessor on, so a chain of any length keeps one ended instance.
+ * Makes each transition of a {@link StartLock} appear atomic, however many transactions it takes.
+ * An instance whose end releases a lock stays unsettled until the successor that a buffered message
+ * starts has settled, or none can start. Both are in the lock's slot. A successor that ends
+ * unsettled continues the transition, so a chain of any length keeps one ended instance. See
+ * journal/successions.md.
  */
 final class Successions {
   private final Execution execution;
@@ -26,138 +29,136 @@ final class Successions {
     this.execution = execution;
   }
 
-  /** Must follow the release of the start lock that {@code instance} held. */
-  void onLockReleased(Instance instance, String processId) {
+  /** Releases the lock of {@code instance}, which has ended, and lets a message take it. */
+  void releaseLock(Instance instance, String processId) {
+    Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
+    StartLock lock = requireNonNull(mailbox.findStartLock(processId));
+    lock.release(instance.getKey());
+    List<Channel> channels = listStartChannels(mailbox, processId);
+    for (Channel channel : channels) {
+      execution.getCorrelator().requestMatch(channel, channel.getGroup(processId), 0);
+    }
+    if (lock.getPredecessorKey() != 0) {
+      loadPredecessor(lock);
+    } else if (channels.isEmpty()) {
+      finishTransition(mailbox, lock, 0);
+    } else {
+      lock.setPredecessorKey(instance.getKey());
+      instance
+          .getAttributes()
+          .getSuccessionBuilder()
+          .setCorrelationKey(mailbox.getCorrelationKey())
+          .setProcessId(processId);
+    }
+  }
+
+  /** Lets {@link #advanceNext} see the ended instance, if any, that waits for this matching. */
+  void resumePredecessor(Mailbox mailbox, String processId) {
+    StartLock lock = mailbox.findStartLock(processId);
+    if (lock != null && !lock.isHeld()) {
+      loadPredecessor(lock);
+    }
+  }
+
+  /** Returns whether {@code instance} holds a lock, but is not yet its visible holder. */
+  boolean isStarting(Instance instance) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
-    if (attributes.hasPredecessor()) {
-      takePredecessor(instance).getSuccessionBuilder().clearHasSuccessor();
-      return;
-    }
-    Succession succession =
-        Succession.newBuilder()
-            .setCorrelationKey(instance.getPlacementKey())
-            .setProcessId(processId)
-            .build();
-    if (!listStartChannels(succession).isEmpty()) {
-      attributes.setSuccession(succession);
-    }
+    return attributes.getHoldsStartLock()
+        && (instance.isNew() || attributes.getStartMessageKey() != 0)
+        && getLock(instance).isInTransition();
   }
 
-  /** Links {@code successor} to the ended instance, if any, that waits for this start. */
-  void onInstanceStarted(Instance successor, Channel channel, String processId) {
-    loadPredecessors(channel);
-    Instance predecessor =
-        findLoadedInstance(attributes ->
-            lacksSuccessor(attributes)
-                && attributes.getSuccession().getProcessId().equals(processId)
-                && attributes
-                    .getSuccession()
-                    .getCorrelationKey()
-                    .equals(successor.getPlacementKey()));
-    if (predecessor != null) {
-      predecessor.getAttributes().getSuccessionBuilder().setHasSuccessor(true);
-      successor.getAttributes().setPredecessor(predecessor.getRef());
-    }
-  }
-
-  /** Lets {@link #advanceNext} see the instances that waited for the channel's matching task. */
-  void resumePredecessors(Channel channel) {
-    loadPredecessors(channel);
-    channel.getAttributes().clearPredecessors();
-  }
-
-  /** Ends the successions whose successors have settled. */
-  void releasePredecessors() {
-    Instance successor;
-    while ((successor = findSettledSuccessor()) != null) {
-      takePredecessor(successor).clearSuccession();
+  /** Ends the transitions of the locks whose new holders have settled. */
+  void releaseSettledStarts() {
+    Instance holder;
+    while ((holder = findSettledStart()) != null) {
+      Mailbox mailbox = execution.getState().getMailbox(holder.getPlacementKey());
+      finishTransition(mailbox, getLock(holder), holder.getKey());
     }
   }
 
   /** Must follow all matching. Returns false if no succession without a successor can advance. */
   boolean advanceNext() {
     for (Instance instance : execution.getState().getLoadedInstances()) {
-      if (lacksSuccessor(instance.getAttributes()) && tryAdvance(instance)) {
+      if (instance.getAttributes().hasSuccession() && tryAdvance(instance)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean tryAdvance(Instance instance) {
-    InstanceAttributes.Builder attributes = instance.getAttributes();
-    List<Channel> channels = listStartChannels(attributes.getSuccession());
-    boolean isMatchScheduled = false;
-    for (Channel channel : channels) {
-      if (channel.getAttributes().getMatchScheduled()) {
-        isMatchScheduled = true;
-        if (!channel.getAttributes().getPredecessorsList().contains(instance.getRef())) {
-          channel.getAttributes().addPredecessors(instance.getRef());
-        }
-      }
+  private boolean tryAdvance(Instance predecessor) {
+    Succession succession = predecessor.getAttributes().getSuccession();
+    String processId = succession.getProcessId();
+    Mailbox mailbox = execution.getState().getMailbox(succession.getCorrelationKey());
+    StartLock lock = requireNonNull(mailbox.findStartLock(processId));
+    if (lock.isHeld()) {
+      return false;
     }
-    if (isMatchScheduled) {
+    List<Channel> channels = listStartChannels(mailbox, processId);
+    if (channels.stream()
+        .anyMatch(channel -> channel.getGroups().isUnmatched(channel.getGroup(processId)))) {
       return false;
     }
     // The instance's own subscriber blocks a start. An earlier close may answer a live message.
-    for (HeldClose close : attributes.getHeldClosesList().reversed()) {
+    for (HeldClose close : predecessor.getAttributes().getHeldClosesList().reversed()) {
       if (channels.stream().anyMatch(channel -> isSubscribed(close.getSubscription(), channel))) {
-        execution.getSettlement().releaseClose(instance, close);
+        execution.getSettlement().releaseClose(predecessor, close);
         return true;
       }
     }
-    attributes.clearSuccession();
+    finishTransition(mailbox, lock, 0);
     return true;
   }
 
-  /** Returns the channels that may hold a message which can start the successor. */
-  private List<Channel> listStartChannels(Succession succession) {
-    String processId = succession.getProcessId();
-    Mailbox mailbox = execution.getState().getMailbox(succession.getCorrelationKey());
-    return mailbox.isStartLocked(processId)
-        ? List.of()
-        : execution
-            .getState()
-            .getDefinitions()
-            .readLatest(processId)
-            .getStartMessageNamesList()
-            .stream()
-            .map(mailbox::getChannel)
-            .filter(channel -> channel.getGroup(processId).getStartPosition() != 0)
-            .toList();
+  /** A {@code holderKey} of 0 removes the lock. */
+  private void finishTransition(Mailbox mailbox, StartLock lock, long holderKey) {
+    if (lock.getPredecessorKey() != 0) {
+      loadPredecessor(lock).getAttributes().clearSuccession();
+    }
+    for (String name : lock.getWaitingChannelNames()) {
+      Channel channel = mailbox.getChannel(name);
+      execution.getCorrelator().requestMatch(channel, channel.getGroup(lock.getProcessId()), 0);
+    }
+    Holds holds = execution.getServices().holds();
+    long transitionKey = lock.getTransitionKey();
+    execution.getTransaction().runAfterSuccess(() -> holds.onTransitionFinished(transitionKey));
+    lock.finishTransition(holderKey);
+    if (holderKey == 0) {
+      mailbox.removeStartLock(lock);
+    }
   }
 
-  private void loadPredecessors(Channel channel) {
-    channel.getAttributes().getPredecessorsList().forEach(execution.getState()::findInstance);
+  /** Returns the channels that may hold a message which can start the process. */
+  private List<Channel> listStartChannels(Mailbox mailbox, String processId) {
+    return execution
+        .getState()
+        .getDefinitions()
+        .readLatest(processId)
+        .getStartMessageNamesList()
+        .stream()
+        .map(mailbox::getChannel)
+        .filter(channel -> channel.getGroup(processId).getStartPosition() != 0)
+        .toList();
   }
 
-  private InstanceAttributes.Builder takePredecessor(Instance successor) {
-    InstanceRef predecessor = successor.getAttributes().getPredecessor();
-    successor.getAttributes().clearPredecessor();
-    return requireNonNull(execution.getState().findInstance(predecessor)).getAttributes();
+  private Instance loadPredecessor(StartLock lock) {
+    InstanceRef ref = InstanceRef.newBuilder().setInstanceKey(lock.getPredecessorKey()).build();
+    return requireNonNull(execution.getState().findInstance(ref));
   }
 
-  private @Nullable Instance findSettledSuccessor() {
+  private StartLock getLock(Instance holder) {
+    Mailbox mailbox = execution.getState().getMailbox(holder.getPlacementKey());
+    return requireNonNull(mailbox.findStartLock(holder.getRoot().getDefinition().getProcessId()));
+  }
+
+  private @Nullable Instance findSettledStart() {
     for (Instance instance : execution.getState().getLoadedInstances()) {
-      if (instance.getAttributes().hasPredecessor()
-          && execution.getSettlement().isSettled(instance)) {
+      if (isStarting(instance) && execution.getSettlement().isSettled(instance)) {
         return instance;
       }
     }
     return null;
-  }
-
-  private @Nullable Instance findLoadedInstance(Predicate<InstanceAttributes.Builder> filter) {
-    for (Instance instance : execution.getState().getLoadedInstances()) {
-      if (filter.test(instance.getAttributes())) {
-        return instance;
-      }
-    }
-    return null;
-  }
-
-  private static boolean lacksSuccessor(InstanceAttributes.Builder attributes) {
-    return attributes.hasSuccession() && !attributes.getSuccession().getHasSuccessor();
   }
 
   private static boolean isSubscribed(SubscriptionAddress address, Channel channel) {

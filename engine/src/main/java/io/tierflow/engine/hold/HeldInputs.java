@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests, timers and deliveries that wait for an instance to settle. Those of one instance
- * run one at a time in arrival order, and a new one queues behind them, so none starves.
+ * run one at a time in arrival order, and a new one queues behind them, so none starves. A
+ * publication that waits for a start lock is queued under the key of the lock's transition.
  */
 public final class HeldInputs {
   /** The limits of the inputs that are not calls. */

@@ -33,6 +33,11 @@ public final class Holds {
     inputs.resumeInputs(instanceKey);
   }
 
+  /** Resumes the publications that waited for a start lock's transition with this key. */
+  public void onTransitionFinished(long transitionKey) {
+    inputs.resumeInputs(transitionKey);
+  }
+
   public void releaseSlots(SlotRange slots) {
     inputs.releaseSlots(slots);
     answers.releaseSlots(slots);

@@ -164,7 +164,9 @@ final class InstanceCommands {
         || element.getState() != ElementState.ACTIVE) {
       throw Rejection.createNotFound("complete", "user task", command.getUserTaskKey());
     }
-    execution.getTransaction().delete(RecordKind.USER_TASK.createKey(element.getKey()));
+    execution
+        .getListedRecords()
+        .deleteRecord(element.getInstance(), RecordKind.USER_TASK.createKey(element.getKey()));
     element.editDetails().clearUserTask();
     execution
         .getInterpreter()

@@ -8,7 +8,9 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.StartLock;
 import io.tierflow.engine.state.VariableSelection;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ConfirmHit;
@@ -109,11 +111,18 @@ final class InstanceQuery {
     return Response.getDefaultInstance();
   }
 
+  /** Such an instance is a hit to confirm only if it became the holder after the search. */
+  private boolean isNamedByStartLock(Element root) {
+    Mailbox mailbox = execution.getState().getMailbox(root.getInstance().getPlacementKey());
+    StartLock lock = mailbox.findStartLock(root.getDefinition().getProcessId());
+    return lock != null && lock.getHolderKey() == root.getKey();
+  }
+
   /** The process may have replaced the subscriptions of the hit by others with the same key. */
-  private static boolean hasCorrelationKey(Element process, ConfirmHit hit) {
+  private boolean hasCorrelationKey(Element process, ConfirmHit hit) {
     Instance instance = process.getInstance();
     if (process.isRoot() && instance.getPlacementKey().equals(hit.getCorrelationKey())) {
-      return true;
+      return !isNamedByStartLock(process);
     }
     // Reading a spilled subscription adds it to the loaded ones.
     hit.getSubscriptionKeysList().forEach(instance::findSubscription);

@@ -2,23 +2,28 @@ package io.tierflow.engine.request;
 
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.StartLock;
 import io.tierflow.engine.state.Subscriber;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * Finds the instances of a correlation key in that key's slot. A subscriber's close may be on its
- * way, and its instance may be unsettled, so the gateway confirms each hit at its instance.
+ * way, and its instance may be unsettled, so the gateway confirms each hit at its instance. Only
+ * the holders of start locks are exact, so that a search finds either an instance or its successor.
  */
 final class KeySearch {
   private final Execution execution;
@@ -26,6 +31,7 @@ final class KeySearch {
   private final Mailbox mailbox;
   private final int limit;
   private final Map<Long, ConfirmHit.Builder> hitsByInstanceKey = new TreeMap<>();
+  private final Set<Long> holderKeys = new HashSet<>();
 
   KeySearch(Execution execution, SearchCall call) {
     this.execution = execution;
@@ -37,6 +43,13 @@ final class KeySearch {
 
   /** Reads the mailbox now, and scans for its spilled records after the transaction. */
   void startSearch() {
+    for (StartLock lock : mailbox.loadStartLocks()) {
+      long holderKey = findHolderKey(lock);
+      if (holderKey != 0) {
+        holderKeys.add(holderKey);
+        addHit(holderKey);
+      }
+    }
     if (mailbox.getInstanceKey() != 0) {
       addHit(mailbox.getInstanceKey());
     }
@@ -68,8 +81,26 @@ final class KeySearch {
                     || results.stream().anyMatch(entries -> entries.size() == limit));
     hitsByInstanceKey.values().stream()
         .limit(limit)
-        .forEach(hit -> page.addInstanceKeys(hit.getKey()).addUnconfirmedHits(hit));
+        .forEach(hit -> {
+          page.addInstanceKeys(hit.getKey());
+          if (!holderKeys.contains(hit.getKey())) {
+            page.addUnconfirmedHits(hit);
+          }
+        });
     call.sendPage(page);
+  }
+
+  /** A lock of version 0.1.0 does not name its holder, which is usually the embedded instance. */
+  private long findHolderKey(StartLock lock) {
+    if (lock.getHolderKey() != 0 || lock.isInTransition() || mailbox.getInstanceKey() == 0) {
+      return lock.getHolderKey();
+    }
+    Element root = execution.getState().findLiveElement(mailbox.getInstanceKey());
+    return root != null
+            && root.getInstance().getAttributes().getHoldsStartLock()
+            && root.getDefinition().getProcessId().equals(lock.getProcessId())
+        ? root.getKey()
+        : 0;
   }
 
   private void addSubscriber(Subscriber subscriber) {

@@ -141,7 +141,7 @@ final class MessageListing {
             .setExpiryTimeMillis(
                 Math.max(message.getExpiryMillis(), message.getPublishTimeMillis()) - offsetMillis)
             .setVariables(message.getVariables());
-    channel.getGroups().stream()
+    channel.getGroups().loadAll().stream()
         .filter(group -> group.getCursor().hasConsumed(message.getPosition()))
         .forEach(group -> view.addConsumerProcessIds(group.getProcessId()));
     return view;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.ListedRecords;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.KeyBuilder;
@@ -36,15 +36,13 @@ final class RecordListing {
   private static final int MAX_VISITED_ELEMENTS = 64;
 
   private final EngineHost host;
-  private final Outbox outbox;
   private final SearchCall call;
   private final RecordKind kind;
   private final ListRecords query;
   private final int limit;
   private final Page.Builder page = Page.newBuilder();
 
-  RecordListing(Outbox outbox, SearchCall call) {
-    this.outbox = outbox;
+  RecordListing(SearchCall call) {
     this.call = call;
     host = call.host();
     Request request = call.request();
@@ -102,10 +100,9 @@ final class RecordListing {
     if (query.getInstanceKey() != 0 && call.tryRefuseMovedSlot()) {
       return;
     }
-    // A scan that continues within a slot has met a full slot, and reads that slot alone.
-    int endSlot =
-        Math.min(
-            Slots.COUNT, firstSlot + (Keys.getCounter(startKey) == 0 ? MAX_SLOTS_PER_SCAN : 1));
+    // A scan that continues within a slot has met a full slot or a marker, and reads it alone.
+    boolean isWithinSlot = Keys.getCounter(startKey) != 0;
+    int endSlot = Math.min(Slots.COUNT, firstSlot + (isWithinSlot ? 1 : MAX_SLOTS_PER_SCAN));
     List<KeyRange> ranges = new ArrayList<>();
     for (int slot = firstSlot; slot < endSlot && host.ownsSlot(slot); slot++) {
       ByteString start = kind.createKey(Math.max(startKey, Keys.createKey(slot, 0)));
@@ -120,18 +117,44 @@ final class RecordListing {
         query.getInstanceKey() == 0
             ? Math.min(getRemainingCount(), RECORDS_PER_SCAN / ranges.size())
             : SearchCall.MAX_LIMIT;
-    call.scanRanges(ranges, pageSize, results -> addResults(startKey, pageSize, results));
+    if (isWithinSlot) {
+      scanWithMarkers(startKey, ranges.getFirst(), pageSize);
+    } else {
+      call.scanRanges(ranges, pageSize, results -> addResults(startKey, pageSize, results, false));
+    }
   }
 
-  private void addResults(long startKey, int pageSize, List<List<KeyValue>> results) {
+  /** Reads all {@linkplain ListedRecords markers} of a slot in the same scan as its records. */
+  private void scanWithMarkers(long startKey, KeyRange records, int pageSize) {
+    call.scanRanges(
+        List.of(ListedRecords.getMarkerRange(kind, Keys.getSlot(startKey)), records),
+        pageSize,
+        results -> {
+          List<KeyValue> markers = results.getFirst();
+          if (markers.size() == pageSize) {
+            scanWithMarkers(startKey, records, 2 * pageSize);
+            return;
+          }
+          markers.forEach(marker -> addHit(true, KeyBuilder.readLastLong(marker.key()), 0));
+          addResults(startKey, pageSize, List.of(results.getLast()), !markers.isEmpty());
+        });
+  }
+
+  private void addResults(
+      long startKey, int pageSize, List<List<KeyValue>> results, boolean hasMarkers) {
     int slot = Keys.getSlot(startKey);
     for (List<KeyValue> entries : results) {
       if (!host.ownsSlot(slot)) {
         scanRecords(Math.max(startKey, Keys.createKey(slot, 0)));
         return;
       }
+      // Only a marker has no value.
+      if (!entries.isEmpty() && entries.getFirst().value().isEmpty()) {
+        scanRecords(Keys.createKey(slot, 1));
+        return;
+      }
       for (int index = 0; index < entries.size(); index++) {
-        addRecord(entries.get(index).value(), outbox.mayHaveOpens(slot));
+        addRecord(entries.get(index).value(), hasMarkers);
         if (getRemainingCount() == 0 || index == pageSize - 1) {
           scanRecords(KeyBuilder.readLastLong(entries.get(index).key()) + 1);
           return;
@@ -146,19 +169,18 @@ final class RecordListing {
     }
   }
 
-  /** An instance that waits for another slot has an open in the outbox. */
-  private void addRecord(ByteString record, boolean mayBeUnsettled) {
+  private void addRecord(ByteString record, boolean needsConfirmation) {
     if (kind == RecordKind.INCIDENT) {
       IncidentView incident = Records.parseRecord(IncidentRecord.parser(), record).getView();
       if (isSelected(incident.getInstanceKey())) {
         page.addIncidents(incident);
-        addHit(mayBeUnsettled, incident.getElementInstanceKey(), incident.getIncidentKey());
+        addHit(needsConfirmation, incident.getElementInstanceKey(), incident.getIncidentKey());
       }
     } else {
       UserTaskView task = Records.parseRecord(UserTaskView.parser(), record);
       if (isSelected(task.getInstanceKey())) {
         page.addUserTasks(task);
-        addHit(mayBeUnsettled, task.getElementInstanceKey(), 0);
+        addHit(needsConfirmation, task.getElementInstanceKey(), 0);
       }
     }
   }

@@ -11,6 +11,7 @@ import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.StartLock;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -68,7 +69,12 @@ public final class RequestExecutor {
     Instance target = gate.findTarget();
     GatewayCall call = new GatewayCall(gateway, request.getCallId());
     if (target != null && !execution.getSettlement().acceptsInput(target, call)) {
-      holdRequest(target, call);
+      holdRequest(target.getKey(), call);
+      return;
+    }
+    StartLock lock = gate.findLockInTransition();
+    if (lock != null) {
+      holdRequest(lock.getTransitionKey(), call);
       return;
     }
     if (hasPassedBarrier) {
@@ -91,10 +97,10 @@ public final class RequestExecutor {
     }
   }
 
-  private void holdRequest(Instance target, GatewayCall call) {
+  private void holdRequest(long awaitedKey, GatewayCall call) {
     EngineHost.Task task = createTask(execution.getServices(), gateway, request, false);
     HeldInputs.Input input = new HeldInputs.Input(call, request.getSerializedSize(), task);
-    if (!execution.getSettlement().tryHoldInput(target, input)) {
+    if (!execution.getSettlement().tryHoldInput(awaitedKey, input)) {
       Rejection refusal =
           new Rejection(Response.Status.OVERLOADED, "Too many calls wait for other partitions");
       execution.getTransaction().runAfterSuccess(() -> sendResponse(refusal.toResponse()));
@@ -195,8 +201,7 @@ public final class RequestExecutor {
           yield null;
         }
         case LIST_INCIDENTS, LIST_USER_TASKS ->
-            new RecordListing(execution.getServices().outbox(), createSearchCall())
-                .startListing(execution);
+            new RecordListing(createSearchCall()).startListing(execution);
         case LIST_MESSAGES -> new MessageListing(execution, createSearchCall()).startListing();
         case CONFIRM_HIT -> new InstanceQuery(execution).confirmHit(request.getConfirmHit());
         case COMMAND_NOT_SET ->

@@ -9,6 +9,8 @@ import io.tierflow.engine.hold.HeldAnswers.Condition;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.StartLock;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -55,6 +57,16 @@ final class RequestGate {
           COMMAND_NOT_SET ->
           null;
     };
+  }
+
+  /** Returns the start lock for whose transition the request must wait, or null. */
+  @Nullable StartLock findLockInTransition() {
+    if (!request.hasPublishMessage()) {
+      return null;
+    }
+    PublishMessage command = request.getPublishMessage();
+    Mailbox mailbox = execution.getState().getMailbox(command.getCorrelationKey());
+    return execution.getCorrelator().findLockInTransition(mailbox, command.getName());
   }
 
   /** Must follow {@link Execution#runUntilIdle}. */

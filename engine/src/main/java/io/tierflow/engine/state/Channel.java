@@ -7,8 +7,6 @@ import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.ChannelRef;
 import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one name and correlation key, and the queues of their subscribers. */
@@ -26,8 +24,11 @@ public final class Channel {
   private final ChannelAttributes.Builder attributes;
   private final MessageLog log;
   private final RangePages rangePages;
-  private final Map<String, SubscriberGroup> groups = new LinkedHashMap<>(2);
+  private final SubscriberGroups groups;
   private final SpillMap<Long, Subscriber> subscribers;
+
+  /** The stored log's {@link #getRetainedPosition}, if the groups are in pages. */
+  private final long storedRetainedPosition;
 
   Channel(WorkflowState state, Mailbox mailbox, String name, RecordReader reader) {
     this.mailbox = mailbox;
@@ -38,10 +39,12 @@ public final class Channel {
         attributeBytes.isEmpty()
             ? ChannelAttributes.newBuilder()
             : Records.parseRecord(ChannelAttributes.parser(), attributeBytes).toBuilder();
-    for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      SubscriberGroup group = SubscriberGroup.decode(reader);
-      groups.put(group.getProcessId(), group);
-    }
+    this.groups =
+        new SubscriberGroups(
+            state,
+            this,
+            page -> mailbox.startKey(RecordKind.GROUP_PAGE).addString(name).addLong(page).build(),
+            reader);
     this.subscribers =
         new SpillMap<>(
             state,
@@ -58,6 +61,7 @@ public final class Channel {
             kind -> mailbox.startKey(kind).addString(name),
             new PageRuns(attributes),
             reader);
+    this.storedRetainedPosition = groups.isPaged() ? getRetainedPosition() : 0;
   }
 
   public Mailbox getMailbox() {
@@ -87,17 +91,17 @@ public final class Channel {
     return log;
   }
 
-  public Collection<SubscriberGroup> getGroups() {
-    return groups.values();
+  public SubscriberGroups getGroups() {
+    return groups;
   }
 
   /** Returns the group of a process, which is empty if the process has not used the channel. */
   public SubscriberGroup getGroup(String processId) {
-    return groups.computeIfAbsent(processId, SubscriberGroup::new);
+    return groups.getGroup(processId);
   }
 
   public @Nullable SubscriberGroup findGroup(String processId) {
-    return groups.get(processId);
+    return groups.findGroup(processId);
   }
 
   public boolean hasSubscribers() {
@@ -133,7 +137,7 @@ public final class Channel {
   /** Removes the messages and skipped ranges that are not needed from {@code limitMillis} on. */
   public void purgeMessages(long limitMillis) {
     log.purgeMessages(limitMillis);
-    for (SubscriberGroup group : groups.values()) {
+    for (SubscriberGroup group : groups.loadAll()) {
       rangePages.purgeRanges(group.getCursor(), limitMillis);
     }
   }
@@ -143,9 +147,12 @@ public final class Channel {
    * had none in this transaction. All its subscribers share that open position.
    */
   public long getLivePosition(SubscriberGroup group) {
-    return group.getFirstSubscriberKey() == 0
-        ? group.livePosition
-        : getSubscriber(group.getFirstSubscriberKey()).getOpenPosition();
+    if (group.getFirstSubscriberKey() == 0) {
+      return group.livePosition;
+    }
+    return group.firstOpenPosition == 0
+        ? getSubscriber(group.getFirstSubscriberKey()).getOpenPosition()
+        : group.firstOpenPosition;
   }
 
   /** Inserts a new subscriber behind those of its group that began to wait no later. */
@@ -190,10 +197,15 @@ public final class Channel {
 
   /** Drops the groups that carry no information, and returns whether the channel is then empty. */
   boolean removeUnusedState() {
+    if (groups.isPaged() && getRetainedPosition() != storedRetainedPosition) {
+      groups.loadAll();
+    }
     long firstPosition = log.getFirstPosition();
-    for (Iterator<SubscriberGroup> iterator = groups.values().iterator(); iterator.hasNext(); ) {
+    for (Iterator<SubscriberGroup> iterator = groups.getLoaded().iterator(); iterator.hasNext(); ) {
       SubscriberGroup group = iterator.next();
-      if (!group.hasSubscribers() && (log.isEmpty() || isAtOrBefore(group, firstPosition))) {
+      if (!group.hasSubscribers()
+          && !group.isAwaitingStart()
+          && (log.isEmpty() || isAtOrBefore(group, firstPosition))) {
         rangePages.purgeRanges(group.getCursor(), Long.MAX_VALUE);
         iterator.remove();
       }
@@ -201,7 +213,6 @@ public final class Channel {
     return groups.isEmpty()
         && log.isEmpty()
         && attributes.getRequestRecordsUntilMillis() == 0
-        && attributes.getPredecessorsCount() == 0
         && attributes.getPendingCorrelationsCount() == 0
         && attributes.getPendingSignalsCount() == 0;
   }
@@ -213,13 +224,14 @@ public final class Channel {
   void saveChannel(RecordWriter writer) {
     writer.writeString(name);
     writer.writeMessage(attributes.build());
-    writer.writeLong(groups.size());
-    for (SubscriberGroup group : groups.values()) {
-      rangePages.spillRanges(group.getCursor());
-      group.encode(writer);
-    }
+    groups.saveGroups(writer);
     subscribers.saveEntries(writer);
     log.saveLog(writer);
+  }
+
+  /** A group becomes unused when it changes, or when this does. */
+  private long getRetainedPosition() {
+    return log.isEmpty() ? 0 : log.getFirstPosition();
   }
 
   private static boolean isAtOrBefore(SubscriberGroup group, long position) {
@@ -254,6 +266,7 @@ public final class Channel {
   private void linkSubscribers(SubscriberGroup group, long previousKey, long nextKey) {
     if (previousKey == 0) {
       group.firstSubscriberKey = nextKey;
+      group.firstOpenPosition = 0;
     } else {
       getSubscriber(previousKey).nextKey = nextKey;
     }

@@ -3,9 +3,7 @@ package io.tierflow.engine.state;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The record of one correlation key: its channels, its start locks and one embedded instance. */
@@ -28,8 +26,8 @@ public final class Mailbox {
   /** Decoded on first use, because a step of the instance alone needs no channel. */
   private RecordSection channelSection;
 
-  /** The processes with an active instance that a message with this key started. */
-  private Set<String> lockedProcessIds;
+  /** Null for a key without locks, until one is taken. */
+  private @Nullable ProcessMap<StartLock> startLocks;
 
   private @Nullable SpillMap<String, Channel> channels;
 
@@ -44,9 +42,14 @@ public final class Mailbox {
     this.instanceKey = reader.readKey();
     this.instanceSection = reader.readSection();
     this.channelSection = reader.readSection();
-    List<String> processIds = reader.readStrings();
-    this.hadStartLock = !processIds.isEmpty();
-    this.lockedProcessIds = processIds.isEmpty() ? Set.of() : new LinkedHashSet<>(processIds);
+    // Version 1 stored only the process ids of the locks.
+    for (String processId : reader.readStrings()) {
+      getStartLocks().addEntry(new StartLock(processId));
+    }
+    if (!stored.isEmpty() && reader.hasRemaining()) {
+      startLocks = decodeStartLocks(reader);
+    }
+    this.hadStartLock = startLocks != null;
   }
 
   public static ByteString createStorageKey(int slot, String correlationKey) {
@@ -91,32 +94,40 @@ public final class Mailbox {
     return channels == null ? List.of() : channels.getLoadedEntries();
   }
 
+  public boolean hasStartLocks() {
+    return startLocks != null;
+  }
+
+  public @Nullable StartLock findStartLock(String processId) {
+    return startLocks == null ? null : startLocks.findEntry(processId);
+  }
+
+  public Collection<StartLock> loadStartLocks() {
+    return startLocks == null ? List.of() : startLocks.loadAllEntries();
+  }
+
   public boolean isStartLocked(String processId) {
-    return lockedProcessIds.contains(processId);
+    StartLock lock = findStartLock(processId);
+    return lock != null && lock.isHeld();
   }
 
-  /**
-   * Returns whether an ended instance may be stored that waits for a successor with this key.
-   * Either the successor holds a start lock, or a channel names the ended instance.
-   */
+  /** Takes the lock, which must be free, for the instance that a message starts. */
+  public void lockStart(String processId, long messageKey) {
+    StartLock lock = findStartLock(processId);
+    if (lock == null) {
+      lock = new StartLock(processId);
+      getStartLocks().addEntry(lock);
+    }
+    lock.acquire(messageKey);
+  }
+
+  public void removeStartLock(StartLock lock) {
+    getStartLocks().removeEntry(lock.getProcessId());
+  }
+
+  /** Returns whether an ended instance may be stored that waits for a successor with this key. */
   boolean mayHavePredecessor() {
-    return hadStartLock
-        || hasSpilledChannels()
-        || getInlineChannels().stream()
-            .anyMatch(channel -> channel.getAttributes().getPredecessorsCount() > 0);
-  }
-
-  public void lockStart(String processId) {
-    if (lockedProcessIds.isEmpty()) {
-      lockedProcessIds = new LinkedHashSet<>(2);
-    }
-    lockedProcessIds.add(processId);
-  }
-
-  public void unlockStart(String processId) {
-    if (isStartLocked(processId)) {
-      lockedProcessIds.remove(processId);
-    }
+    return hadStartLock;
   }
 
   /** Starts the key of a record that belongs to this correlation key. */
@@ -137,7 +148,12 @@ public final class Mailbox {
     if (channels != null) {
       channelSection = saveChannels(channels);
     }
-    if (instanceKey == 0 && channelSection.isEmpty() && lockedProcessIds.isEmpty()) {
+    if (startLocks != null && startLocks.isEmpty()) {
+      // Saving the map deletes its pages.
+      startLocks.saveEntries(new RecordWriter(HEADER_BYTES));
+      startLocks = null;
+    }
+    if (instanceKey == 0 && channelSection.isEmpty() && startLocks == null) {
       if (!stored.isEmpty()) {
         state.getTransaction().delete(storageKey);
       }
@@ -148,7 +164,10 @@ public final class Mailbox {
     writer.writeKey(instanceKey);
     writer.writeSection(instanceSection);
     writer.writeSection(channelSection);
-    writer.writeStrings(List.copyOf(lockedProcessIds));
+    writer.writeStrings(List.of());
+    if (startLocks != null) {
+      startLocks.saveEntries(writer);
+    }
     RecordSection updated = writer.toSection();
     if (!updated.hasSameBytes(stored)) {
       state.getTransaction().put(storageKey, updated.asByteString());
@@ -174,6 +193,21 @@ public final class Mailbox {
   public Collection<Subscriber> parseInlineSubscribers(ByteString channelRecord) {
     return decodeChannel(new RecordReader(RecordSection.copyFrom(channelRecord)))
         .getLoadedSubscribers();
+  }
+
+  private ProcessMap<StartLock> getStartLocks() {
+    if (startLocks == null) {
+      startLocks = decodeStartLocks(new RecordReader(RecordSection.EMPTY));
+    }
+    return startLocks;
+  }
+
+  private ProcessMap<StartLock> decodeStartLocks(RecordReader reader) {
+    return new ProcessMap<>(
+        state,
+        StartLock.LAYOUT,
+        page -> startKey(RecordKind.START_LOCK_PAGE).addLong(page).build(),
+        reader);
   }
 
   private Channel decodeChannel(RecordReader reader) {

@@ -46,6 +46,10 @@ final class RecordReader {
     return version;
   }
 
+  boolean hasRemaining() {
+    return position < limit;
+  }
+
   long readLong() {
     byte part = array[advance(1)];
     return part >= 0 ? part : readMultiByteLong(part);

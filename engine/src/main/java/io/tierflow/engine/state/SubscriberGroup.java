@@ -11,6 +11,9 @@ public final class SubscriberGroup {
   /** An undrained subscriber beyond this many is noted again when its open is resent. */
   private static final int MAX_STORED_UNDRAINED_COUNT = 128;
 
+  private static final int FAN_OUT_AGAIN_FLAG = 1;
+  private static final int AWAITING_START_FLAG = 2;
+
   private final String processId;
   private final ConsumerCursor cursor = new ConsumerCursor();
   long firstSubscriberKey;
@@ -21,9 +24,15 @@ public final class SubscriberGroup {
 
   /**
    * The open position of the subscriber that left the list last, or 0. It outlives the transaction
-   * only while there are ended subscribers.
+   * only while there are ended subscribers, or the group {@linkplain #isAwaitingStart awaits a
+   * start}.
    */
   long livePosition;
+
+  /** The open position of the first subscriber, or 0 if that must be read. A page stores it. */
+  long firstOpenPosition;
+
+  private boolean isAwaitingStart;
 
   private List<Long> undrainedKeys = List.of();
   private long startPosition;
@@ -45,6 +54,30 @@ public final class SubscriberGroup {
   /** Counts ended subscribers too. */
   public boolean hasSubscribers() {
     return firstSubscriberKey != 0 || endedSubscriberCount > 0;
+  }
+
+  /** Returns whether a subscriber has left the list, and its messages are not yet resolved. */
+  public boolean hasLostSubscriber() {
+    return livePosition != 0;
+  }
+
+  /**
+   * Returns whether the messages from the lost subscriber's open position on stay live, because
+   * they may start an instance of the process or reach one that is starting.
+   */
+  public boolean isAwaitingStart() {
+    return isAwaitingStart;
+  }
+
+  public void setAwaitingStart(boolean isAwaiting) {
+    isAwaitingStart = isAwaiting;
+  }
+
+  /** Returns whether messages are reserved, or live without a subscriber that can take them. */
+  boolean isDelivering() {
+    return cursor.getPendingSubscriberKey() != 0
+        || isAwaitingStart
+        || (hasSubscribers() && firstSubscriberKey == 0);
   }
 
   public boolean hasUndrainedKeys() {
@@ -109,10 +142,12 @@ public final class SubscriberGroup {
     group.cursor.decode(reader);
     group.startPosition = reader.readLong();
     group.fanOutKey = reader.readKey();
-    group.fanOutAgain = reader.readLong() != 0;
+    int flags = reader.readInt();
+    group.fanOutAgain = (flags & FAN_OUT_AGAIN_FLAG) != 0;
+    group.isAwaitingStart = (flags & AWAITING_START_FLAG) != 0;
     if (reader.getVersion() >= 2) {
       group.endedSubscriberCount = reader.readInt();
-      group.livePosition = group.endedSubscriberCount > 0 ? reader.readLong() : 0;
+      group.livePosition = group.storesLivePosition() ? reader.readLong() : 0;
       for (int remaining = reader.readInt(); remaining > 0; remaining--) {
         group.addUndrainedKey(reader.readKey());
       }
@@ -127,9 +162,10 @@ public final class SubscriberGroup {
     cursor.encode(writer);
     writer.writeLong(startPosition);
     writer.writeKey(fanOutKey);
-    writer.writeLong(fanOutAgain ? 1 : 0);
+    writer.writeLong(
+        (fanOutAgain ? FAN_OUT_AGAIN_FLAG : 0) | (isAwaitingStart ? AWAITING_START_FLAG : 0));
     writer.writeLong(endedSubscriberCount);
-    if (endedSubscriberCount > 0) {
+    if (storesLivePosition()) {
       writer.writeLong(livePosition);
     }
     int undrainedCount = Math.min(undrainedKeys.size(), MAX_STORED_UNDRAINED_COUNT);
@@ -137,5 +173,9 @@ public final class SubscriberGroup {
     for (int index = 0; index < undrainedCount; index++) {
       writer.writeKey(undrainedKeys.get(index));
     }
+  }
+
+  private boolean storesLivePosition() {
+    return endedSubscriberCount > 0 || isAwaitingStart;
   }
 }

@@ -5,9 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.simulation.workload.RandomStateGraph.StartKind;
 import io.tierflow.simulation.workload.StateGraphHistory.Action;
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateGraphCase extends WorkloadCase {
   private static final int MAX_JOB_OBSERVATIONS = 12;
+  private static final int LISTED_TASK_COUNT = 4;
 
   private final RandomStateGraph graph;
   private final StateGraphHistory history;
@@ -237,18 +241,29 @@ final class StateGraphCase extends WorkloadCase {
         });
   }
 
+  /** Lists the instance's tasks, or all tasks from the instance or from the start of its slot. */
   private void listUserTasks(Runnable next) {
     long startNanos = getNanos();
+    int slot = Keys.getSlot(instanceKey);
     Request.Builder request = Request.newBuilder();
-    request.getListUserTasksBuilder().setStartKey(instanceKey).setInstanceKey(instanceKey);
+    ListRecords.Builder list = request.getListUserTasksBuilder().setStartKey(instanceKey);
+    switch (random.nextInt(3)) {
+      case 0 -> list.setInstanceKey(instanceKey);
+      case 1 -> list.setLimit(LISTED_TASK_COUNT);
+      default -> list.setLimit(LISTED_TASK_COUNT).setStartKey(Keys.createKey(slot, 0));
+    }
     client.sendUntilAnswered(
         request,
         null,
         result -> {
+          Page page = result.response().getPage();
           boolean isFound =
-              result.response().getPage().getUserTasksList().stream()
+              page.getUserTasksList().stream()
                   .anyMatch(task -> task.getInstanceKey() == instanceKey);
-          history.addCall(0, new ListUserTasks(isFound), startNanos, getNanos());
+          // A page ends early if its slot has moved.
+          if (isFound || !page.hasNextKey() || Keys.getSlot(page.getNextKey()) > slot) {
+            history.addCall(0, new ListUserTasks(isFound), startNanos, getNanos());
+          }
           next.run();
         });
   }

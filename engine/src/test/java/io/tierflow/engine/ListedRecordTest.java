@@ -1,0 +1,158 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response.Status;
+import io.tierflow.protocol.schema.UserTaskView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A list of all user tasks or incidents shows no part of a step before all of it has taken effect.
+ * The key "remote" is in another slot than "k".
+ */
+class ListedRecordTest extends EngineFixture {
+  private static final String USER_TASK = createExtensions("<zeebe:userTask/>");
+  private static final String RECEIVE = createCatch("receive", createMessage("scan"));
+
+  @Test
+  void showsTheCompletedTaskAndNotTheNextUntilTheStepHasTakenEffect() {
+    long key =
+        deployAndStart(
+            "{'key':'remote'}",
+            connectItems(
+                START,
+                createNode("userTask", "first", USER_TASK),
+                createNode("userTask", "second", USER_TASK)),
+            createBoundary("stopped", "second", true, createMessage("stop")));
+    Request.Builder completion = client.startRequestForKey(key);
+    completion
+        .getCompleteUserTaskBuilder()
+        .setUserTaskKey(listUserTasks(key).getUserTasks(0).getUserTaskKey());
+    cluster.lossProbability = 1;
+    long callId = client.submitHeldRequest(completion);
+    restartPartitions();
+
+    assertThat(getElementIds(listUserTasks(key))).containsExactly("first");
+    assertThat(listUserTasks(key).getUnconfirmedHitsList()).isEmpty();
+
+    cluster.lossProbability = 0;
+    assertThat(cluster.responses).doesNotContainKey(callId);
+    client.sendAndExpectOk(completion.setIsRetry(true));
+    assertThat(getElementIds(listUserTasks(key))).containsExactly("second");
+  }
+
+  @Test
+  void showsAResolvedIncidentUntilTheStepHasTakenEffect() {
+    long key = deployAndStart("{}", connectItems(START, RECEIVE, END));
+    IncidentView incident = client.getIncident(key);
+    client.setVariables(key, "{'key':'remote'}");
+    Request.Builder resolution = client.startRequestForKey(key);
+    resolution.getResolveIncidentBuilder().setIncidentKey(incident.getIncidentKey());
+    Request.Builder list = client.startRequestForKey(key).clearRequestId();
+    list.setListIncidents(createQuery(key));
+    cluster.lossProbability = 1;
+    long callId = client.submitHeldRequest(resolution);
+
+    assertThat(client.sendAndExpectOk(list).getPage().getIncidentsList()).containsExactly(incident);
+
+    cluster.lossProbability = 0;
+    client.waitForResponse(callId);
+    assertThat(client.sendAndExpectOk(list).getPage().getIncidentsList()).isEmpty();
+  }
+
+  /** The tasks are too many for the instance to hold their removal. */
+  @Test
+  void waitsForAStepThatRemovesManyTasks() {
+    long key =
+        deployAndStart(
+            "{'key':'remote','items':" + formatRange(100) + "}",
+            connectItems(
+                START, createNode("userTask", "first", USER_TASK, createLoop(false, "", ""))),
+            connectItems(
+                createBoundary("timeout", "first", true, createTimer("timeDuration", "PT1S")),
+                createNode("parallelGateway", "fork"),
+                RECEIVE),
+            connectItems(
+                "fork", createNode("userTask", "second", USER_TASK, createLoop(false, "", ""))));
+    client.setVariables(key, "{'items':" + formatRange(500) + "}");
+    cluster.lossProbability = 1;
+    cluster.runFor(2_000);
+    restartPartitions();
+
+    Page page = listUserTasks(key);
+    long callId = client.submitHeldRequest(createConfirmation(page.getUnconfirmedHits(0)));
+
+    assertThat(page.getUnconfirmedHitsCount()).isGreaterThan(page.getUserTasksCount());
+    cluster.lossProbability = 0;
+    client.waitForResponse(callId);
+    cluster.runFor(1_000);
+    assertThat(getElementIds(listUserTasks(key))).hasSize(500).containsOnly("second");
+    assertThat(listUserTasks(key).getUnconfirmedHitsList()).isEmpty();
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void refutesTheTasksOfACancelledInstanceBeforeTheirRemoval(int limit) {
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(2_000) + "}",
+            connectItems(
+                START, createNode("userTask", "task", USER_TASK, createLoop(false, "", ""))));
+    cluster.pauseTasks();
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Status.OK);
+    Request.Builder list = client.startRequestForKey(key).clearRequestId();
+
+    Page page =
+        client.sendAndExpectOk(list.setListUserTasks(createQuery(key).setLimit(limit))).getPage();
+
+    assertThat(page.getUserTasksList()).hasSize(limit);
+    assertThat(page.getUnconfirmedHitsList())
+        .filteredOn(
+            hit -> client.sendRequest(createConfirmation(hit)).getStatus() == Status.NOT_FOUND)
+        .extracting(ConfirmHit::getKey)
+        .containsAll(page.getUserTasksList().stream().map(UserTaskView::getUserTaskKey).toList());
+    cluster.resumeTasks();
+    cluster.assertNoRecordRemains();
+  }
+
+  private Page listUserTasks(long instanceKey) {
+    Request.Builder list = client.startRequestForKey(instanceKey).clearRequestId();
+    return client.sendAndExpectOk(list.setListUserTasks(createQuery(instanceKey))).getPage();
+  }
+
+  private Request.Builder createConfirmation(ConfirmHit hit) {
+    return client.startRequestForKey(hit.getKey()).clearRequestId().setConfirmHit(hit);
+  }
+
+  /** Selects the records of all instances, from the slot of {@code instanceKey} on. */
+  private static ListRecords.Builder createQuery(long instanceKey) {
+    return ListRecords.newBuilder()
+        .setStartKey(Keys.createKey(Keys.getSlot(instanceKey), 0))
+        .setLimit(1_000);
+  }
+
+  private static List<String> getElementIds(Page page) {
+    return page.getUserTasksList().stream().map(UserTaskView::getElementId).toList();
+  }
+}
