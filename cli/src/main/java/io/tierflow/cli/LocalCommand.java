@@ -61,6 +61,11 @@ final class LocalCommand {
       checkRange("--nodes", nodeCount, 1, 1000);
       checkRange("--partitions", partitionCount, 1, NodeConfig.MAX_PARTITION_COUNT);
       checkRange("--replicas", replicationFactor, 1, nodeCount);
+      checkRange(
+          "The replicas per node (--partitions x --replicas / --nodes)",
+          Math.ceilDiv(partitionCount * replicationFactor, nodeCount),
+          1,
+          NodeConfig.MAX_REPLICAS_PER_NODE);
       checkRange("--base-port", basePort, 1, 65_535 - 10 * nodeCount);
       Map<String, String> settings =
           new TreeMap<>(extraSettings == null ? Map.of() : extraSettings);

@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.control.placement.ReplicaLimit;
+import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.placement.Genesis;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
@@ -182,9 +184,20 @@ final class ClusterBootstrap {
         && !copy.isInitialized();
   }
 
+  /** An existing cluster ignores the initial partition count, so only its creation checks it. */
+  private void checkReplicaLimit() {
+    try {
+      ReplicaLimit.checkPartitionCount(
+          settings.initialPartitionCount(), settings.initialReplicationFactor(), initialNodeIds.size());
+    } catch (RefusalException e) {
+      throw new IllegalArgumentException("Cannot create the cluster: " + e.getMessage(), e);
+    }
+  }
+
   private void createClusterIfAnswered() {
     if (unansweredIds.isEmpty()
         && channel.getNowMillis() - discoveryStartMillis >= settings.discoveryMillis()) {
+      checkReplicaLimit();
       Metadata genesis =
           Genesis.createMetadata(
               answerByNode.values(),

@@ -1,5 +1,6 @@
 package io.tierflow.control;
 
+import io.tierflow.control.placement.ReplicaLimit;
 import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.Member;
@@ -31,6 +32,7 @@ public record ControlSettings(
     long hotPartitionDelayMillis,
     long discoveryMillis) {
   public static final int MAX_PARTITION_COUNT = ResizeCoordinator.MAX_PARTITION_COUNT;
+  public static final int MAX_REPLICAS_PER_NODE = ReplicaLimit.MAX_REPLICAS_PER_NODE;
 
   public ControlSettings {
     requirePositive("initialMembers.size", initialMembers.size());

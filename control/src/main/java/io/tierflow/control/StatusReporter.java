@@ -83,8 +83,6 @@ final class StatusReporter {
         measured
             ? remainingSlotCount * observedMillis / Math.max(1, observedSlotCount)
             : resizes.estimateRemainingMillis();
-    List<Integer> fullNodeIds =
-        resize.getPhase() == ResizeState.Phase.RUNNING ? resizes.findFullNodeIds() : List.of();
     operation
         .setKind(ControlOperation.Kind.RESIZE)
         .setResize(resize)
@@ -99,9 +97,21 @@ final class StatusReporter {
                     resize.getMovedSlotCount(),
                     resize.getTotalSlotCount(),
                     resize.getMovedBytes() / 1_000_000,
-                    fullNodeIds.isEmpty()
-                        ? "about %d s left".formatted(Math.ceilDiv(remainingMillis, 1000))
-                        : "waiting for disk space on nodes " + fullNodeIds));
+                    describeOutlook(resize, remainingMillis)));
+  }
+
+  private String describeOutlook(ResizeState resize, long remainingMillis) {
+    if (resize.getPhase() == ResizeState.Phase.RUNNING) {
+      List<Integer> fullNodeIds = resizes.findFullNodeIds();
+      if (!fullNodeIds.isEmpty()) {
+        return "waiting for disk space on nodes " + fullNodeIds;
+      }
+      if (resizes.isWaitingForNodes()) {
+        return "waiting until %d nodes are up for the remaining partitions"
+            .formatted(state.getHeader().getReplicationFactor());
+      }
+    }
+    return "about %d s left".formatted(Math.ceilDiv(remainingMillis, 1000));
   }
 
   private void describeMember(Member member, ControlStatus.Builder status) {

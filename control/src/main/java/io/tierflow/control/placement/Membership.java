@@ -131,6 +131,12 @@ public final class Membership {
           "without node %d, %d nodes would remain, fewer than the replication factor (%d); add a node first"
               .formatted(nodeId, remaining.size(), replicationFactor));
     }
+    int partitionCount =
+        Math.max(
+            state.getLivePartitions().size(), state.getHeader().getResize().getPartitionCountAfter());
+    if (countReplicas(state, nodeId) > 0) {
+      ReplicaLimit.checkPartitionCount(partitionCount, replicationFactor, remaining.size());
+    }
     long upCount = remaining.stream().filter(Membership::isUpOrJoining).count();
     if (upCount < replicationFactor && state.isNodeUp(nodeId) && countReplicas(state, nodeId) > 0) {
       throw new RefusalException(

@@ -1,5 +1,7 @@
 package io.tierflow.control.placement;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
@@ -25,6 +27,9 @@ public final class ResizeCoordinator {
   /** Creating many replicas at once stalls the nodes, so a resize spreads that over these steps. */
   private static final int CREATION_STEP_COUNT = 16;
 
+  /** A large resize takes more steps, so that a node creates at most this many replicas in one. */
+  private static final int MAX_CREATIONS_PER_NODE = 8;
+
   /** An allowance for the commits and reports of one move, in time estimates. */
   private static final long MOVE_OVERHEAD_MILLIS = 200;
 
@@ -47,6 +52,7 @@ public final class ResizeCoordinator {
     coordinator.beginResize(partitionCount);
     coordinator.createPartitions(coordinator.countMissingPartitions());
     ResizePlan plan = coordinator.describePlan();
+    checkReplicaCounts(plan);
     checkDiskSpace(plan);
     return plan;
   }
@@ -164,20 +170,32 @@ public final class ResizeCoordinator {
     return Math.max(0, resize.getPartitionCountAfter() - state.getLivePartitions().size());
   }
 
-  /** Without a spare node, all are created at once: the loss of a node would prevent the rest. */
+  /** Waits until the previous step's partitions have leaders, so that slow nodes set the pace. */
   private void createNextPartitions() {
+    int missingCount = countMissingPartitions();
+    if (missingCount == 0 || state.getLivePartitions().stream().anyMatch(this::isStarting)) {
+      return;
+    }
     ResizeState resize = state.getHeader().getResize();
     int addedCount = resize.getPartitionCountAfter() - resize.getPartitionCountBefore();
-    int missingCount = countMissingPartitions();
-    if (missingCount > 0) {
-      boolean hasSpareNode =
-          createLayoutForEmptyPartitions().getAvailableNodes().size()
-              > state.getHeader().getReplicationFactor();
-      createPartitions(
-          hasSpareNode
-              ? Math.min(missingCount, Math.max(1, Math.ceilDiv(addedCount, CREATION_STEP_COUNT)))
-              : missingCount);
-    }
+    int maxCount =
+        countAvailableNodes() * MAX_CREATIONS_PER_NODE / state.getHeader().getReplicationFactor();
+    int stepCount = Math.min(maxCount, Math.ceilDiv(addedCount, CREATION_STEP_COUNT));
+    createPartitions(Math.clamp(stepCount, 1, missingCount));
+  }
+
+  private boolean isStarting(Group group) {
+    return !state.hasLeader(group) && state.getSlotCount(group.getGroupId()) == 0;
+  }
+
+  /** Returns whether the resize needs further partitions, and too few nodes are up for them. */
+  public boolean isWaitingForNodes() {
+    return countMissingPartitions() > 0
+        && countAvailableNodes() < state.getHeader().getReplicationFactor();
+  }
+
+  private int countAvailableNodes() {
+    return createLayoutForEmptyPartitions().getAvailableNodes().size();
   }
 
   private void createPartitions(int count) {
@@ -207,12 +225,29 @@ public final class ResizeCoordinator {
           "a resize to %d partitions is in progress; wait for it or cancel it"
               .formatted(state.getHeader().getResize().getPartitionCountAfter()));
     }
-    int availableCount = new ReplicaLayout(state, statistics).getAvailableNodes().size();
+    if (partitionCount <= state.getLivePartitions().size()) {
+      return;
+    }
+    int availableCount = countAvailableNodes();
     int replicationFactor = state.getHeader().getReplicationFactor();
-    if (partitionCount > state.getLivePartitions().size() && availableCount < replicationFactor) {
+    if (availableCount < replicationFactor) {
       throw new RefusalException(
           "a new partition needs %d nodes for its replicas, but %d are up and not draining"
               .formatted(replicationFactor, availableCount));
+    }
+    // Planning far too many replicas would itself occupy the control leader.
+    ReplicaLimit.checkPartitionCount(partitionCount, replicationFactor, availableCount);
+  }
+
+  /** Zones of different sizes spread replicas unevenly. A shrink is always allowed. */
+  private static void checkReplicaCounts(ResizePlan plan) throws RefusalException {
+    if (plan.getPartitionCountAfter() > plan.getPartitionCountBefore()) {
+      Map<Integer, Long> countByNode =
+          plan.getPartitionsList().stream()
+              .flatMap(partition -> partition.getReplicaNodeIdsList().stream())
+              .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
+      ReplicaLimit.checkReplicaCount(
+          plan.getPartitionCountAfter(), Collections.max(countByNode.values()));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.tierflow.control.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.BeforeEach;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
@@ -17,10 +19,18 @@ class ResizePacingTest {
   private static final long NODE_BYTES_PER_SECOND = 48 << 20;
 
   private final ClusterStatistics statistics = new ClusterStatistics();
-  private final ClusterState state =
-      new ClusterState(Genesis.createMetadata(createMembers(), 16, 3));
-  private final ResizeCoordinator coordinator =
-      new ResizeCoordinator(new SlotMover(state, statistics, NODE_BYTES_PER_SECOND));
+  private ClusterState state;
+  private ResizeCoordinator coordinator;
+
+  @BeforeEach
+  void createLargeCluster() {
+    createCluster(48, 16);
+  }
+
+  private void createCluster(int nodeCount, int partitionCount) {
+    state = new ClusterState(Genesis.createMetadata(createMembers(nodeCount), partitionCount, 3));
+    coordinator = new ResizeCoordinator(new SlotMover(state, statistics, NODE_BYTES_PER_SECOND));
+  }
 
   @Test
   void createsThreePartitionsPerStep() throws RefusalException {
@@ -28,10 +38,66 @@ class ResizePacingTest {
     for (int expectedCount = 19; expectedCount < 64; expectedCount += 3) {
       coordinator.advanceMoves();
       assertThat(state.getLivePartitions()).hasSize(expectedCount);
+      electPreferredLeaders();
       coordinator.advanceResize();
     }
     coordinator.advanceResize();
     assertThat(state.getLivePartitions()).hasSize(64);
+  }
+
+  @Test
+  void threeNodesCreateEightReplicasPerStepOnceThePreviousOnesHaveLeaders() throws RefusalException {
+    createCluster(3, 4);
+    coordinator.startResize(256);
+    for (int expectedCount = 12; expectedCount < 256; expectedCount += 8) {
+      coordinator.advanceResize();
+      assertThat(state.getLivePartitions()).hasSize(expectedCount);
+      electPreferredLeaders();
+      coordinator.advanceResize();
+    }
+    assertThat(state.getLivePartitions()).hasSize(256);
+  }
+
+  @Test
+  void creationWaitsWhileTooFewNodesAreUp() throws RefusalException {
+    createCluster(3, 4);
+    coordinator.startResize(8);
+    Member member = state.findMember(2);
+    state.putMember(member.toBuilder().setState(Member.State.DOWN).build());
+    electPreferredLeaders();
+    coordinator.advanceResize();
+    assertThat(state.getLivePartitions()).hasSize(5);
+    assertThat(coordinator.isWaitingForNodes()).isTrue();
+
+    state.putMember(member);
+    coordinator.advanceResize();
+    assertThat(state.getLivePartitions()).hasSize(6);
+    assertThat(coordinator.isWaitingForNodes()).isFalse();
+  }
+
+  @Test
+  void refusesMoreReplicasThanANodeCarries() throws RefusalException {
+    createCluster(3, 4);
+    assertThatThrownBy(() -> coordinator.startResize(257))
+        .hasMessageContaining("257 replicas on one node, and the limit is 256");
+    assertThat(state.getHeader().hasResize()).isFalse();
+
+    createCluster(4, 340);
+    assertThatThrownBy(() -> Membership.evacuateNode(state, statistics, 0, Member.Intent.DRAIN))
+        .hasMessageContaining("340 replicas on one node");
+
+    createCluster(3, 400);
+    assertThat(coordinator.planResize(300).getPartitionCountAfter()).isEqualTo(300);
+  }
+
+  @Test
+  void refusesAResizeThatOverloadsTheOnlyNodeOfAZone() {
+    createCluster(7, 4);
+    for (Member member : List.copyOf(state.getMembers())) {
+      state.putMember(member.toBuilder().setZone("zone-" + (member.getNodeId() + 2) / 3).build());
+    }
+    assertThatThrownBy(() -> coordinator.planResize(300))
+        .hasMessageContaining("the limit is 256 per node");
   }
 
   @Test
@@ -72,8 +138,8 @@ class ResizePacingTest {
     }
   }
 
-  private static List<Member> createMembers() {
-    return IntStream.range(0, 48)
+  private static List<Member> createMembers(int nodeCount) {
+    return IntStream.range(0, nodeCount)
         .mapToObj(id ->
             Member.newBuilder().setNodeId(id).setDiskId(id + 1).setState(Member.State.UP).build())
         .toList();

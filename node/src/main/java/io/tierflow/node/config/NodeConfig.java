@@ -29,6 +29,7 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 /** The values of all settings. A flag overrides the environment, which overrides the file. */
 public final class NodeConfig {
   public static final int MAX_PARTITION_COUNT = ControlSettings.MAX_PARTITION_COUNT;
+  public static final int MAX_REPLICAS_PER_NODE = ControlSettings.MAX_REPLICAS_PER_NODE;
 
   static final String ENVIRONMENT_PREFIX = "TIERFLOW_NODE_";
 

@@ -2,9 +2,9 @@ package io.tierflow.storage.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
@@ -15,6 +15,9 @@ import org.rocksdb.RocksDBException;
  * of them in each call, so one call for each would take quadratic time. Thread-safe.
  */
 final class ColumnFamilyBatcher {
+  /** A batch that waited for a slow disk must not delay the next one as much. */
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final RocksDB db;
   private final Batcher<ColumnFamilyDescriptor> creations;
   private final Batcher<ColumnFamilyHandle> removals;
@@ -47,7 +50,10 @@ final class ColumnFamilyBatcher {
 
   private final class Batcher<T> {
     private final BatchOperation<T> operation;
-    private final Queue<Request<T>> requests = new ConcurrentLinkedQueue<>();
+    private List<Request<T>> requests = new ArrayList<>();
+
+    /** Guarded by {@code db}. */
+    private long lastBatchNanos;
 
     Batcher(BatchOperation<T> operation) {
       this.operation = operation;
@@ -55,21 +61,32 @@ final class ColumnFamilyBatcher {
 
     ColumnFamilyHandle runOperation(T argument) {
       Request<T> request = new Request<>(argument, new CompletableFuture<>());
-      requests.add(request);
-      // The Java binding adds each handle to a list that is not thread-safe.
-      synchronized (db) {
-        if (!request.result.isDone()) {
-          runBatch();
+      if (addRequest(request)) {
+        // The Java binding adds each handle to a list that is not thread-safe.
+        synchronized (db) {
+          // Collects concurrent requests, and keeps the rewrites to half of a core.
+          LockSupport.parkNanos(lastBatchNanos);
+          long startNanos = System.nanoTime();
+          runBatch(takeRequests());
+          lastBatchNanos = Math.min(MAX_DELAY_NANOS, System.nanoTime() - startNanos);
         }
       }
       return FlushScheduler.awaitResult(request.result);
     }
 
-    private void runBatch() {
-      List<Request<T>> batch = new ArrayList<>();
-      while (!requests.isEmpty()) {
-        batch.add(requests.remove());
-      }
+    /** Returns whether {@code request} is the first of a batch, which its caller must then run. */
+    private synchronized boolean addRequest(Request<T> request) {
+      requests.add(request);
+      return requests.size() == 1;
+    }
+
+    private synchronized List<Request<T>> takeRequests() {
+      List<Request<T>> batch = requests;
+      requests = new ArrayList<>();
+      return batch;
+    }
+
+    private void runBatch(List<Request<T>> batch) {
       try {
         List<ColumnFamilyHandle> handles =
             operation.apply(batch.stream().map(Request::argument).toList());
@@ -79,6 +96,8 @@ final class ColumnFamilyBatcher {
       } catch (RocksDBException e) {
         batch.forEach(
             request -> request.result.completeExceptionally(RocksFailures.createIoException(e)));
+      } catch (RuntimeException e) {
+        batch.forEach(request -> request.result.completeExceptionally(e));
       }
     }
   }
