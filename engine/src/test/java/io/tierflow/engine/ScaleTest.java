@@ -16,6 +16,8 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -35,24 +37,57 @@ class ScaleTest extends EngineFixture {
     cluster.missProbability = 0;
   }
 
+  /**
+   * The order of steps must not depend on timing, so a loop is paced only after the work of 300,000
+   * steps. Until then it must yield after each transaction, and so delay no other instance.
+   */
   @Test
   void endlessLoopYieldsAndCanBeCancelled() {
-    long key =
-        deployAndStart(
-            "{'n':0}",
+    requireDefaultBudget();
+    client.deployResource(Models.createProcess("other", connectItems(START, END)));
+    cluster.pauseTasks();
+    client.deployResource(
+        Models.createProcess(
+            PROCESS,
             connectItems(
                 START,
                 createScript("add", "n", "=n + 1"),
                 createNode("exclusiveGateway", "again"),
-                "add"));
-    long unpacedCount = Long.parseLong(client.getVariables(key).get("n"));
+                "add")));
+    long key = client.createHeldInstance(PROCESS, "k", "{'n':0}");
+    long startMillis = cluster.nowMillis;
+    int transactionCount = 0;
+    while (runNextTask()) {
+      assertThat(++transactionCount).isLessThanOrEqualTo(300_000 / WorkBudget.DEFAULT_LIMIT);
+      assertThat(client.isRunning(client.createInstance("other", "k", "{}"))).isFalse();
+    }
+    assertThat(cluster.nowMillis).as("time after all other instances").isEqualTo(startMillis);
+    cluster.resumeTasks();
+    long unpacedCount = getIterationCount(key);
+    assertThat(unpacedCount).isBetween(30_000L, 40_000L);
+    assertThat(unpacedCount / transactionCount).as("iterations per transaction").isLessThan(250);
+
     cluster.runFor(200);
-    // Pacing begins after the work of 300,000 steps, of which an iteration takes about 8.
-    assertThat(unpacedCount).isLessThan(40_000);
-    assertThat(Long.parseLong(client.getVariables(key).get("n")) - unpacedCount)
-        .isBetween(1_000L, 10_000L);
+    assertThat(getIterationCount(key) - unpacedCount).isBetween(1_000L, 10_000L);
     client.cancelInstance(key);
     cluster.assertNoRecordRemains();
+  }
+
+  /** Runs the paused tasks up to the first that writes, and returns false if none does. */
+  private boolean runNextTask() {
+    AtomicBoolean hasWritten = new AtomicBoolean();
+    cluster.writeInterceptor =
+        _ -> {
+          hasWritten.set(true);
+          cluster.pauseTasks();
+        };
+    cluster.resumeTasks();
+    cluster.writeInterceptor = _ -> {};
+    return hasWritten.get();
+  }
+
+  private long getIterationCount(long instanceKey) {
+    return Long.parseLong(client.getVariables(instanceKey).get("n"));
   }
 
   @Test
