@@ -178,9 +178,13 @@ public final class ResizeCoordinator {
     }
     ResizeState resize = state.getHeader().getResize();
     int addedCount = resize.getPartitionCountAfter() - resize.getPartitionCountBefore();
-    int maxCount =
-        countAvailableNodes() * MAX_CREATIONS_PER_NODE / state.getHeader().getReplicationFactor();
-    int stepCount = Math.min(maxCount, Math.ceilDiv(addedCount, CREATION_STEP_COUNT));
+    int nodeCount = countAvailableNodes();
+    int replicationFactor = state.getHeader().getReplicationFactor();
+    int stepCount = nodeCount * MAX_CREATIONS_PER_NODE / replicationFactor;
+    // Without a spare node the steps are as large as possible: the rest would wait for a lost node.
+    if (nodeCount > replicationFactor) {
+      stepCount = Math.min(stepCount, Math.ceilDiv(addedCount, CREATION_STEP_COUNT));
+    }
     createPartitions(Math.clamp(stepCount, 1, missingCount));
   }
 

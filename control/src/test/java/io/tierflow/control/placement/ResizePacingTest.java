@@ -61,17 +61,17 @@ class ResizePacingTest {
   @Test
   void creationWaitsWhileTooFewNodesAreUp() throws RefusalException {
     createCluster(3, 4);
-    coordinator.startResize(8);
+    coordinator.startResize(16);
     Member member = state.findMember(2);
     state.putMember(member.toBuilder().setState(Member.State.DOWN).build());
     electPreferredLeaders();
     coordinator.advanceResize();
-    assertThat(state.getLivePartitions()).hasSize(5);
+    assertThat(state.getLivePartitions()).hasSize(12);
     assertThat(coordinator.isWaitingForNodes()).isTrue();
 
     state.putMember(member);
     coordinator.advanceResize();
-    assertThat(state.getLivePartitions()).hasSize(6);
+    assertThat(state.getLivePartitions()).hasSize(16);
     assertThat(coordinator.isWaitingForNodes()).isFalse();
   }
 
