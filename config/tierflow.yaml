@@ -74,8 +74,8 @@
 # Bytes per second of all slot moves that write to one node. (SIZE)
 #move-rate: 48MiB
 
-# Bytes per second of all snapshots that this node sends. (SIZE)
-#snapshot-rate: 64MiB
+# Bytes per second of all snapshots that this node sends. Down to 1/8 while requests wait. (SIZE)
+#snapshot-rate: 256MiB
 
 # Trust the disk after a restart. Unsafe if a disk is ever restored. (true|false)
 #plain-restarts: false

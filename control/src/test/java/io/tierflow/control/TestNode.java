@@ -1,5 +1,7 @@
 package io.tierflow.control;
 
+import io.tierflow.raft.policy.SnapshotPacer;
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
@@ -62,7 +64,7 @@ final class TestNode implements Network.Listener, ReplicaObserver {
             raft,
             log,
             stores,
-            new SnapshotRateLimiter(raft.snapshotBytesPerSecond()),
+            new SnapshotPacer(new SnapshotRateLimiter(raft.snapshotBytesPerSecond()), new CopyThrottle()),
             this);
     control = new ControlPlane(context, settings, files, log.getDiskId(), this::onMetadata);
     endpoint.setListener(this);

@@ -1,5 +1,6 @@
 package io.tierflow.node;
 
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.control.state.Groups;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
@@ -55,7 +56,7 @@ public final class ReplicaLoop {
         new PartitionHost(context, settings.partition(), forwarder, observer, engineFactory);
     replicas =
         new ReplicaHost(
-            context, settings.raft(), disk.log(), disk.state(), snapshotRate, forwarder);
+            context, settings.raft(), disk.log(), disk.state(), new SnapshotPacer(snapshotRate, partitions.getCopyThrottle()), forwarder);
   }
 
   public EventLoop getEventLoop() {

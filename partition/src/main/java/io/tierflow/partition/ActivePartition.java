@@ -94,10 +94,6 @@ final class ActivePartition {
     }
   }
 
-  boolean hasOutgoingMove() {
-    return !outgoingMoves.isEmpty();
-  }
-
   int getQueuedCommandCount() {
     return state.scheduler.getCommandCount();
   }

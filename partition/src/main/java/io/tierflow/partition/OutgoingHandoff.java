@@ -211,7 +211,7 @@ final class OutgoingHandoff {
           state.environment.context.loop().getMonotonicNanos() - PartitionHost.TICK_NANOS;
       earliestSendNanos =
           Math.max(earliestSendNanos, oldestNanos)
-              + state.environment.copyThrottle.getCopyNanos(sizeBytes, maxBytesPerSecond);
+              + state.environment.copyThrottle.chargeBytes(sizeBytes, maxBytesPerSecond);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.partition.index.IndexTracker;
@@ -21,7 +22,7 @@ import java.util.function.Function;
  * The partition leaders of one event loop, and the routing of their traffic. Confined to the loop.
  */
 public final class PartitionHost {
-  static final long TICK_NANOS = 20_000_000;
+  static final long TICK_NANOS = CopyThrottle.TICK_NANOS;
 
   private static final long MAX_HOLD_MILLIS = 500;
   private static final long MAX_HELD_BYTES = 32 << 20;
@@ -112,6 +113,11 @@ public final class PartitionHost {
     environment.diskNearlyFull = diskNearlyFull;
   }
 
+  /** Returns the throttle that follows the congestion of this loop's partitions. */
+  public CopyThrottle getCopyThrottle() {
+    return environment.copyThrottle;
+  }
+
   public List<EngineStatus> getEngineStatuses() {
     return activePartitions.values().stream().map(ActivePartition::getStatus).toList();
   }
@@ -175,9 +181,7 @@ public final class PartitionHost {
     environment.congestion.recordTick(
         environment.context.loop().getMonotonicNanos() - dueNanos,
         activePartitions.values().stream().mapToInt(ActivePartition::getQueuedCommandCount).sum());
-    if (activePartitions.values().stream().anyMatch(ActivePartition::hasOutgoingMove)) {
-      environment.copyThrottle.recordTick(environment.congestion.isCongested());
-    }
+    environment.copyThrottle.recordTick(environment.congestion.isCongested());
     scheduleTick();
     List.copyOf(startingLeaders.values()).forEach(PartitionLeader::tryStartEngine);
     environment.indexTracker.onTick();

@@ -40,7 +40,7 @@ public record RaftSettings(
   }
 
   public static RaftSettings createDefault() {
-    return new RaftSettings(50, 450, 15, 5_000, 64 << 20, 1 << 20, false);
+    return new RaftSettings(50, 450, 15, 5_000, 256 << 20, 1 << 20, false);
   }
 
   /** Converts a duration to heartbeat intervals, the unit of all failure timeouts. */

@@ -5,7 +5,7 @@ import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.policy.PreferredLeaderThrottle;
-import io.tierflow.raft.policy.SnapshotRateLimiter;
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.snapshot.SnapshotServices;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.LoopContext;
@@ -36,7 +36,7 @@ final class HostServices {
       RaftSettings settings,
       LogStorage logStorage,
       StateStorage stateStorage,
-      SnapshotRateLimiter rateLimiter,
+      SnapshotPacer snapshotPacer,
       ReplicaObserver observer) {
     this.context = context;
     this.settings = settings;
@@ -49,7 +49,7 @@ final class HostServices {
     applyBatcher = new ApplyBatcher(context, settings, ticker);
     heartbeatOutbox = new HeartbeatOutbox(context);
     peerClocks = new PeerClocks(context);
-    snapshotServices = new SnapshotServices(context, settings, stateStorage, rateLimiter);
+    snapshotServices = new SnapshotServices(context, settings, stateStorage, snapshotPacer);
   }
 
   void sendMessage(RaftMessage.Builder message) {

@@ -9,7 +9,7 @@ import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.RaftCore;
-import io.tierflow.raft.policy.SnapshotRateLimiter;
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
@@ -47,10 +47,10 @@ public final class ReplicaHost {
       RaftSettings settings,
       LogStorage logStorage,
       StateStorage stateStorage,
-      SnapshotRateLimiter rateLimiter,
+      SnapshotPacer snapshotPacer,
       ReplicaObserver observer) {
     this.host =
-        new HostServices(context, settings, logStorage, stateStorage, rateLimiter, observer);
+        new HostServices(context, settings, logStorage, stateStorage, snapshotPacer, observer);
     this.logStorage = logStorage;
   }
 

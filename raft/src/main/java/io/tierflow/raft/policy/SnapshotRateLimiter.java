@@ -1,7 +1,5 @@
 package io.tierflow.raft.policy;
 
-import java.util.concurrent.TimeUnit;
-
 /** Paces all snapshots that one node sends, from any event loop. Thread-safe. */
 public final class SnapshotRateLimiter {
   /**
@@ -9,6 +7,9 @@ public final class SnapshotRateLimiter {
    * second one uses the time in which the first waits for its start or its receiver's disk.
    */
   private static final int MAX_TRANSFER_COUNT = 2;
+
+  /** Makes up for late timers, and for the time that a read takes. */
+  private static final long MAX_CREDIT_NANOS = 10_000_000;
 
   private final long bytesPerSecond;
   private int transferCount;
@@ -18,8 +19,7 @@ public final class SnapshotRateLimiter {
     this.bytesPerSecond = bytesPerSecond;
   }
 
-  /** Returns whether another transfer may start. It must then call {@link #releasePermit}. */
-  public synchronized boolean tryAcquirePermit() {
+  synchronized boolean tryAcquirePermit() {
     if (transferCount == MAX_TRANSFER_COUNT) {
       return false;
     }
@@ -27,14 +27,20 @@ public final class SnapshotRateLimiter {
     return true;
   }
 
-  public synchronized void releasePermit() {
+  synchronized void releasePermit() {
     transferCount--;
   }
 
-  /** Charges {@code byteCount} to the limit, and returns the delay of the caller's next chunk. */
-  public synchronized long reserveBytes(int byteCount, long nowNanos) {
-    nextChunkNanos =
-        Math.max(nextChunkNanos, nowNanos) + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
+  /** Appends {@code durationNanos} to the schedule, and returns the delay of the next chunk. */
+  synchronized long reserveTime(long durationNanos, long nowNanos) {
+    if (nowNanos - nextChunkNanos > MAX_CREDIT_NANOS) {
+      nextChunkNanos = nowNanos;
+    }
+    nextChunkNanos += durationNanos;
     return nextChunkNanos - nowNanos;
   }
 }

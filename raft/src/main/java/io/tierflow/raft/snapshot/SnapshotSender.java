@@ -60,7 +60,7 @@ public final class SnapshotSender {
     this.replica = replica;
     this.store = store;
     this.receiver = receiver;
-    source = new SnapshotSource(services.context(), replica.getLog(), store);
+    source = new SnapshotSource(services, replica.getLog(), store);
     header.setTransferId(transferId);
   }
 
@@ -88,7 +88,7 @@ public final class SnapshotSender {
     source.close();
     if (hasPermit) {
       hasPermit = false;
-      services.rateLimiter().releasePermit();
+      services.snapshotPacer().releasePermit();
     }
   }
 
@@ -136,7 +136,7 @@ public final class SnapshotSender {
       return;
     }
     if (!hasPermit && header.getEstimatedBytes() > SMALL_STORE_BYTES) {
-      hasPermit = services.rateLimiter().tryAcquirePermit();
+      hasPermit = services.snapshotPacer().tryAcquirePermit();
       if (!hasPermit) {
         return;
       }
@@ -182,7 +182,7 @@ public final class SnapshotSender {
     sentBytes += part.getData().size();
     EventLoop loop = services.context().loop();
     long delayNanos =
-        services.rateLimiter().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
+        services.snapshotPacer().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
     if (delayNanos > 0 && !part.getIsIncrement()) {
       pacingTimer =
           loop.schedule(

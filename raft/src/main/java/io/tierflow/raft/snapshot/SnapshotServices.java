@@ -1,7 +1,7 @@
 package io.tierflow.raft.snapshot;
 
 import io.tierflow.raft.api.RaftSettings;
-import io.tierflow.raft.policy.SnapshotRateLimiter;
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.StateStorage;
 
@@ -10,4 +10,4 @@ public record SnapshotServices(
     LoopContext context,
     RaftSettings settings,
     StateStorage stateStorage,
-    SnapshotRateLimiter rateLimiter) {}
+    SnapshotPacer snapshotPacer) {}

@@ -6,7 +6,6 @@ import io.tierflow.protocol.schema.StorePart;
 import io.tierflow.raft.core.ReplicaLog;
 import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.runtime.KeyValueStore;
-import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.StoreExport;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -18,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotSource {
   /** Fits one frame of the transport, which saves a copy. */
-  private static final int PART_BYTES = 250 << 10;
+  private static final int MAX_PART_BYTES = 250 << 10;
+
+  /** At a low rate, parts are smaller, so that a change of the throttle still has an effect soon. */
+  private static final int MIN_PARTS_PER_SECOND = 16;
 
   private final ReplicaLog log;
   private final KeyValueStore store;
   private final StoreQueue queue;
+  private final int partBytes;
 
   /** Confined to the operations of {@link #queue}. */
   private @Nullable StoreExport export;
@@ -38,10 +41,11 @@ final class SnapshotSource {
 
   record Failure(String reason) implements Result {}
 
-  SnapshotSource(LoopContext context, ReplicaLog log, KeyValueStore store) {
+  SnapshotSource(SnapshotServices services, ReplicaLog log, KeyValueStore store) {
     this.log = log;
     this.store = store;
-    queue = new StoreQueue(context);
+    queue = new StoreQueue(services.context());
+    partBytes = Math.clamp(services.settings().snapshotBytesPerSecond() / MIN_PARTS_PER_SECOND, 1, MAX_PART_BYTES);
   }
 
   /** Returns the index above which the receiver will need the log, once that is known. */
@@ -72,7 +76,7 @@ final class SnapshotSource {
       if (export == null) {
         export = store.createExport();
       }
-      StorePart part = export.readPart(PART_BYTES);
+      StorePart part = export.readPart(partBytes);
       return part == null ? new End() : new Part(part);
     } catch (IOException e) {
       return new Failure(e.toString());

@@ -72,22 +72,25 @@ class SnapshotTest {
         .sum();
   }
 
-  @Test
-  void rateLimitAppliesToAllBytesSentWithoutConcurrentWrites() {
-    long bytesPerSecond = 200_000;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void transferWithoutConcurrentWritesRunsAtTheThrottledRate(boolean isCongested) {
+    long bytesPerSecond = 800_000;
     TestCluster cluster =
         createClusterWithLaggingNode(
             1, TestCluster.SETTINGS.withSnapshotBytesPerSecond(bytesPerSecond));
     cluster.setLoadEnabled(false);
+    cluster.getNode(0).settleThrottle(isCongested);
     List<SnapshotChunk> chunks = recordChunks(cluster);
     cluster.getNode(2).start();
-    cluster.waitUntil("the transfer starts", () -> !chunks.isEmpty());
+    cluster.scheduler.waitUntil("the offer is sent", () -> !chunks.isEmpty(), TestCluster.TIMEOUT);
     long startNanos = cluster.scheduler.getNowNanos();
     cluster.waitUntil("the last chunk is sent", () -> chunks.getLast().getLast());
     long byteCount = chunks.stream().mapToLong(chunk -> chunk.getPart().getData().size()).sum();
     assertThat(byteCount).isGreaterThan(1_000_000);
+    long expectedNanos = TimeUnit.SECONDS.toNanos(byteCount) * (isCongested ? 8 : 1) / bytesPerSecond;
     assertThat(cluster.scheduler.getNowNanos() - startNanos)
-        .isGreaterThan(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond);
+        .isBetween(expectedNanos, expectedNanos * 11 / 10);
   }
 
   @Test
@@ -125,8 +128,19 @@ class SnapshotTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
-  void toleratesLostDuplicatedAndReorderedChunks(long seed) {
+  void oneTransferSufficesOnALossyNetworkIfTheLogHasSpaceForTheEntriesThatFollowIt(long seed) {
     TestCluster cluster = createClusterWithLaggingNode(seed, TestCluster.SETTINGS);
+    cluster.getNode(0).logStorage.keepRetainedEntries();
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    injectNetworkFaults(cluster);
+    cluster.getNode(2).start();
+    cluster.verifyStores();
+    assertThat(chunks.stream().map(SnapshotChunk::getTransferId).distinct()).hasSize(1);
+  }
+
+  @Test
+  void toleratesLostDuplicatedAndReorderedChunks() {
+    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
     List<SnapshotChunk> chunks = recordChunks(cluster);
     injectNetworkFaults(cluster);
     cluster.getNode(2).start();

@@ -2,6 +2,8 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.raft.policy.SnapshotPacer;
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.ReplicaId;
@@ -31,6 +33,7 @@ final class TestNode implements ReplicaObserver, Network.Listener {
   final SimulatedClock clock;
   final SimulatedStateStorage stateStorage;
   final Map<Integer, LeaderSession> sessionsByGroupId = new TreeMap<>();
+  final CopyThrottle copyThrottle = new CopyThrottle();
   InMemoryLogStorage logStorage;
   SimulatedProcess process;
   ReplicaHost host;
@@ -55,6 +58,15 @@ final class TestNode implements ReplicaObserver, Network.Listener {
             .checker
             .recordState(StoreRecords.readAppliedState(store).getIndex(), store.getStateHash()));
     wipeDisk();
+    settleThrottle(false);
+  }
+
+  /** Moves the throttle to its lowest share or to the full rate, where it then stays. */
+  void settleThrottle(boolean isCongested) {
+    for (int tick = 0; tick < 500; tick++) {
+      copyThrottle.chargeBytes(0, 1);
+      copyThrottle.recordTick(isCongested);
+    }
   }
 
   ReplicaId createReplicaId(long epoch) {
@@ -77,7 +89,7 @@ final class TestNode implements ReplicaObserver, Network.Listener {
             cluster.settings,
             logStorage,
             stateStorage,
-            new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()),
+            new SnapshotPacer(new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()), copyThrottle),
             this);
     endpoint.setListener(this);
     // A node's persisted metadata may be arbitrarily old.

@@ -30,6 +30,7 @@ public final class InMemoryLogStorage implements LogStorage {
   private final List<MemorySession> sessions = new ArrayList<>();
   private Executor disk = Runnable::run;
   private int retainedEntryCount = Integer.MAX_VALUE;
+  private boolean keepsRetainedEntries;
   private long corruptIndex;
 
   public InMemoryLogStorage(long diskId, SplittableRandom random) {
@@ -45,6 +46,11 @@ public final class InMemoryLogStorage implements LogStorage {
   /** A log with more entries requests a flush, and deletes all entries that are flushed. */
   public void setRetainedEntryCount(int retainedEntryCount) {
     this.retainedEntryCount = retainedEntryCount;
+  }
+
+  /** From now on, keeps what a replica asks it to retain, like a real log with enough space. */
+  public void keepRetainedEntries() {
+    keepsRetainedEntries = true;
   }
 
   /** Each session keeps a random prefix of its unsynced operations: most often none. */
@@ -195,6 +201,7 @@ public final class InMemoryLogStorage implements LogStorage {
     private final GroupState state;
     private final Runnable flushRequest;
     private long flushedIndex;
+    private long retainedIndex;
     private LongConsumer corruptionListener = _ -> {};
 
     MemoryLog(MemorySession session, int groupId, GroupState state, Runnable flushRequest) {
@@ -210,7 +217,7 @@ public final class InMemoryLogStorage implements LogStorage {
     }
 
     void compactIfLarge() {
-      long index = Math.min(flushedIndex, getLastIndex());
+      long index = Math.min(flushedIndex, keepsRetainedEntries ? retainedIndex : getLastIndex());
       if (state.entries.size() > retainedEntryCount && index > state.baseIndex) {
         executeOperation(target -> target.compactLog(index));
       } else if (state.entries.size() > retainedEntryCount) {
@@ -288,7 +295,9 @@ public final class InMemoryLogStorage implements LogStorage {
     }
 
     @Override
-    public void setRetainedIndex(long index) {}
+    public void setRetainedIndex(long index) {
+      retainedIndex = index;
+    }
 
     @Override
     public void deleteLog() {
