@@ -1,8 +1,8 @@
 package io.tierflow.control;
 
-import io.tierflow.control.placement.ReplicaLimit;
-import io.tierflow.control.placement.RefusalException;
 import io.tierflow.control.placement.Genesis;
+import io.tierflow.control.placement.RefusalException;
+import io.tierflow.control.placement.ReplicaLimit;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.schema.ControlMessage;
@@ -188,7 +188,9 @@ final class ClusterBootstrap {
   private void checkReplicaLimit() {
     try {
       ReplicaLimit.checkPartitionCount(
-          settings.initialPartitionCount(), settings.initialReplicationFactor(), initialNodeIds.size());
+          settings.initialPartitionCount(),
+          settings.initialReplicationFactor(),
+          initialNodeIds.size());
     } catch (RefusalException e) {
       throw new IllegalArgumentException("Cannot create the cluster: " + e.getMessage(), e);
     }

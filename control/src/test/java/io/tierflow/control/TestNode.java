@@ -1,7 +1,5 @@
 package io.tierflow.control;
 
-import io.tierflow.raft.policy.SnapshotPacer;
-import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
@@ -10,8 +8,10 @@ import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.testing.InMemoryLogStorage;
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import io.tierflow.runtime.testing.SimulatedFileStore;
@@ -64,7 +64,8 @@ final class TestNode implements Network.Listener, ReplicaObserver {
             raft,
             log,
             stores,
-            new SnapshotPacer(new SnapshotRateLimiter(raft.snapshotBytesPerSecond()), new CopyThrottle()),
+            new SnapshotPacer(
+                new SnapshotRateLimiter(raft.snapshotBytesPerSecond()), new CopyThrottle()),
             this);
     control = new ControlPlane(context, settings, files, log.getDiskId(), this::onMetadata);
     endpoint.setListener(this);

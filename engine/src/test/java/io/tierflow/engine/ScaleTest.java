@@ -16,13 +16,13 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.tierflow.node;
 
-import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.control.state.Groups;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
@@ -13,6 +12,7 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueReader;
@@ -56,7 +56,12 @@ public final class ReplicaLoop {
         new PartitionHost(context, settings.partition(), forwarder, observer, engineFactory);
     replicas =
         new ReplicaHost(
-            context, settings.raft(), disk.log(), disk.state(), new SnapshotPacer(snapshotRate, partitions.getCopyThrottle()), forwarder);
+            context,
+            settings.raft(),
+            disk.log(),
+            disk.state(),
+            new SnapshotPacer(snapshotRate, partitions.getCopyThrottle()),
+            forwarder);
   }
 
   public EventLoop getEventLoop() {

@@ -1,6 +1,5 @@
 package io.tierflow.partition;
 
-import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
@@ -11,6 +10,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.BatchTrigger;
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
 import java.util.BitSet;
 import java.util.function.Function;

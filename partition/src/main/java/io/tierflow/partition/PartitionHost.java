@@ -1,6 +1,5 @@
 package io.tierflow.partition;
 
-import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.partition.index.IndexTracker;
@@ -10,6 +9,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is down while the others write many times the usual size of their logs. */
 class LongAbsenceTest {
@@ -73,9 +75,11 @@ class LongAbsenceTest {
     scenario.finishAndVerify();
   }
 
-  @Test
-  void snapshotThatOutlastsTheLogManyTimesEndsUnderLoad() {
-    startCluster(RETENTION_BYTES, 10_000);
+  /** A new replica's leader could keep the log from its creation on, but has no use for it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotThatOutlastsTheLogManyTimesEndsUnderLoad(boolean hasEmptyDisk) {
+    startCluster(hasEmptyDisk ? 40 * RETENTION_BYTES : RETENTION_BYTES, 10_000);
     Machine absent = scenario.getFollowers(PARTITION_ID).getFirst();
     absent.stop(Termination.KILL);
     for (int i = 0; i < 300; i++) {
@@ -84,9 +88,13 @@ class LongAbsenceTest {
           Padding.setVariable(scenario.createRegister(), writeCount++));
     }
     writeForSeconds(10);
-    peakLogBytes = 0;
+    if (hasEmptyDisk) {
+      absent.getDisk().wipe();
+    }
 
     absent.start();
+    writeForSeconds(hasEmptyDisk ? 3 : 0);
+    peakLogBytes = 0;
     writeForSeconds(20);
     assertThat(isCaughtUp(absent)).isFalse();
     writeForSeconds(50);

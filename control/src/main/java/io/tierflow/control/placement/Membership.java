@@ -133,7 +133,8 @@ public final class Membership {
     }
     int partitionCount =
         Math.max(
-            state.getLivePartitions().size(), state.getHeader().getResize().getPartitionCountAfter());
+            state.getLivePartitions().size(),
+            state.getHeader().getResize().getPartitionCountAfter());
     if (countReplicas(state, nodeId) > 0) {
       ReplicaLimit.checkPartitionCount(partitionCount, replicationFactor, remaining.size());
     }

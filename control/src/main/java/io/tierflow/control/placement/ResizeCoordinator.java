@@ -1,7 +1,5 @@
 package io.tierflow.control.placement;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
@@ -10,11 +8,13 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ResizePlan;
 import io.tierflow.protocol.schema.ResizeState;
 import io.tierflow.protocol.schema.SlotMove;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -3,7 +3,6 @@ package io.tierflow.control.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.BeforeEach;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
@@ -13,6 +12,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.SlotMove;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ResizePacingTest {
@@ -46,7 +46,8 @@ class ResizePacingTest {
   }
 
   @Test
-  void threeNodesCreateEightReplicasPerStepOnceThePreviousOnesHaveLeaders() throws RefusalException {
+  void threeNodesCreateEightReplicasPerStepOnceThePreviousOnesHaveLeaders()
+      throws RefusalException {
     createCluster(3, 4);
     coordinator.startResize(256);
     for (int expectedCount = 12; expectedCount < 256; expectedCount += 8) {

@@ -54,7 +54,10 @@ public enum Setting {
       "End the leases of a failed node's jobs after this time, at least 4s. A job may then run twice at once. Default: off."),
   REPLACE_AFTER("TIME", "5m", "How long a node is down before its replicas are replaced."),
   MOVE_RATE("SIZE", "48MiB", "Bytes per second of all slot moves that write to one node."),
-  SNAPSHOT_RATE("SIZE", "256MiB", "Bytes per second of all snapshots that this node sends. Down to 1/8 while requests wait."),
+  SNAPSHOT_RATE(
+      "SIZE",
+      "256MiB",
+      "Bytes per second of all snapshots that this node sends. Down to 1/8 while requests wait."),
   // Gain: a restarted replica votes at once, so a group serves with one voter down while a second
   // restarts. Off because an old copy of a disk can then lose acknowledged writes. Turn it on only
   // if no disk is ever restored or cloned. See journal/admission.md.

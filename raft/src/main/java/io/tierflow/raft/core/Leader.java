@@ -84,7 +84,7 @@ final class Leader implements RoleState, Leadership {
     long index = log.getCommitIndex();
     for (PeerReplicator peer : peers.getAll()) {
       // A peer that the log no longer reaches needs a snapshot in any case.
-      if (peer.getRetainedIndex() >= log.getBaseIndex()) {
+      if (peer.getRetainedIndex() >= log.getBaseIndex() && !peers.isSuperseded(peer)) {
         index = Math.min(index, peer.getRetainedIndex());
       }
     }

@@ -257,6 +257,8 @@ final class PeerReplicator {
     attempt = counters.createAttempt();
     nextIndex = log.getAppliedIndex() + 1;
 
+    // The transfer needs no entry before its end, and then retains those itself.
+    retainedIndex = -1;
     sendingSnapshot = true;
     replica.output.addEffect(new Effect.SendSnapshot(id, attempt));
   }
@@ -311,6 +313,7 @@ final class PeerReplicator {
       }
     } else if (sendingSnapshot) {
       if (matchIndex >= nextIndex - 1) {
+        retainedIndex = matchIndex;
         startProbing(matchIndex);
       }
     } else if (isCurrentAttempt && status.hasProbeIndex()) {

@@ -61,4 +61,14 @@ final class Peers {
           return peer == null ? ownValue : getPeerValue.applyAsLong(peer);
         });
   }
+
+  /** Whether the node of {@code peer} has a newer replica, as after the loss of its disk. */
+  boolean isSuperseded(PeerReplicator peer) {
+    for (PeerReplicator other : getAll()) {
+      if (other.id.getNodeId() == peer.id.getNodeId() && other.id.getEpoch() > peer.id.getEpoch()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

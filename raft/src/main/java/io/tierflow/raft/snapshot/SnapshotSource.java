@@ -19,7 +19,9 @@ final class SnapshotSource {
   /** Fits one frame of the transport, which saves a copy. */
   private static final int MAX_PART_BYTES = 250 << 10;
 
-  /** At a low rate, parts are smaller, so that a change of the throttle still has an effect soon. */
+  /**
+   * At a low rate, parts are smaller, so that a change of the throttle still has an effect soon.
+   */
   private static final int MIN_PARTS_PER_SECOND = 16;
 
   private final ReplicaLog log;
@@ -45,7 +47,9 @@ final class SnapshotSource {
     this.log = log;
     this.store = store;
     queue = new StoreQueue(services.context());
-    partBytes = Math.clamp(services.settings().snapshotBytesPerSecond() / MIN_PARTS_PER_SECOND, 1, MAX_PART_BYTES);
+    partBytes =
+        Math.clamp(
+            services.settings().snapshotBytesPerSecond() / MIN_PARTS_PER_SECOND, 1, MAX_PART_BYTES);
   }
 
   /** Returns the index above which the receiver will need the log, once that is known. */

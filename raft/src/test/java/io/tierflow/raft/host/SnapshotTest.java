@@ -82,14 +82,17 @@ class SnapshotTest {
     cluster.setLoadEnabled(false);
     cluster.getNode(0).settleThrottle(isCongested);
     List<SnapshotChunk> chunks = recordChunks(cluster);
+    List<Long> sendTimesNanos = new ArrayList<>();
+    cluster.dropMessages(message ->
+        message.hasSnapshotChunk() && !sendTimesNanos.add(cluster.scheduler.getNowNanos()));
     cluster.getNode(2).start();
-    cluster.scheduler.waitUntil("the offer is sent", () -> !chunks.isEmpty(), TestCluster.TIMEOUT);
-    long startNanos = cluster.scheduler.getNowNanos();
-    cluster.waitUntil("the last chunk is sent", () -> chunks.getLast().getLast());
-    long byteCount = chunks.stream().mapToLong(chunk -> chunk.getPart().getData().size()).sum();
+    cluster.waitUntil(
+        "the last chunk is sent", () -> !chunks.isEmpty() && chunks.getLast().getLast());
+    long byteCount = sumBytes(chunks, false);
     assertThat(byteCount).isGreaterThan(1_000_000);
-    long expectedNanos = TimeUnit.SECONDS.toNanos(byteCount) * (isCongested ? 8 : 1) / bytesPerSecond;
-    assertThat(cluster.scheduler.getNowNanos() - startNanos)
+    long expectedNanos =
+        TimeUnit.SECONDS.toNanos(byteCount) * (isCongested ? 8 : 1) / bytesPerSecond;
+    assertThat(sendTimesNanos.getLast() - sendTimesNanos.getFirst())
         .isBetween(expectedNanos, expectedNanos * 11 / 10);
   }
 

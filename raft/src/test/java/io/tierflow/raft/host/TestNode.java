@@ -2,17 +2,17 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.raft.policy.SnapshotPacer;
-import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.policy.SnapshotPacer;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.raft.testing.InMemoryLogStorage;
+import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -89,7 +89,8 @@ final class TestNode implements ReplicaObserver, Network.Listener {
             cluster.settings,
             logStorage,
             stateStorage,
-            new SnapshotPacer(new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()), copyThrottle),
+            new SnapshotPacer(
+                new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()), copyThrottle),
             this);
     endpoint.setListener(this);
     // A node's persisted metadata may be arbitrarily old.
