@@ -74,7 +74,7 @@
 # Bytes per second of all slot moves that write to one node. (SIZE)
 #move-rate: 48MiB
 
-# Bytes per second of all snapshots that this node sends. Down to 1/8 while requests wait. (SIZE)
+# Bytes per second at which this node catches others up. Down to 1/8 while requests wait. (SIZE)
 #snapshot-rate: 256MiB
 
 # Trust the disk after a restart. Unsafe if a disk is ever restored. (true|false)

@@ -57,7 +57,7 @@ public enum Setting {
   SNAPSHOT_RATE(
       "SIZE",
       "256MiB",
-      "Bytes per second of all snapshots that this node sends. Down to 1/8 while requests wait."),
+      "Bytes per second at which this node catches others up. Down to 1/8 while requests wait."),
   // Gain: a restarted replica votes at once, so a group serves with one voter down while a second
   // restarts. Off because an old copy of a disk can then lose acknowledged writes. Turn it on only
   // if no disk is ever restored or cloned. See journal/admission.md.

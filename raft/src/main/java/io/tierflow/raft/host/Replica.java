@@ -2,9 +2,7 @@ package io.tierflow.raft.host;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LeaderHint;
-import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
@@ -43,6 +41,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private final ReplicaLog log;
   private final RaftCore core;
   private final StateApplier applier;
+  private final ReplayReader replayReader;
   private final SnapshotReceiver snapshotReceiver;
   private final Map<Long, SnapshotSender> snapshotSendersByTransferId = new TreeMap<>();
   private @Nullable TermSession session;
@@ -69,6 +68,12 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     applier =
         new StateApplier(
             core, groupLog, host.applyBatcher, this::onApplied, log, storeQueue, store, applied);
+    replayReader =
+        new ReplayReader(
+            host,
+            groupLog,
+            log,
+            (request, entries) -> deliverInput(_ -> core.onEntriesRead(request, entries)));
     snapshotReceiver = new SnapshotReceiver(host.snapshotServices, this, groupId, storeQueue);
     watchStore(store);
     groupLog.setCorruptionListener(this::onEntryCorrupt);
@@ -101,6 +106,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
         core.onSnapshotFailed(transferId);
       }
     });
+    replayReader.onTick();
     core.onTick();
     if (host.ticker.isPeriodDue(COMMIT_SAVE_INTERVAL_MILLIS)) {
       core.saveCommitIndex();
@@ -201,11 +207,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
         cancelTimer();
         timer = host.context.loop().schedule(delayNanos, () -> deliverInput(RaftCore::onTimer));
       }
-      case Effect.ReadEntries request ->
-          groupLog.readEntries(
-              request.fromIndex(),
-              Limits.BATCH_BYTES,
-              entries -> deliverInput(_ -> core.onEntriesRead(request, entries)));
+      case Effect.ReadEntries request -> replayReader.readEntries(request);
       case Effect.SendSnapshot(ReplicaId peer, long transferId) -> {
         SnapshotSender sender =
             new SnapshotSender(host.snapshotServices, this, applier.getStore(), peer, transferId);
@@ -226,6 +228,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       case Effect.EndSession(String reason) -> {
         TermSession endedSession = requireNonNull(session);
         session = null;
+        replayReader.cancelRequests();
         endedSession.endSession(reason);
       }
     }
@@ -267,11 +270,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
         executeEffects();
       });
     }
-  }
-
-  @Override
-  public void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
-    groupLog.readEntries(fromIndex, maxBytes, callback);
   }
 
   @Override

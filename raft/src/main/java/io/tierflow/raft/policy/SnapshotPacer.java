@@ -3,8 +3,8 @@ package io.tierflow.raft.policy;
 import io.tierflow.runtime.CopyThrottle;
 
 /**
- * Paces the snapshots that one event loop sends: they get {@code throttle}'s share of the node's
- * limit, and so yield to clients as slot moves do. Confined to the loop.
+ * Paces the snapshots and the missed entries that one event loop sends: they get {@code throttle}'s
+ * share of the node's limit, and so yield to clients as slot moves do. Confined to the loop.
  */
 public record SnapshotPacer(SnapshotRateLimiter limiter, CopyThrottle throttle) {
   /** Returns whether another transfer may start. It must then call {@link #releasePermit}. */

@@ -1,13 +1,10 @@
 package io.tierflow.raft.snapshot;
 
-import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.core.RaftCore;
 import io.tierflow.raft.core.ReplicaLog;
 import io.tierflow.runtime.KeyValueStore;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** The local replica, as the sender or the receiver of a snapshot uses it. */
 public interface SnapshotEndpoint {
@@ -16,9 +13,6 @@ public interface SnapshotEndpoint {
 
   /** For reads only. */
   ReplicaLog getLog();
-
-  /** Reads from disk. See {@link io.tierflow.raft.spi.GroupLog#readEntries}. */
-  void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
   void sendMessage(RaftMessage.Builder message);
 

@@ -88,7 +88,7 @@ public final class SnapshotSender {
     source.close();
     if (hasPermit) {
       hasPermit = false;
-      services.snapshotPacer().releasePermit();
+      services.pacer().releasePermit();
     }
   }
 
@@ -136,7 +136,7 @@ public final class SnapshotSender {
       return;
     }
     if (!hasPermit && header.getEstimatedBytes() > SMALL_STORE_BYTES) {
-      hasPermit = services.snapshotPacer().tryAcquirePermit();
+      hasPermit = services.pacer().tryAcquirePermit();
       if (!hasPermit) {
         return;
       }
@@ -182,7 +182,7 @@ public final class SnapshotSender {
     sentBytes += part.getData().size();
     EventLoop loop = services.context().loop();
     long delayNanos =
-        services.snapshotPacer().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
+        services.pacer().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
     if (delayNanos > 0 && !part.getIsIncrement()) {
       pacingTimer =
           loop.schedule(

@@ -7,7 +7,4 @@ import io.tierflow.runtime.StateStorage;
 
 /** What the snapshot transfers of one event loop share. */
 public record SnapshotServices(
-    LoopContext context,
-    RaftSettings settings,
-    StateStorage stateStorage,
-    SnapshotPacer snapshotPacer) {}
+    LoopContext context, RaftSettings settings, StateStorage stateStorage, SnapshotPacer pacer) {}

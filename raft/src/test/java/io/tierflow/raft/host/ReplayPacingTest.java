@@ -1,0 +1,80 @@
+package io.tierflow.raft.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.raft.api.ReplicaStatus;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 2 returns, and the leader's log still has the 20 MB that it has missed. */
+class ReplayPacingTest {
+  private static final int BYTES_PER_SECOND = 4_000_000;
+  private static final int ENTRY_BYTES = 100_000;
+
+  private final TestCluster cluster =
+      TestCluster.start(1, TestCluster.SETTINGS.withSnapshotBytesPerSecond(BYTES_PER_SECOND), 3);
+  private final TestNode leader = cluster.getNode(0);
+  private final TestNode absent = cluster.getNode(2);
+
+  @BeforeEach
+  void writeDuringAbsence() {
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(Integer.MAX_VALUE));
+    cluster.setLoadEnabled(false);
+    absent.killProcess();
+    for (int i = 0; i < 200; i++) {
+      writeEntry(5);
+    }
+    cluster.runForMillis(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayRunsAtTheThrottledRate(boolean isCongested) {
+    leader.settleThrottle(isCongested);
+    long expectedMillis = 200L * ENTRY_BYTES * 1000 / BYTES_PER_SECOND * (isCongested ? 8 : 1);
+    absent.start();
+    cluster.runForMillis(expectedMillis * 8 / 10);
+    assertThat(getLag()).isPositive();
+    cluster.runForMillis(expectedMillis * 3 / 10);
+    assertThat(getLag()).isZero();
+  }
+
+  @Test
+  void replayEndsUnderWritesAtFiveTimesTheLimit() {
+    absent.start();
+    for (int i = 0; i < 1_200; i++) {
+      writeEntry(5);
+    }
+    assertThat(getLag()).isLessThan(10);
+  }
+
+  @Test
+  void commitThatNeedsThePeerDoesNotWaitForTheLimit() {
+    leader.settleThrottle(true);
+    absent.start();
+    cluster.waitUntil(
+        "node 2 votes", () -> absent.getStatus() != null && absent.getStatus().admitted());
+    assertThat(getLag()).isGreaterThan(100);
+    cluster.dropMessages(message -> message.hasAppend() && message.getReceiver().getNodeId() == 1);
+    long commitIndex = leader.getStatus().commitIndex();
+    writeEntry(0);
+    cluster.scheduler.waitUntil(
+        "the entry commits",
+        () -> leader.getStatus().commitIndex() > commitIndex,
+        Duration.ofSeconds(2));
+  }
+
+  private void writeEntry(int pauseMillis) {
+    leader.executeTask(
+        () -> cluster.getGroup().proposeWrite(leader.sessionsByGroupId.get(0), ENTRY_BYTES));
+    cluster.runForMillis(pauseMillis);
+  }
+
+  private long getLag() {
+    ReplicaStatus status = absent.getStatus();
+    return leader.getStatus().appliedIndex() - status.appliedIndex();
+  }
+}
