@@ -243,6 +243,8 @@ public final class RaftCore {
   /** The store holds the entries up to {@code index}. */
   public void onApplied(long index) {
     log.advanceAppliedIndex(index, replica.settings.entryCacheBytes());
+    // Each cached entry lengthens a young collection, and no replica needs these again.
+    log.getCache().evictEntries(Math.min(index, replica.retainedIndex), 0);
     if (roles.getRole() instanceof Leader leader) {
       leader.onApplied();
     }
