@@ -17,7 +17,7 @@ public interface FileStore {
   /**
    * Opens an existing file for writes that need not be cached, whose offsets and sizes are
    * multiples of {@code blockBytes}. They still need {@link File#sync}. Do not read through the
-   * result.
+   * result. Only one thread at a time may open or write such files.
    */
   default File openForBlockWrites(String name, int blockBytes) {
     return openFile(name);

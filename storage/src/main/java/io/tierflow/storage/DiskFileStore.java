@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ public final class DiskFileStore implements FileStore {
   private static final Logger LOG = LoggerFactory.getLogger(DiskFileStore.class);
 
   private final Path directory;
+
+  /** Shared by the files for block writes, so that each new log segment allocates none. */
+  private @Nullable ByteBuffer alignedBuffer;
 
   /** Durably creates {@code directory} and its parents if they are absent. */
   public DiskFileStore(Path directory) {
@@ -59,8 +63,8 @@ public final class DiskFileStore implements FileStore {
   @Override
   public File openFile(String name) {
     Path path = directory.resolve(name);
-    return new DiskFile(
-        path, callIo("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+    FileChannel channel = callIo("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
+    return new DiskFile(path, channel, channel::write);
   }
 
   /**
@@ -73,12 +77,23 @@ public final class DiskFileStore implements FileStore {
     try {
       if (blockBytes % Files.getFileStore(path).getBlockSize() == 0
           && !Boolean.getBoolean("x.buffered")) {
-        return new DiskFile(path, FileChannel.open(path, WRITE, getDirectOption()));
+        FileChannel channel = FileChannel.open(path, WRITE, getDirectOption());
+        return new DiskFile(path, channel, createAlignedWriter(channel, blockBytes));
       }
     } catch (IOException | UnsupportedOperationException e) {
       LOG.debug("Writing {} through the page cache", path, e);
     }
     return openFile(name);
+  }
+
+  /** For a heap buffer, JDK 25 allocates an aligned one on each direct write and never frees it. */
+  private Transfer createAlignedWriter(FileChannel channel, int blockBytes) {
+    if (alignedBuffer == null || alignedBuffer.alignmentOffset(0, blockBytes) != 0) {
+      alignedBuffer =
+          ByteBuffer.allocateDirect(MAX_TRANSFER_BYTES + blockBytes).alignedSlice(blockBytes);
+    }
+    ByteBuffer aligned = alignedBuffer;
+    return (source, offset) -> channel.write(aligned.clear().put(source).flip(), offset);
   }
 
   /** The JDK exports this option, but javac has a warning for it that cannot be suppressed. */
@@ -157,7 +172,8 @@ public final class DiskFileStore implements FileStore {
         path,
         () -> {
           try {
-            return new DiskFile(path, FileChannel.open(path, READ));
+            FileChannel channel = FileChannel.open(path, READ);
+            return new DiskFile(path, channel, channel::write);
           } catch (NoSuchFileException e) {
             throw new DamagedDiskException(path + " is missing", e);
           }
@@ -190,7 +206,7 @@ public final class DiskFileStore implements FileStore {
         });
   }
 
-  private record DiskFile(Path path, FileChannel channel) implements File {
+  private record DiskFile(Path path, FileChannel channel, Transfer writer) implements File {
     @Override
     public long getSize() {
       return callIo("read the size of", path, channel::size);
@@ -221,7 +237,7 @@ public final class DiskFileStore implements FileStore {
 
     @Override
     public void write(long offset, ByteBuffer source) {
-      runIo("write", path, () -> transferBytes(offset, source, channel::write));
+      runIo("write", path, () -> transferBytes(offset, source, writer));
     }
 
     @Override
