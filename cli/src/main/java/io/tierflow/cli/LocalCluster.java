@@ -7,6 +7,7 @@ import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.security.Role;
+import io.tierflow.protocol.schema.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -147,6 +148,22 @@ final class LocalCluster {
       }
     }
     checkProcesses(started);
+  }
+
+  /** Runs {@code onWait} once, if some node is still warming up. */
+  void awaitWarmUp(Runnable onWait) throws IOException, InterruptedException {
+    try (AdminClient client = new AdminClient(getAddresses(), readCredentials())) {
+      if (isWarmingUp(client)) {
+        onWait.run();
+      }
+      while (isWarmingUp(client)) {
+        Thread.sleep(250);
+      }
+    }
+  }
+
+  private static boolean isWarmingUp(AdminClient client) {
+    return client.getClusterView().getNodesList().stream().anyMatch(NodeStatus::getWarmingUp);
   }
 
   void stop() throws IOException, InterruptedException {

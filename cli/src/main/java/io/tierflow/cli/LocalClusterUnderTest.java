@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the faults of {@code tierflow chaos} to a local cluster. */
 final class LocalClusterUnderTest implements ClusterUnderTest {
   private final LocalCluster cluster;
+  private final Map<Integer, RepeatedPauses> pausesByNodeId = new HashMap<>();
   private final Set<Integer> failedNodeIds = new TreeSet<>();
   private @Nullable AdminClient client;
 
@@ -60,7 +63,17 @@ final class LocalClusterUnderTest implements ClusterUnderTest {
   }
 
   @Override
+  public void slowDownNode(int nodeId) {
+    setFailed(nodeId, true);
+    pausesByNodeId.computeIfAbsent(nodeId, id -> new RepeatedPauses(cluster.getNode(id))).start();
+  }
+
+  @Override
   public void resumeNode(int nodeId) throws IOException, InterruptedException {
+    RepeatedPauses pauses = pausesByNodeId.remove(nodeId);
+    if (pauses != null) {
+      pauses.stop();
+    }
     LocalNode.sendSignal("CONT", List.of(cluster.getNode(nodeId)));
     setFailed(nodeId, false);
   }

@@ -74,6 +74,11 @@ final class LocalCommand {
       cluster = LocalCluster.create(directory, nodeCount, basePort, settings);
     }
     cluster.start();
+    cluster.awaitWarmUp(() ->
+        command
+            .commandLine()
+            .getErr()
+            .println("The nodes are warming up. '--set warm-up=0s' skips this"));
     command
         .commandLine()
         .getOut()

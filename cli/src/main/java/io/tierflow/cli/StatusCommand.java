@@ -44,13 +44,14 @@ final class StatusCommand implements Runnable {
         control.path("leader").asText("none"),
         control.path("term").asLong(),
         control.path("replicas"));
-    output.printf("%-5s %-24s %-12s %s%n", "NODE", "ADDRESS", "STATE", "ZONE");
+    output.printf("%-5s %-24s %-12s %-11s %s%n", "NODE", "ADDRESS", "STATE", "HEALTH", "ZONE");
     for (JsonNode node : status.path("nodes")) {
       output.printf(
-          "%-5s %-24s %-12s %s%n",
+          "%-5s %-24s %-12s %-11s %s%n",
           node.path("id"),
           node.path("address").asText(),
           node.path("state").asText(),
+          node.path("health").asText(),
           node.path("zone").asText());
     }
     output.printf(

@@ -48,7 +48,7 @@ final class TestCluster implements AutoCloseable {
     this.directory = directory;
     basePort = findFreeBasePort();
     Map<String, String> allSettings =
-        new TreeMap<>(Map.of("state-memory", "128MiB", "min-free-disk", "1MiB"));
+        new TreeMap<>(Map.of("state-memory", "128MiB", "min-free-disk", "1MiB", "warm-up", "0s"));
     allSettings.putAll(settings);
     cluster = LocalCluster.create(directory, nodeCount, basePort, allSettings);
     faults = new LocalClusterUnderTest(cluster);

@@ -26,6 +26,7 @@ class ChaosCommandTest {
       value = {
         "kill-leader-and-control | [kill 0, start 0]",
         "pause-leader --downtime 1500ms | [pause 0, resume 0]",
+        "slow-leader --downtime 200ms | [slow 0, resume 0]",
         "pause-all --request-timeout 200ms --retry-interval 200ms | [pause 0, pause 1, pause 2, resume 0, resume 1, resume 2]",
         "long-absence --faults 0 | [kill 0, start 0, kill 1, start 1]",
         "rolling-restart --faults 0 | [terminate 0, start 0, terminate 1, start 1, terminate 2, start 2]",

@@ -5,6 +5,8 @@ import io.tierflow.control.ControlPlane;
 import io.tierflow.control.state.Groups;
 import io.tierflow.engine.WorkflowEngine;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.node.health.HealthMonitor;
+import io.tierflow.node.health.HealthSettings;
 import io.tierflow.partition.PartitionObserver;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
@@ -18,7 +20,6 @@ import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.protocol.schema.Traffic;
 import io.tierflow.raft.api.LeaderSession;
-import io.tierflow.raft.api.NodeLoadState;
 import io.tierflow.raft.host.ReplicaHost;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.LoopContext;
@@ -43,6 +44,7 @@ public final class NodeCore implements Network.Listener {
   private final GatewayCore gateway;
   private final StatusCollector statusCollector;
   private final ClusterHealthTracker clusterHealth;
+  private final HealthMonitor healthMonitor;
   private final long diskId;
   private Metadata metadata = Metadata.getDefaultInstance();
   private boolean diskNearlyFull;
@@ -90,11 +92,14 @@ public final class NodeCore implements Network.Listener {
     replicaLoops =
         new ReplicaLoops(context.nodeId(), List.copyOf(loops), disk.log().getRecoveredGroupIds());
     clusterHealth = new ClusterHealthTracker(context);
+    healthMonitor =
+        new HealthMonitor(context, HealthSettings.create(settings.raft()), replicaLoops);
     diskId = disk.log().getDiskId();
     statusCollector = new StatusCollector(context, control);
   }
 
   public void start() {
+    healthMonitor.start();
     control.start(() -> context.loop().schedule(METADATA_TIMEOUT_NANOS, replicaLoops::start));
   }
 
@@ -147,13 +152,13 @@ public final class NodeCore implements Network.Listener {
     replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskNearlyFull(nearlyFull));
   }
 
-  /**
-   * While it is {@link NodeLoadState#WARMING_UP}, the node serves calls but reports that it is not
-   * ready.
-   */
-  public void setLoadState(NodeLoadState loadState) {
-    warmingUp = loadState == NodeLoadState.WARMING_UP;
-    replicaLoops.runOnAll(loop -> loop.getReplicas().setLoadState(loadState));
+  public HealthMonitor getHealthMonitor() {
+    return healthMonitor;
+  }
+
+  /** During the warm-up, the node serves calls but reports that it is not ready. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    warmingUp = isWarmingUp;
     gateway.setWarmingUp(warmingUp);
   }
 
@@ -183,6 +188,7 @@ public final class NodeCore implements Network.Listener {
       case HEARTBEAT ->
           replicaLoops.runOnAll(
               loop -> loop.getReplicas().onHeartbeat(fromNodeId, envelope.getHeartbeat()));
+      case HEALTH_PROBE -> healthMonitor.onProbe(fromNodeId, envelope.getHealthProbe());
       case REQUESTS ->
           sendToPartition(envelope.getRequests().getPartitionId(), fromNodeId, envelope);
       case SLOT_COMMANDS ->
@@ -241,6 +247,7 @@ public final class NodeCore implements Network.Listener {
     metadata = updated;
     gateway.onMetadata(updated);
     replicaLoops.onMetadata(updated);
+    healthMonitor.onMetadata(updated);
   }
 
   /** Failover does not wait for the control tier: a new leader notifies every node directly. */
@@ -259,6 +266,8 @@ public final class NodeCore implements Network.Listener {
             .setDiskNearlyFull(diskNearlyFull)
             .addAllDiskDamages(damageSource.get())
             .setWarmingUp(warmingUp)
+            .setHealth(healthMonitor.getHealth())
+            .setDelayNanos(healthMonitor.getDelayNanos())
             .setWallClockMillis(context.loop().getWallClockMillis())
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
             .setDiskId(diskId)

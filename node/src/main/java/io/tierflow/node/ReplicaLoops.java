@@ -1,12 +1,15 @@
 package io.tierflow.node;
 
 import io.tierflow.control.state.Groups;
+import io.tierflow.node.health.HealthMonitor;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -21,7 +25,7 @@ import java.util.stream.IntStream;
  * partitions only if it is the only one. A group stays on its loop until the process ends. Confined
  * to the main loop. See journal/event-loops.md.
  */
-public final class ReplicaLoops {
+public final class ReplicaLoops implements HealthMonitor.Replicas {
   /** The replicas and engines of all loops, in the order of their group ids. */
   public record Status(List<ReplicaStatus> replicas, List<EngineStatus> engines) {}
 
@@ -100,6 +104,18 @@ public final class ReplicaLoops {
                 new Status(
                     loop.getReplicas().getStatuses(), loop.getPartitions().getEngineStatuses())),
         statuses -> callback.accept(mergeStatuses(statuses)));
+  }
+
+  @Override
+  public void collectSyncDelay(LongConsumer callback) {
+    this.<Long>collectResults(
+        (loop, onResult) -> onResult.accept(loop.getReplicas().getSyncDelayNanos()),
+        delays -> callback.accept(Collections.max(delays)));
+  }
+
+  @Override
+  public void setHealth(NodeHealth health) {
+    runOnAll(loop -> loop.getReplicas().setHealth(health));
   }
 
   /** Transfers all leaderships to other nodes. {@code onDone} runs on the main loop. */

@@ -40,6 +40,6 @@ class PackageStructureTest {
         .dependOnClassesThat()
         .haveNameMatching(
             "io\\.tierflow\\.(runtime\\..*|raft\\.(host|policy|snapshot|store)\\..*"
-                + "|raft\\..*\\.(NodeLoadState|ReplicaObserver|LogStorage.*))");
+                + "|raft\\..*\\.(ReplicaObserver|LogStorage.*))");
   }
 }

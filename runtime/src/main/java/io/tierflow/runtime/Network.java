@@ -19,6 +19,14 @@ public interface Network {
   /** From now on, peers that have another non-zero cluster id are rejected. */
   void setClusterId(long clusterId);
 
+  /**
+   * Returns the fraction of the packets to {@code nodeId} that were retransmitted since the
+   * previous call, or 0 on a network without packets. Call it on the listener's loop.
+   */
+  default double samplePacketLoss(int nodeId) {
+    return 0;
+  }
+
   /** Receives network events. */
   interface Listener {
     void onMessage(int fromNodeId, Envelope envelope);

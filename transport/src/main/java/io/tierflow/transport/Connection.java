@@ -16,6 +16,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long HANDSHAKE_TIMEOUT_NANOS = 5_000_000_000L;
 
   private final NettyNetwork network;
+  final PacketLossMeter lossMeter = new PacketLossMeter();
   private final Channel channel;
 
   /** Null if this side accepted the connection. */
@@ -141,6 +142,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A failure closes the channel, which {@link #channelInactive} reports. */
   @SuppressWarnings("FutureReturnValueIgnored")
   void writeFrames(ByteBuf frames) {
+    lossMeter.recordWrite(frames.readableBytes());
     channel.writeAndFlush(frames, channel.voidPromise());
   }
 

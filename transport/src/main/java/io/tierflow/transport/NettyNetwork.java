@@ -169,6 +169,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     });
   }
 
+  @Override
+  public double samplePacketLoss(int nodeId) {
+    return getPeer(nodeId).samplePacketLoss();
+  }
+
   /** Sends what the sockets accept at once, and closes them. The listener is not called again. */
   @Override
   public void close() {

@@ -101,6 +101,13 @@ final class Peer {
     network.reportReset(nodeId);
   }
 
+  double samplePacketLoss() {
+    Connection connection = selectConnection();
+    return connection == null || !connection.getChannel().isActive()
+        ? 0
+        : connection.lossMeter.sampleLoss(connection.getChannel());
+  }
+
   private @Nullable Connection selectConnection() {
     return outbound != null && (preferOutbound || inbound == null) ? outbound : inbound;
   }

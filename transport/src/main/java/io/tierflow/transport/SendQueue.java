@@ -33,7 +33,8 @@ final class SendQueue {
 
   /** Returns false, and drops {@code envelope}, if the queue is full. */
   boolean offerEnvelope(Envelope envelope) {
-    if (envelope.hasHeartbeat() && envelope.getSerializedSize() <= FrameType.MAX_PAYLOAD_BYTES) {
+    if ((envelope.hasHeartbeat() || envelope.hasHealthProbe())
+        && envelope.getSerializedSize() <= FrameType.MAX_PAYLOAD_BYTES) {
       if (heartbeats.size() == MAX_HEARTBEAT_COUNT) {
         removeFirst(heartbeats);
       }

@@ -26,6 +26,9 @@ public interface ClusterUnderTest {
   /** Sends SIGSTOP. */
   void pauseNode(int nodeId) throws IOException, InterruptedException;
 
+  /** Lets the process run for only 50 of every 350 ms, until {@link #resumeNode}. */
+  void slowDownNode(int nodeId);
+
   /** Sends SIGCONT. */
   void resumeNode(int nodeId) throws IOException, InterruptedException;
 

@@ -13,6 +13,7 @@ public final class Scenarios implements Iterable<String> {
     scenarios.put("kill-leader", fault -> fault.killAndRestart(fault.findBusiestLeader()));
     scenarios.put("kill-leader-and-control", new KillLeaderAndControl());
     scenarios.put("pause-leader", new PauseLeader());
+    scenarios.put("slow-leader", new SlowLeader());
     scenarios.put("pause-all", new PauseAll());
     scenarios.put("rolling-restart", new RollingRestart());
     scenarios.put("long-absence", new LongAbsence());

@@ -125,6 +125,11 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
   }
 
   @Override
+  public void slowDownNode(int nodeId) {
+    recordOperation("slow", nodeId).gateway.isSilent = true;
+  }
+
+  @Override
   public void resumeNode(int nodeId) {
     recordOperation("resume", nodeId).gateway.isSilent = false;
   }

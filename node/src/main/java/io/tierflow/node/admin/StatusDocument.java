@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
@@ -122,6 +123,7 @@ public final class StatusDocument {
       problems.add("Node %d is warming up".formatted(member.getNodeId()));
     }
     if (status != null) {
+      renderHealth(status, json);
       status
           .getDiskDamagesList()
           .forEach(damage ->
@@ -133,6 +135,16 @@ public final class StatusDocument {
       problems.add(
           "The disk of node %d is nearly full; its partitions refuse new instances and messages"
               .formatted(member.getNodeId()));
+    }
+  }
+
+  private void renderHealth(NodeStatus status, ObjectNode json) {
+    long delayMillis = status.getDelayNanos() / 1_000_000;
+    json.put("health", status.getHealth().name()).put("delayMillis", delayMillis);
+    if (status.getHealth() == NodeHealth.DEGRADED) {
+      problems.add(
+          "Node %d is degraded: its network, CPU or disk adds %d ms, so other nodes lead its groups"
+              .formatted(status.getNodeId(), delayMillis));
     }
   }
 

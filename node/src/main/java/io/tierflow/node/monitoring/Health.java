@@ -4,6 +4,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import java.time.Duration;
@@ -34,8 +35,9 @@ final class Health {
 
   /**
    * After its start, a node is ready while it can serve any partition, unless a voter of it has
-   * fallen far behind. An election, a new learner or the outage of some partitions is the same on
-   * all nodes, so a load balancer would remove them all and stop the other partitions too.
+   * fallen far behind or it is degraded, which requires faster peers. An election, a new learner or
+   * the outage of some partitions is the same on all nodes, so a load balancer would remove them
+   * all and stop the other partitions too.
    */
   void onSample(NodeSample sample) {
     sampledNanos = sample.sampledNanos();
@@ -46,6 +48,9 @@ final class Health {
     }
     if (reason == null) {
       reason = findLaggingVoter(sample);
+    }
+    if (reason == null && sample.health() == NodeHealth.DEGRADED) {
+      reason = "The node is much slower than its peers";
     }
     failureReason = reason;
     setGrpcStatus(reason == null ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);

@@ -46,6 +46,8 @@ final class MetricDescriptions implements MeterFilter {
               "member.up",
               "1 if this node hears the member, and the control group does not record it as down"),
           entry("member.disk.nearly.full", "1 if the member has reported less than min-free-disk"),
+          entry("health", "0 healthy, 1 recovering, 2 cold, 3 degraded"),
+          entry("delay.seconds", "Average delay of this node's links, event loops and log"),
           entry("ready", "1 if /health/ready answers 200"),
           entry("resize.planned.slots", "Slots that the running resize moves in all"),
           entry("resize.moved.slots", "Slots that the running resize has moved"),

@@ -7,6 +7,7 @@ import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,9 @@ record NodeSample(
     Set<Integer> reachableNodeIds,
     boolean reachesEngine,
     boolean isRecordedMember,
-    boolean warmingUp) {
+    boolean warmingUp,
+    NodeHealth health,
+    long delayNanos) {
 
   /** Call on the core's loop. */
   static NodeSample create(NodeCore core, ReplicaLoops.Status local, EventMetrics events) {
@@ -59,6 +62,8 @@ record NodeSample(
             .collect(Collectors.toUnmodifiableSet()),
         core.getClusterHealth().hasAnyEngine(),
         core.isRecordedMember(),
-        core.isWarmingUp());
+        core.isWarmingUp(),
+        core.getHealthMonitor().getHealth(),
+        core.getHealthMonitor().getDelayNanos());
   }
 }

@@ -38,6 +38,8 @@ final class SampledMetrics {
     addGauge(
         "purge.watermark.timestamp.seconds",
         node -> node.metadata().getPurgeWatermarkMillis() / 1e3);
+    addGauge("health", node -> node.health().getNumber());
+    addGauge("delay.seconds", node -> (double) node.delayNanos() / 1e9);
     addGauge("workers", node -> node.gateway().workerCount());
     addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
     addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());

@@ -5,17 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.sun.management.OperatingSystemMXBean;
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.node.NodeCore;
-import io.tierflow.node.ReplicaLoop;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
-import io.tierflow.raft.api.NodeLoadState;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
@@ -30,20 +27,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sets the {@link NodeLoadState} of a node: cold during the synthetic load, and afterwards by the
- * utilization of each event loop and of the whole process. The node replicates and votes from the
- * start. The warm-up ends when the node has to lead a partition. In a new cluster no node is cold,
- * and one that leads nothing runs the load in the background after the first deployment. See
- * journal/failover-stall.md.
+ * Runs a synthetic load until the code is compiled. The node replicates and votes from the start,
+ * but is cold and not ready. Once it leads a partition of a cluster with deployments, the real load
+ * takes over: the node is ready at once, and remains cold for the duration of a warm-up. See
+ * journal/node-health.md.
  */
 public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final OperatingSystemMXBean OPERATING_SYSTEM =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final long COLD_POLL_NANOS = MILLISECONDS.toNanos(20);
-  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final double BUSY_UTILIZATION = 0.5;
   private static final int MAX_PRECOMPILED_RESOURCES = 64;
   private static final long SCRATCH_BYTES = 256 << 20;
   private static final long HANDOVER_CALL_COUNT = 12_000;
@@ -79,8 +70,11 @@ public final class WarmUp {
 
   /** Call on the core's loop, in the task that starts the core. */
   public void start() {
-    core.setLoadState(NodeLoadState.WARMING_UP);
-    pollColdNode();
+    if (!duration.isZero()) {
+      core.setWarmingUp(true);
+      core.getHealthMonitor().setCold(true);
+      pollColdNode();
+    }
   }
 
   /** Does not wait. The next start deletes whatever the warm-up leaves behind. */
@@ -90,53 +84,22 @@ public final class WarmUp {
 
   private void pollColdNode() {
     Metadata metadata = core.getMetadata();
-    boolean isNewCluster = metadata.getSlotMapCount() > 0 && metadata.getDeploymentsCount() == 0;
-    boolean isDone = isFinished || duration.isZero() || core.hasLedPartition();
-    if (core.isWarmingUp() && (isDone || isNewCluster)) {
-      core.setLoadState(NodeLoadState.LOW_LOAD);
-      for (ReplicaLoop replicaLoop : core.getReplicaLoops().getLoops()) {
-        replicaLoop.getEventLoop().execute(() -> sampleUtilization(replicaLoop));
-      }
-    }
-    if (isDone) {
+    if (isFinished || (core.hasLedPartition() && metadata.getDeploymentsCount() > 0)) {
       cancel();
+      core.setWarmingUp(false);
+      loop.schedule(
+          isFinished ? 0 : duration.toNanos(), () -> core.getHealthMonitor().setCold(false));
       return;
     }
-    if (metadata.getDeploymentsCount() > 0 && !isStarted) {
+    if (metadata.getSlotMapCount() > 0 && metadata.getDeploymentsCount() == 0) {
+      // No other node could take the first clients of a new cluster.
+      core.getGateway().setWarmingUp(false);
+    }
+    if (metadata.getSlotMapCount() > 0 && !isStarted) {
       isStarted = true;
       Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
     }
     loop.schedule(COLD_POLL_NANOS, this::pollColdNode);
-  }
-
-  private static void sampleUtilization(ReplicaLoop replicaLoop) {
-    EventLoop loop = replicaLoop.getEventLoop();
-    long startNanos = loop.getMonotonicNanos();
-    long startCpuNanos = getThreadCpuNanos();
-    long startPerCoreNanos = getCpuNanosPerCore();
-    loop.schedule(
-        SAMPLE_INTERVAL_NANOS,
-        () -> {
-          long elapsedNanos = loop.getMonotonicNanos() - startNanos;
-          // While the JIT compilers work, the loop runs slow code and competes for the cores.
-          long busyNanos =
-              Math.max(
-                  getThreadCpuNanos() - startCpuNanos, getCpuNanosPerCore() - startPerCoreNanos);
-          boolean isBusy = busyNanos > BUSY_UTILIZATION * elapsedNanos;
-          replicaLoop
-              .getReplicas()
-              .setLoadState(isBusy ? NodeLoadState.HIGH_LOAD : NodeLoadState.LOW_LOAD);
-          sampleUtilization(replicaLoop);
-        });
-  }
-
-  private static long getThreadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-  }
-
-  /** Returns the CPU time of the whole process, divided by the number of its cores. */
-  private static long getCpuNanosPerCore() {
-    return OPERATING_SYSTEM.getProcessCpuTime() / CORE_COUNT;
   }
 
   private void runWarmUp(Metadata metadata) {

@@ -46,6 +46,11 @@ final class CatchUpTracker {
         : (replica.tickCount - roundStartTick) * replica.settings.heartbeatIntervalMillis();
   }
 
+  /** Unlike {@link #isCaughtUp}, it does not require a completed round. */
+  boolean isLagging() {
+    return getLagMillis() > MAX_ROUND_MILLIS;
+  }
+
   boolean isCaughtUp() {
     return Math.max(lastRoundMillis, getLagMillis()) <= MAX_ROUND_MILLIS;
   }

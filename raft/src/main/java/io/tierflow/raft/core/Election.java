@@ -36,6 +36,7 @@ final class Election {
   private final ReplicaState replica;
   private final RoleMachine roles;
   private final VoterRecovery recovery;
+  private final CatchUpTracker catchUp;
   private final RandomGenerator random;
   private final ReplicaLog log;
   private final long timeoutNanos;
@@ -58,7 +59,12 @@ final class Election {
   private int unsyncedVoteCount;
 
   Election(
-      ReplicaState replica, RoleMachine roles, VoterRecovery recovery, RandomGenerator random) {
+      ReplicaState replica,
+      RoleMachine roles,
+      VoterRecovery recovery,
+      CatchUpTracker catchUp,
+      RandomGenerator random) {
+    this.catchUp = catchUp;
     this.replica = replica;
     this.roles = roles;
     this.recovery = recovery;
@@ -143,9 +149,13 @@ final class Election {
     return Configurations.getAllVoters(replica.getConfiguration()).indexOf(voter);
   }
 
-  /** The suspected leader does not count as a voter of better rank. */
+  /**
+   * Each step of {@link LeaderRank} costs a tick, by which two followers' timeouts may differ. The
+   * suspected leader does not count as a voter of better rank.
+   */
   private long getRankDelayNanos() {
-    return replica.conditions.getCampaignDelayNanos()
+    int leaderRank = LeaderRank.getRank(replica.conditions.getHealth(), !catchUp.isLagging());
+    return leaderRank * TimeUnit.MILLISECONDS.toNanos(replica.settings.heartbeatIntervalMillis())
         + RANK_DELAY_NANOS
             * Configurations.getAllVoters(replica.getConfiguration()).stream()
                 .takeWhile(voter -> !voter.equals(replica.id))

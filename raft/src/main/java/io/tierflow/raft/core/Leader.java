@@ -178,11 +178,9 @@ final class Leader implements RoleState, Leadership {
     }
     // The successor may lack entries that only the stalled disk holds. Others can elect without
     // them.
-    if (transfer.isOverdue()
-        && replica.conditions.isStorageStalled()
-        && peers.getQuorumValue(0, peer -> peer.health.acceptsLeadership() ? 1 : 0) == 1) {
+    if (transfer.requiresResignation()) {
       return Optional.of(
-          "the local storage has stalled, and the transfer of the leadership timed out");
+          "the node is stalled or degraded, and the transfer of the leadership timed out");
     }
     if (isFirstCommitBlockedByRead()) {
       return Optional.of("a read of the local log has stalled before the term's first commit");
@@ -198,7 +196,7 @@ final class Leader implements RoleState, Leadership {
           .ifPresent(next -> appendEntry(LogEntry.newBuilder().setConfiguration(next)));
     }
     if (transfer.onTick()) {
-      signalSession(Effect.Signal.REPORT_PROGRESS);
+      onApplied();
     }
     startTransferIfRequired();
     return Optional.empty();
@@ -273,8 +271,13 @@ final class Leader implements RoleState, Leadership {
     if (sessionStarted) {
       signalSession(Effect.Signal.REPORT_PROGRESS);
     } else if (log.getAppliedIndex() >= firstIndex) {
-      sessionStarted = true;
-      replica.output.addEffect(new Effect.StartSession(this));
+      transfer.startBeforeSession();
+      if (transfer.isActive()) {
+        continueTransfer();
+      } else {
+        sessionStarted = true;
+        replica.output.addEffect(new Effect.StartSession(this));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.Assignment;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftMessage.TimeoutNow;
 import java.util.Comparator;
 import java.util.function.Predicate;
@@ -34,7 +35,7 @@ final class LeadershipTransfer {
     return successor != null;
   }
 
-  boolean isOverdue() {
+  private boolean isOverdue() {
     return successor != null && replica.tickCount >= deadlineTick;
   }
 
@@ -42,7 +43,7 @@ final class LeadershipTransfer {
   boolean onTick() {
 
     electionRequested = false;
-    if (successor != null && (isOverdue() || !successor.health.acceptsLeadership())) {
+    if (successor != null && (isOverdue() || !acceptsLeadership(successor))) {
       LOG.info(
           "{} cancels the transfer to node {}, which did not take over",
           replica,
@@ -70,6 +71,8 @@ final class LeadershipTransfer {
       startTransfer("the local log or state writer has stalled", _ -> true);
     } else if (replica.storeHealth != StoreHealth.INTACT) {
       startTransfer("the local store is damaged", _ -> true);
+    } else if (isDegraded()) {
+      startTransfer("the node is degraded", this::isBetterLeader);
     } else if (!isConfigurationSettled) {
       return false;
     } else if (!replica.getConfiguration().getVotersList().contains(replica.id)) {
@@ -82,9 +85,56 @@ final class LeadershipTransfer {
           peer ->
               isPreferred(peer)
                   && !peer.health.defersPreferredLeadership()
+                  && getRank(peer) <= getOwnRank()
                   && peer.health.getHealthyTicks() >= requiredTicks);
     }
     return isActive();
+  }
+
+  /**
+   * The voter with the longest log wins an election whatever its rank. If that is a cold node, it
+   * passes the leadership on before it starts a session. Once it serves, it stays: all nodes are
+   * cold after a full restart, and the first to finish would otherwise get all groups.
+   */
+  void startBeforeSession() {
+    if (!isActive()
+        && replica.tickCount >= nextStartTick
+        && getOwnRank() >= LeaderRank.getRank(NodeHealth.COLD, true)) {
+      startTransfer("the node is " + replica.conditions.getHealth(), this::isBetterLeader);
+    }
+  }
+
+  /** Whether the others can elect a leader, after the transfer of a slow leader has timed out. */
+  boolean requiresResignation() {
+    return isOverdue()
+        && (replica.conditions.isStorageStalled() || isDegraded())
+        && peers.getQuorumValue(0, peer -> acceptsLeadership(peer) ? 1 : 0) == 1;
+  }
+
+  private boolean isDegraded() {
+    return replica.conditions.getHealth() == NodeHealth.DEGRADED;
+  }
+
+  private boolean acceptsLeadership(PeerReplicator peer) {
+    return isDegraded()
+        ? peer.health.acceptsLeadershipOverSlowLink()
+        : peer.health.acceptsLeadership();
+  }
+
+  private boolean isBetterLeader(PeerReplicator peer) {
+    return getRank(peer) < getOwnRank();
+  }
+
+  private int getOwnRank() {
+    return LeaderRank.getRank(replica.conditions.getHealth(), true);
+  }
+
+  /** A new or slow leader cannot time a peer's catch-up, but sees whether it holds the commits. */
+  private int getRank(PeerReplicator peer) {
+    boolean holdsCommits =
+        peer.getCountedIndex() >= replica.log.getCommitIndex() && !peer.health.isBacklogged();
+    return LeaderRank.getRank(
+        peer.health.getNodeHealth(), peer.health.isCaughtUp() || holdsCommits);
   }
 
   private boolean isPreferred(PeerReplicator peer) {
@@ -105,13 +155,14 @@ final class LeadershipTransfer {
     successor =
         peers.getAll().stream()
             .filter(peer ->
-                peer.health.acceptsLeadership()
+                acceptsLeadership(peer)
                     && replica.getConfiguration().getVotersList().contains(peer.id))
             .filter(isEligible)
-            .max(
-                Comparator.comparing((PeerReplicator peer) -> peer.health.isCaughtUp())
-                    .thenComparingInt(peer -> peer.health.isCaughtUp() ? -getTargetRank(peer) : 0)
-                    .thenComparingLong(PeerReplicator::getCountedIndex))
+            .min(
+                Comparator.<PeerReplicator>comparingInt(this::getRank)
+                    .thenComparingInt(
+                        peer -> peer.health.isCaughtUp() ? getTargetRank(peer) : Integer.MAX_VALUE)
+                    .thenComparingLong(peer -> -peer.getCountedIndex()))
             .orElse(null);
     if (successor != null) {
       LOG.info(

@@ -1,5 +1,7 @@
 package io.tierflow.raft.core;
 
+import io.tierflow.protocol.schema.NodeHealth;
+
 /** The inputs that a {@link RaftCore} reads from its node. No method has a side effect. */
 public interface LocalConditions {
   long getMonotonicNanos();
@@ -10,10 +12,7 @@ public interface LocalConditions {
   /** Whether a local leader should move. Implies that {@link #canLead} is false. */
   boolean isStorageStalled();
 
-  /**
-   * Returns how long the replica leaves a campaign to the other voters, besides its rank's delay.
-   */
-  long getCampaignDelayNanos();
+  NodeHealth getHealth();
 
   /** Whether the replica takes the leadership now if it is the preferred leader. */
   boolean acceptsPreferredLeadership();

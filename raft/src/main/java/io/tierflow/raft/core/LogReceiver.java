@@ -118,6 +118,7 @@ final class LogReceiver {
         .setAcceptsLeadership(election.canCampaign() && replica.storeHealth == StoreHealth.INTACT)
         .setNeedsSnapshot(replica.storeHealth != StoreHealth.INTACT)
         .setDefersPreferredLeadership(!replica.conditions.acceptsPreferredLeadership())
+        .setHealth(replica.conditions.getHealth())
         .setBacklogged(isBacklogged());
   }
 

@@ -1,5 +1,6 @@
 package io.tierflow.raft.core;
 
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 
 /** A leader's view of how responsive one peer is and how closely it follows the log, in ticks. */
@@ -83,8 +84,17 @@ final class PeerHealth {
     return isResponsive() && status.getAcceptsLeadership();
   }
 
+  /** A slow link delivers the responses in bursts, which says nothing about the peer. */
+  boolean acceptsLeadershipOverSlowLink() {
+    return !hasResponseTimedOut() && status.getAcceptsLeadership();
+  }
+
   boolean defersPreferredLeadership() {
     return status.getDefersPreferredLeadership();
+  }
+
+  NodeHealth getNodeHealth() {
+    return status.getHealth();
   }
 
   boolean isBacklogged() {

@@ -62,7 +62,7 @@ public final class RaftCore {
     roles = new RoleMachine(replica);
     catchUp = new CatchUpTracker(replica);
     recovery = new VoterRecovery(replica, roles, admitted);
-    election = new Election(replica, roles, recovery, random);
+    election = new Election(replica, roles, recovery, catchUp, random);
     logReceiver = new LogReceiver(replica, recovery, election);
   }
 

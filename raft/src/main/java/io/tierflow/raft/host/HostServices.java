@@ -1,6 +1,7 @@
 package io.tierflow.raft.host;
 
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
@@ -29,6 +30,7 @@ final class HostServices {
   final PeerClocks peerClocks;
   final PreferredLeaderThrottle preferredLeaderThrottle = new PreferredLeaderThrottle();
   final SnapshotServices snapshotServices;
+  NodeHealth health = NodeHealth.HEALTHY;
   private boolean handingOver;
 
   HostServices(

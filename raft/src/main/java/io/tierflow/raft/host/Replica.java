@@ -3,6 +3,7 @@ package io.tierflow.raft.host;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
@@ -321,8 +322,8 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     }
 
     @Override
-    public long getCampaignDelayNanos() {
-      return host.preferredLeaderThrottle.getCampaignDelayNanos();
+    public NodeHealth getHealth() {
+      return host.health;
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.tierflow.raft.host;
 
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeHeartbeat;
 import io.tierflow.protocol.schema.RaftMessage;
-import io.tierflow.raft.api.NodeLoadState;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -120,11 +120,14 @@ public final class ReplicaHost {
     getReplicas().forEach(replica -> replica.deliverInput(core -> core.onConnectionReset(nodeId)));
   }
 
-  /**
-   * Paces the return of preferred leaderships. The initial value is {@link NodeLoadState#LOW_LOAD}.
-   */
-  public void setLoadState(NodeLoadState loadState) {
-    host.preferredLeaderThrottle.setLoadState(loadState);
+  /** Ranks this node as a leader. The initial value is {@link NodeHealth#HEALTHY}. */
+  public void setHealth(NodeHealth health) {
+    host.health = health;
+  }
+
+  /** Returns the age of the oldest incomplete sync of the log. */
+  public long getSyncDelayNanos() {
+    return host.syncBatcher.getPendingNanos();
   }
 
   /** Returns the open replicas in the order of their group ids. */

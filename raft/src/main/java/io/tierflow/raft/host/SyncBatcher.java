@@ -14,8 +14,10 @@ final class SyncBatcher {
   private final EventLoop loop;
   private final LogStorage.Session session;
   private final Ticker ticker;
-  private final Deque<Long> pendingSyncStartTicks = new ArrayDeque<>();
+  private final Deque<SyncStart> pendingSyncs = new ArrayDeque<>();
   private List<Participant> replicas = new ArrayList<>();
+
+  private record SyncStart(long tick, long nanos) {}
 
   /** A replica with output to send or to sync. */
   interface Participant {
@@ -41,9 +43,11 @@ final class SyncBatcher {
 
   /** Returns the age of the oldest incomplete sync. */
   long getPendingTicks() {
-    return pendingSyncStartTicks.isEmpty()
-        ? 0
-        : ticker.getTickCount() - pendingSyncStartTicks.getFirst();
+    return pendingSyncs.isEmpty() ? 0 : ticker.getTickCount() - pendingSyncs.getFirst().tick();
+  }
+
+  long getPendingNanos() {
+    return pendingSyncs.isEmpty() ? 0 : loop.getMonotonicNanos() - pendingSyncs.getFirst().nanos();
   }
 
   private void flushReplicas() {
@@ -56,9 +60,9 @@ final class SyncBatcher {
     if (continuations.isEmpty()) {
       return;
     }
-    pendingSyncStartTicks.addLast(ticker.getTickCount());
+    pendingSyncs.addLast(new SyncStart(ticker.getTickCount(), loop.getMonotonicNanos()));
     session.syncLogs(() -> {
-      pendingSyncStartTicks.removeFirst();
+      pendingSyncs.removeFirst();
       continuations.forEach(Runnable::run);
     });
   }

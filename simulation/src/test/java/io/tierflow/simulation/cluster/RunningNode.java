@@ -55,6 +55,14 @@ public record RunningNode(
     loop.execute(core.getReplicaLoops()::confirmDisk);
   }
 
+  /** Starts or ends the warm-up. */
+  public void setCold(boolean isCold) {
+    loop.execute(() -> {
+      core.setWarmingUp(isCold);
+      core.getHealthMonitor().setCold(isCold);
+    });
+  }
+
   /** Compiles the main key on the caller's thread, where a real gateway waits for its pool. */
   public @Nullable Request placeCreation(
       CreateInstance creation, @Nullable String idempotencyKey, RandomGenerator random) {

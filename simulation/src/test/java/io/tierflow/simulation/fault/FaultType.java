@@ -27,6 +27,8 @@ public enum FaultType {
   HANDOFF_FAILURE(ProcessFaults::failNodeInHandoff),
   PAUSE(ProcessFaults::pauseProcess),
   LOOP_STALL(ProcessFaults::stallLoop),
+  SLOW_NODE(ProcessFaults::slowNode),
+  COLD_RESTART(ProcessFaults::restartCold),
   CLOCK_SKEW(ProcessFaults::skewClock),
   CLOCK_STEP(ProcessFaults::stepClocks),
   CLOCK_DRIFT(ProcessFaults::driftClock),

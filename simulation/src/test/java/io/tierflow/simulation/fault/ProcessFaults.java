@@ -18,6 +18,7 @@ final class ProcessFaults {
   private static final List<Long> MAX_SKEWS_MILLIS =
       List.of(900L, 10_000L, 7_200_000L, 400 * 86_400_000L);
   private static final Latency LONG_DOWNTIME = Latency.ofMillis(8_000, 20_000);
+  private static final Latency SLOW_PERIOD = Latency.ofMillis(1_000, 10_000);
   private static final Latency TRIGGER_DELAY = Latency.ofMicros(0, 5_000);
 
   /** Below the TTL of the workload's buffered messages. */
@@ -104,6 +105,29 @@ final class ProcessFaults {
       injector.scheduleUndo(
           "loop stall of node " + node.getNodeId(), () -> node.process().setLoopStalled(false));
     });
+  }
+
+  static void slowNode(FaultInjector injector) {
+    injector.applyToNode(node -> {
+      Slowness slowness = injector.pickElement(List.of(Slowness.values()));
+      injector.scheduleUndo(
+          slowness + " slowness of node " + node.getNodeId(),
+          SLOW_PERIOD,
+          slowness.slowDown(injector.cluster, node));
+    });
+  }
+
+  /** Restarts a node, which then warms up as a real process does. */
+  static void restartCold(FaultInjector injector) {
+    Machine machine = injector.pickMachine();
+    machine.stop(Termination.KILL);
+    machine.start();
+    Optional.ofNullable(machine.findNode())
+        .ifPresent(node -> {
+          node.setCold(true);
+          injector.scheduleUndo(
+              "warm-up of node " + node.getNodeId(), SLOW_PERIOD, () -> node.setCold(false));
+        });
   }
 
   /** Fails the next node that sends a vote request or announces its leadership. */
