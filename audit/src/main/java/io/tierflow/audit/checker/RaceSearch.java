@@ -1,5 +1,6 @@
 package io.tierflow.audit.checker;
 
+import io.tierflow.audit.history.Event;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,7 +13,13 @@ import java.util.Set;
  * earliest possible time, because a timer may be late but never early.
  */
 final class RaceSearch {
-  private record Position(BitSet appliedCalls, RaceState state, long micros) {}
+  /**
+   * @param micros the earliest time of the last call or timer in the order
+   * @param inputMicros the same for the last one that the instance itself has served. Its next step
+   *     cannot commit earlier, but may commit before a call that only a key's slot has answered,
+   *     because a step is visible only once those slots have registered its waits
+   */
+  private record Position(BitSet appliedCalls, RaceState state, long micros, long inputMicros) {}
 
   private final List<RaceCall> calls;
   private final List<Integer> finalTokens;
@@ -38,7 +45,7 @@ final class RaceSearch {
 
   /** Returns the length of the longest prefix of the answered calls that some order explains. */
   int countExplainedCalls() {
-    visitPosition(new Position(new BitSet(), RaceState.INITIAL, 0));
+    visitPosition(new Position(new BitSet(), RaceState.INITIAL, 0, 0));
     return explainedCount;
   }
 
@@ -63,25 +70,46 @@ final class RaceSearch {
       if (!position.appliedCalls().get(index) && micros <= latestMicros) {
         BitSet appliedCalls = (BitSet) position.appliedCalls().clone();
         appliedCalls.set(index);
-        // A step's timers count from its commit, which can precede the time at which it is visible.
-        long commitMicros = Math.max(position.state().enteredMicros(), call.startMicros());
-        if (visitStates(
-            appliedCalls, position.state().applyCall(call.event(), commitMicros), micros)) {
+        if (visitCall(position, appliedCalls, call, micros)) {
           return true;
         }
       }
     }
     long dueMicros = position.state().enteredMicros() + timerMicros;
-    return position.state().hasTimer()
-        && dueMicros <= latestMicros
-        && visitStates(
-            position.appliedCalls(),
-            position.state().endStage(RaceState.TIMER_TOKEN, dueMicros),
-            Math.max(position.micros(), dueMicros));
+    if (!position.state().hasTimer() || dueMicros > latestMicros) {
+      return false;
+    }
+    long micros = Math.max(position.micros(), dueMicros);
+    return position
+        .state()
+        .endStage(RaceState.TIMER_TOKEN, Math.max(position.inputMicros(), dueMicros))
+        .stream()
+        .anyMatch(
+            state -> visitPosition(new Position(position.appliedCalls(), state, micros, micros)));
   }
 
-  private boolean visitStates(BitSet appliedCalls, List<RaceState> states, long micros) {
-    return states.stream()
-        .anyMatch(state -> visitPosition(new Position(appliedCalls, state, micros)));
+  private boolean visitCall(Position position, BitSet appliedCalls, RaceCall call, long micros) {
+    RaceState previous = position.state();
+    long commitMicros = Math.max(position.inputMicros(), call.startMicros());
+    for (RaceState state : previous.applyCall(call, commitMicros)) {
+      boolean isInput =
+          isAnsweredByInstance(call.event())
+              || state.instanceKey() != previous.instanceKey()
+              || state.tokens().size() != previous.tokens().size();
+      if (visitPosition(
+          new Position(appliedCalls, state, micros, isInput ? micros : position.inputMicros()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A search asks the instance to confirm a hit, unless that is for the main key. */
+  private static boolean isAnsweredByInstance(Event call) {
+    return switch (call.getKind()) {
+      case READ, DELIVERY, SEARCH_USER_TASKS -> true;
+      case SEARCH_INSTANCES -> call.getKey() != 0 && !call.getIsMainKey();
+      default -> false;
+    };
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 record RaceState(
     long instanceKey,
     List<Integer> tokens,
-    List<Event> bufferedMessages,
+    List<RaceCall> bufferedMessages,
     long taskKey,
     long enteredMicros) {
   static final RaceState INITIAL = new RaceState(0, List.of(), List.of(), 0, 0);
@@ -27,7 +27,8 @@ record RaceState(
   private static final List<Step> STAGES =
       List.of(Step.RACE_JOB, Step.RACE_USER_TASK, Step.RACE_GATEWAY);
 
-  List<RaceState> applyCall(Event call, long micros) {
+  List<RaceState> applyCall(RaceCall raceCall, long micros) {
+    Event call = raceCall.event();
     boolean isNotFound = call.getOutcome() == Outcome.NOT_FOUND;
     boolean isWaiting = isWaitingFor(call.getStep());
     return switch (call.getKind()) {
@@ -36,7 +37,7 @@ record RaceState(
               .takeBufferedMessages(micros);
       case PUBLISH ->
           new RaceState(
-                  instanceKey, tokens, appendItem(bufferedMessages, call), taskKey, enteredMicros)
+                  instanceKey, tokens, appendItem(bufferedMessages, raceCall), taskKey, enteredMicros)
               .takeBufferedMessages(micros);
       case PUBLISH_UNBUFFERED -> isWaiting ? endStage(call.getToken(), micros) : List.of(this);
       case BROADCAST -> applyCommand(call, getStage() == Step.RACE_USER_TASK, micros);
@@ -80,22 +81,23 @@ record RaceState(
 
   /** A wait takes the oldest message of its key. The gateway may take that of either key. */
   private List<RaceState> takeBufferedMessages(long micros) {
-    List<Event> candidates =
+    List<RaceCall> candidates =
         Stream.of(Step.FIRST_KEY, Step.SECOND_KEY)
             .filter(this::isWaitingFor)
             .flatMap(key ->
-                bufferedMessages.stream().filter(message -> message.getStep() == key).limit(1))
+                bufferedMessages.stream().filter(message -> message.event().getStep() == key).limit(1))
             .toList();
     if (candidates.isEmpty()) {
       return List.of(this);
     }
     return candidates.stream()
         .flatMap(message -> {
-          List<Event> remaining =
-              CaseHistory.filterEvents(
-                  bufferedMessages, other -> other.getToken() != message.getToken());
+          int token = message.event().getToken();
+          List<RaceCall> remaining =
+              bufferedMessages.stream().filter(other -> other.event().getToken() != token).toList();
+          // A message can be buffered after the commit of the step that takes it.
           return new RaceState(instanceKey, tokens, remaining, 0, micros)
-              .endStage(message.getToken(), micros).stream();
+              .endStage(token, Math.max(micros, message.startMicros())).stream();
         })
         .toList();
   }

@@ -215,6 +215,37 @@ class RaceChecksTest {
   }
 
   @Test
+  void countsATimerFromTheLastReadOfThePreviousStage() {
+    addCreation();
+    Event.Builder publication = addCall(Kind.PUBLISH, 2).setStep(FIRST_KEY);
+    nowMicros += 1000L * TIMER_MILLIS;
+    addObservation(Kind.READ);
+    publication.setEndMicros(nowMicros);
+    assertThat(findViolations(2, TIMER)).containsExactly(Promise.STEP_ORDER);
+    nowMicros += 1000L * TIMER_MILLIS;
+    assertThat(findViolations(2, TIMER)).isEmpty();
+  }
+
+  @Test
+  void countsATimerFromTheLastReadBeforeALateTimer() {
+    addCreation();
+    nowMicros += 3000L * TIMER_MILLIS;
+    addObservation(Kind.READ);
+    assertThat(findViolations(TIMER)).isEmpty();
+    assertThat(findViolations(TIMER, TIMER)).containsExactly(Promise.STEP_ORDER);
+  }
+
+  @Test
+  void countsATimerFromTheSendingOfTheBufferedMessageThatStartedIt() {
+    Event.Builder creation =
+        addCall(Kind.CREATE_RACE, 1).setInstanceKey(INSTANCE_KEY).setTimerMillis(TIMER_MILLIS);
+    nowMicros += 1000L * TIMER_MILLIS;
+    addCall(Kind.PUBLISH, 2).setStep(FIRST_KEY);
+    creation.setEndMicros(nowMicros);
+    assertThat(findViolations(2, TIMER)).containsExactly(Promise.STEP_ORDER);
+  }
+
+  @Test
   void acceptsJobThatIsAheadOfTheLastReadOnlyIfTheyOverlap() {
     addCreation();
     IntStream.range(2, 5)
