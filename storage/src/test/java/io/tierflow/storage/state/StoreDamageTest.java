@@ -104,7 +104,9 @@ class StoreDamageTest {
     storage = RocksStateStorage.open(directory, SETTINGS);
     storage.openStore(1).setDamageListener(damages::add);
     storage.listVerificationTasks().forEach(task -> task.work().run());
-    // The thread that loads the filters may have found it first, and still be writing the marker.
+    assertThat(storage.listDamages()).hasSize(1);
+    // If the thread that loads the filters has found it first, there was no verification task, and
+    // that thread may still be writing the marker.
     waitUntil("the damage is reported", () -> !damages.isEmpty());
     assertThat(damages).noneMatch(StoreDamage::hasFailedRead);
     assertOnlyGroup1IsRebuilt();
