@@ -16,6 +16,7 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.ArrayList;
@@ -114,6 +115,8 @@ class CorrelationPropertyTest {
     Map<Long, String> instances = new LinkedHashMap<>();
     Map<Long, Response> results = new HashMap<>();
     List<Publication> publications = new ArrayList<>();
+    cluster.interruptionListener =
+        callId -> publications.forEach(publication -> publication.onInterrupted(callId));
     int publishedCount = 0;
     for (int step = 0;
         publishedCount < MESSAGE_COUNT
@@ -148,9 +151,11 @@ class CorrelationPropertyTest {
                 processId, placementKey, "{'key':'k','seen':[],'quota':" + quota + "}"),
             processId);
       } else if (choice == 99 && publishedCount < MESSAGE_COUNT) {
+        publications.forEach(Publication::forgetAttempts);
         cluster.restartPartition(random.nextInt(2));
         publications.forEach(Publication::retryAfterFault);
       } else if (choice == 98 && publishedCount < MESSAGE_COUNT) {
+        publications.forEach(Publication::forgetAttempts);
         cluster.moveSlots(random.nextInt(2));
         publications.forEach(Publication::retryAfterFault);
       } else {
@@ -158,14 +163,14 @@ class CorrelationPropertyTest {
       }
       if (step % 100 == 0) {
         collectResults(client, instances.keySet(), results);
-        publications.forEach(Publication::retryAfterExpiredHold);
       }
     }
     checkResults(instances, results);
     cluster.lossProbability = 0;
-    cluster.runFor(10_000);
-    publications.forEach(Publication::retryAfterExpiredHold);
-    cluster.runPending();
+    cluster.runFor(5_000);
+    // All messages are consumed, so a further retry could only hide an answer that was forgotten.
+    cluster.interruptionListener = _ -> {};
+    cluster.runFor(5_000);
     publications.forEach(Publication::checkResponses);
     cluster.assertNoRecordRemains();
   }
@@ -181,12 +186,15 @@ class CorrelationPropertyTest {
     }
   }
 
-  /** The attempts of one request. Only a new term or a slot move may drop one without an answer. */
+  /**
+   * The attempts of one request. Each must be answered, unless a new term or a slot move drops it,
+   * or it is held for as long as any call can last.
+   */
   private static final class Publication {
     private final TestClient client;
     private final Request.Builder request;
     private final List<Long> callIds = new ArrayList<>();
-    private int attemptCountAtLastFault;
+    private final Map<Long, Long> arrivalMillisByAwaitedCallId = new HashMap<>();
 
     Publication(TestClient client, Request.Builder request) {
       this.client = client;
@@ -195,22 +203,25 @@ class CorrelationPropertyTest {
 
     void submitAttempt(long delayMillis) {
       callIds.add(client.submitRequest(request.setIsRetry(!callIds.isEmpty()), delayMillis));
+      arrivalMillisByAwaitedCallId.put(callIds.getLast(), client.cluster.nowMillis + delayMillis);
+    }
+
+    void forgetAttempts() {
+      arrivalMillisByAwaitedCallId.clear();
     }
 
     void retryAfterFault() {
-      attemptCountAtLastFault = callIds.size();
       if (getFinalResponses().isEmpty()) {
         submitAttempt(0);
       }
     }
 
-    /** A hold lasts for at most 60 s, after which a gateway repeats the request. */
-    void retryAfterExpiredHold() {
-      if (callIds.subList(attemptCountAtLastFault, callIds.size()).stream()
-          .map(client.cluster.responses::get)
-          .anyMatch(response ->
-              response != null && response.getStatus() == Response.Status.INTERRUPTED)) {
-        retryAfterFault();
+    void onInterrupted(long callId) {
+      Long arrivalMillis = arrivalMillisByAwaitedCallId.remove(callId);
+      if (arrivalMillis != null) {
+        assertThat(client.cluster.nowMillis - arrivalMillis)
+            .isGreaterThanOrEqualTo(Limits.MAX_RETRY_MILLIS);
+        submitAttempt(0);
       }
     }
 
@@ -222,7 +233,7 @@ class CorrelationPropertyTest {
           .containsOnly(responses.getFirst().getKey());
       assertThat(responses)
           .extracting(Response::getCallId)
-          .containsAll(callIds.subList(attemptCountAtLastFault, callIds.size()));
+          .containsAll(arrivalMillisByAwaitedCallId.keySet());
     }
 
     private List<Response> getFinalResponses() {

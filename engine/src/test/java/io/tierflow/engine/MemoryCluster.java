@@ -2,6 +2,7 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.state.RecordKind;
@@ -87,6 +88,9 @@ final class MemoryCluster {
 
   /** Runs the release of each job event. By default, a commit takes no time. */
   Executor jobEventCommits = Runnable::run;
+
+  /** Receives the id of each call whose hold ends without an outcome. */
+  LongConsumer interruptionListener = _ -> {};
 
   /** The index of the partition that owns the lower and the upper half of the slots. */
   private final int[] owners = {0, 1};
@@ -412,6 +416,9 @@ final class MemoryCluster {
         heldCallIds.add(response.getCallId());
       } else {
         responses.put(response.getCallId(), response);
+      }
+      if (response.getStatus() == Response.Status.INTERRUPTED) {
+        interruptionListener.accept(response.getCallId());
       }
     }
 
