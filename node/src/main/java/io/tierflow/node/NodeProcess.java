@@ -1,5 +1,7 @@
 package io.tierflow.node;
 
+import io.tierflow.transport.KnownProcessFile;
+import io.tierflow.storage.DiskFileStore;
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.ClientServer;
@@ -54,6 +56,8 @@ public final class NodeProcess {
         new NettyNetwork(
             threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
     network.enableSentinels();
+    new KnownProcessFile(new DiskFileStore(settings.dataDirectory()), threads.backgroundPool)
+        .attachNetwork(network);
     network.bind(settings.host(), settings.clusterPort());
     network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
     List<LoopContext> contexts = threads.createContexts(settings.nodeId(), network);

@@ -42,7 +42,7 @@ final class Peer {
     this.network = network;
     this.nodeId = nodeId;
     this.sentinelLink = new SentinelLink(network, nodeId);
-    this.process = new PeerProcess(network);
+    this.process = new PeerProcess(network, nodeId);
     this.preferOutbound = localNodeId < nodeId;
   }
 

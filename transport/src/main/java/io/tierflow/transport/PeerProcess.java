@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerProcess {
   private final NettyNetwork network;
+  private final int nodeId;
   private @Nullable PeerAddress recordedAddress;
   private @Nullable PeerAddress verifiedAddress;
 
@@ -23,7 +24,8 @@ final class PeerProcess {
 
   private long answerCount;
 
-  PeerProcess(NettyNetwork network) {
+  PeerProcess(NettyNetwork network, int nodeId) {
+    this.nodeId = nodeId;
     this.network = network;
   }
 
@@ -76,9 +78,8 @@ final class PeerProcess {
         || !dial.address().equals(getRequiredAddress(dial.address()))) {
       return false;
     }
-    if (dial.address().equals(verifiedAddress)) {
-      network.incarnations.addSuperseded(incarnation);
-    }
+    network.incarnations.recordVerified(
+        nodeId, new Incarnations.VerifiedProcess(dial.address(), answeringIncarnation));
     setProcess(dial.address(), answeringIncarnation);
     return true;
   }

@@ -2,8 +2,12 @@ package io.tierflow.transport;
 
 import static io.tierflow.transport.Envelopes.HEARTBEAT;
 import static io.tierflow.transport.TestNode.takeEvent;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import io.tierflow.runtime.testing.SimulatedFileStore;
+import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.IdentityConflictException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -102,6 +106,43 @@ class DuplicateProcessTest {
     }
   }
 
+  /** Neither of the observer's first two processes sees both processes of node 2. */
+  @Test
+  void originalCannotTakeItsAddressBackAfterRestartsOfItsPeer() throws Exception {
+    SimulatedFileStore files = new SimulatedFileStore(new Random(1));
+    try (Forwarder name = new Forwarder(original.port)) {
+      for (TestNode target : List.of(original, copy)) {
+        name.targetPort = target.port;
+        try (TestNode restarted = startObserver(files, name)) {
+          assertThat(restarted.sendUntilReceived(2, target, MANY_ATTEMPTS)).isTrue();
+        }
+        files.dropUnsyncedWrites();
+      }
+      name.targetPort = original.port;
+      original.messages.clear();
+
+      try (TestNode restarted = startObserver(files, name)) {
+        assertThat(restarted.sendUntilReceived(2, original, FEW_ATTEMPTS)).isFalse();
+        name.targetPort = copy.port;
+        copy.messages.clear();
+        assertThat(restarted.sendUntilReceived(2, copy, MANY_ATTEMPTS)).isTrue();
+      }
+      original.close(IdentityConflictException.class);
+    }
+  }
+
+  @Test
+  void damagedFileOfKnownProcessesIsIgnored() throws Exception {
+    SimulatedFileStore files = new SimulatedFileStore(new Random(1));
+    try (FileStore.File file = files.openFile("known-processes")) {
+      file.write(0, UTF_8.encode("version 1\nnode 2 ?? 7\n"));
+    }
+    try (Forwarder name = new Forwarder(original.port);
+        TestNode restarted = startObserver(files, name)) {
+      assertThat(restarted.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    }
+  }
+
   @Test
   void nodeWithoutClusterIdDropsAnUnrecordedAddressWhenItJoins() throws Exception {
     TestNode empty = new TestNode(4, 0, null);
@@ -135,6 +176,13 @@ class DuplicateProcessTest {
     copy.network.send(1, HEARTBEAT);
     takeEvent(observer.messages);
     assertThat(observer.resets.poll(20, TimeUnit.SECONDS)).isEqualTo(2);
+  }
+
+  private static TestNode startObserver(FileStore files, Forwarder name) {
+    TestNode node = new TestNode(1, 0, null, new KnownProcessFile(files, Runnable::run)::attachNetwork);
+    node.network.setClusterId(7);
+    node.network.setPeerAddress(2, name.getAddress());
+    return node;
   }
 
   private TestNode startNode(int nodeId) {

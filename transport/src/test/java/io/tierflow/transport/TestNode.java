@@ -2,6 +2,7 @@ package io.tierflow.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.Network;
 import java.util.concurrent.BlockingQueue;
@@ -22,8 +23,13 @@ final class TestNode implements Network.Listener, AutoCloseable {
   volatile RuntimeException listenerFailure;
 
   TestNode(int nodeId, int requestedPort, TlsContexts tls) {
+    this(nodeId, requestedPort, tls, _ -> {});
+  }
+
+  TestNode(int nodeId, int requestedPort, TlsContexts tls, Consumer<NettyNetwork> configure) {
     this.nodeId = nodeId;
     network = new NettyNetwork(loop, nodeId, tls);
+    configure.accept(network);
     port = network.bind("127.0.0.1", requestedPort);
     network.start(this);
   }
