@@ -10,7 +10,6 @@ import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
 import io.camunda.zeebe.model.bpmn.builder.AbstractActivityBuilder;
 import io.camunda.zeebe.model.bpmn.builder.StartEventBuilder;
 import io.tierflow.cli.TestCluster.CommandResult;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -47,6 +46,7 @@ class CrossSlotMessageTest {
   private static final int NODE_COUNT = 3;
   private static final int SLOW_NODE_ID = 2;
   private static final int CASE_COUNT = 40;
+  private static final int SUCCESSOR_COUNT = 3;
   private static final String BIND_HOST = "127.0.0.2";
   private static final Duration LINK_DELAY = Duration.ofMillis(100);
   private static final HttpClient HTTP =
@@ -90,6 +90,8 @@ class CrossSlotMessageTest {
           .addProcessModel(
               createModel("pack", start -> start.serviceTask("task").zeebeJobType("pack")),
               "pack.bpmn")
+          .addProcessModel(createQueueModel(), "queue.bpmn")
+          .addProcessModel(createApprovalModel(), "approve.bpmn")
           .execute();
     }
   }
@@ -152,6 +154,62 @@ class CrossSlotMessageTest {
 
   @Test
   @Order(3)
+  void searchFindsEitherAnInstanceOrItsSuccessor() throws Exception {
+    slowLink.setDelay(LINK_DELAY.dividedBy(5));
+    runCases(index ->
+        () -> {
+          String key = "queue-" + index;
+          for (int count = 0; count <= SUCCESSOR_COUNT; count++) {
+            sendJson(0, "/messages/publication", formatStart(key, 3_600_000));
+          }
+          for (int count = 0; count < SUCCESSOR_COUNT; count++) {
+            CompletableFuture<HttpResponse<String>> end =
+                startRequest(0, "POST", "/messages/publication", formatMessage(key, 0));
+            do {
+              assertThat(searchByKey("main-" + key)).hasSize(1);
+            } while (!end.isDone());
+          }
+          sendJson(0, "/messages/publication", formatMessage(key, 0));
+          assertThat(searchByKey("main-" + key)).isEmpty();
+          return key;
+        });
+  }
+
+  @Test
+  @Order(4)
+  void eitherAnswerToTwoStartMessagesShowsAWaitingInstance() throws Exception {
+    slowLink.setDelay(LINK_DELAY);
+    runCases(index ->
+        () -> {
+          String key = "twice-" + index;
+          CompletableFuture.anyOf(
+                  startRequest(0, "POST", "/messages/publication", formatStart(key, 0)),
+                  startRequest(1, "POST", "/messages/publication", formatStart(key, 0)))
+              .join();
+          return sendJson(SLOW_NODE_ID, "/messages/correlation", formatCorrelation(key));
+        });
+  }
+
+  @Test
+  @Order(5)
+  void listOmitsATaskOnlyOnceItsCompletionHasTakenEffect() throws Exception {
+    slowLink.setDelay(LINK_DELAY);
+    runCases(index ->
+        () -> {
+          String key = "listed-" + index;
+          String instanceKey = createInstance("approve", key);
+          String taskKey = findFirstTask(instanceKey);
+          CompletableFuture<HttpResponse<String>> completion =
+              startRequest(0, "POST", "/user-tasks/" + taskKey + "/completion", "{}");
+          TestCluster.waitUntil(
+              "the list omits the task", () -> !findFirstTask(instanceKey).equals(taskKey));
+          assertCorrelation(key, instanceKey);
+          return completion.join();
+        });
+  }
+
+  @Test
+  @Order(6)
   void completionDoesNotOvertakeAnAcknowledgedMessageWhileANodeIsPaused() throws Exception {
     runCases(index -> () -> createInstance("pack", "race-" + index));
     List<JsonNode> jobs = new ArrayList<>();
@@ -177,7 +235,7 @@ class CrossSlotMessageTest {
   }
 
   @Test
-  @Order(4)
+  @Order(7)
   void searchesAndCorrelationsFindEveryInstanceDuringAResize() throws Exception {
     List<String> instanceKeys = new ArrayList<>();
     for (int round = 0; round < 15; round++) {
@@ -206,7 +264,7 @@ class CrossSlotMessageTest {
   }
 
   @Test
-  @Order(5)
+  @Order(8)
   void operatorSeesBufferedAndExpiredMessages() throws Exception {
     for (String name : List.of("late \\\"scan\\\"", "stop")) {
       String message = "{'name':'%s','correlationKey':'idle','timeToLive':%d,'variables':{'n':1}}";
@@ -254,6 +312,32 @@ class CrossSlotMessageTest {
         .done();
   }
 
+  /** The last step spends the work budget, so that the successor starts in a later transaction. */
+  private static BpmnModelInstance createQueueModel() {
+    return Bpmn.createExecutableProcess("queue")
+        .startEvent()
+        .message("next")
+        .receiveTask()
+        .message(message -> message.name("stop").zeebeCorrelationKeyExpression("other"))
+        .scriptTask()
+        .zeebeExpression("count(for i in 1..2000 return i)")
+        .zeebeResultVariable("itemCount")
+        .endEvent()
+        .done();
+  }
+
+  private static BpmnModelInstance createApprovalModel() {
+    return Bpmn.createExecutableProcess("approve")
+        .zeebeProperty("tierflow:mainCorrelationKey", "=main")
+        .startEvent()
+        .userTask()
+        .zeebeUserTask()
+        .receiveTask()
+        .message(message -> message.name("stop").zeebeCorrelationKeyExpression("other"))
+        .endEvent()
+        .done();
+  }
+
   private static <T> List<T> runCases(IntFunction<Callable<T>> createCase) throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<T> results = new ArrayList<>();
@@ -273,8 +357,7 @@ class CrossSlotMessageTest {
   }
 
   private static void assertCorrelation(String key, String instanceKey) throws Exception {
-    String message = "{'name':'stop','correlationKey':'" + key + "'}";
-    JsonNode result = sendJson(SLOW_NODE_ID, "/messages/correlation", message);
+    JsonNode result = sendJson(SLOW_NODE_ID, "/messages/correlation", formatCorrelation(key));
     assertThat(result.path("processInstanceKey").asText()).isEqualTo(instanceKey);
   }
 
@@ -282,6 +365,21 @@ class CrossSlotMessageTest {
     String search = "{'filter':{'correlationKey':'" + key + "'}}";
     return sendJson(SLOW_NODE_ID, "/process-instances/search", search)
         .findValuesAsText("processInstanceKey");
+  }
+
+  /** Lists the tasks of all instances from {@code startKey} on. Returns "" if there is none. */
+  private static String findFirstTask(String startKey) throws Exception {
+    String search = "{'page':{'after':'" + startKey + "','limit':1}}";
+    return sendJson(0, "/user-tasks/search", search).at("/items/0/userTaskKey").asText();
+  }
+
+  private static String formatCorrelation(String key) {
+    return "{'name':'stop','correlationKey':'" + key + "'}";
+  }
+
+  private static String formatStart(String otherKey, long ttlMillis) {
+    return "{'name':'next','correlationKey':'main-%s','timeToLive':%d,'variables':{'other':'%s'}}"
+        .formatted(otherKey, ttlMillis, otherKey);
   }
 
   private static String formatMessage(String key, long ttlMillis) {
@@ -300,11 +398,15 @@ class CrossSlotMessageTest {
     return ClientOptions.parseJson(response.body());
   }
 
-  /** {@code body} is JSON with single quotes. */
   private static HttpResponse<String> sendRequest(
-      int nodeId, String method, String path, String body)
-      throws IOException, InterruptedException {
-    return HTTP.send(
+      int nodeId, String method, String path, String body) {
+    return startRequest(nodeId, method, path, body).join();
+  }
+
+  /** {@code body} is JSON with single quotes. */
+  private static CompletableFuture<HttpResponse<String>> startRequest(
+      int nodeId, String method, String path, String body) {
+    return HTTP.sendAsync(
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + getHttpPort(nodeId) + "/v2" + path))
             .header("Content-Type", "application/json")
             .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))

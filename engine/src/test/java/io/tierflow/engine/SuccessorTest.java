@@ -199,6 +199,43 @@ class SuccessorTest extends EngineFixture {
     assertSuccessorTakesLastMessage();
   }
 
+  /** Each instance opens a wait in another slot, and a live message is ready to end it. */
+  @Test
+  void backlogOfSuccessionsStarvesNoPublication() {
+    String stop = createNode("receiveTask", "wait messageRef='stop'");
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(
+                ORDER_START,
+                createNode("parallelGateway", "fork"),
+                stop,
+                Models.createEnd("end", "<terminateEventDefinition/>")),
+            connectItems(
+                "fork",
+                createNode(
+                    "subProcess",
+                    "other",
+                    Models.createExtensions(Models.createMappings("input key=\"remote\"")),
+                    connectItems(createNode("startEvent", "otherStart"), RECEIVE)))));
+    for (int index = 0; index < 100; index++) {
+      client.publishMessage("order", "k", TestClient.TTL_MILLIS, "{'key':'k'}");
+    }
+    cluster.lossProbability = 1;
+    List<Long> stopCallIds = new ArrayList<>();
+    for (int index = 0; index < 99; index++) {
+      stopCallIds.add(client.submitHeldRequest(client.createPublishRequest("stop", "k", 0, "")));
+    }
+    long callId = client.submitHeldRequest(client.createPublishRequest("order", "k", 0, ""));
+    cluster.lossProbability = 0;
+    cluster.maxDelayMillis = 100;
+
+    client.waitForResponse(callId);
+    client.waitForResponse(stopCallIds.getFirst());
+
+    assertThat(cluster.responses).doesNotContainKey(stopCallIds.get(10));
+  }
+
   /** Returns the hits that need no confirmation. */
   private List<Long> searchExactly() {
     Request.Builder search = client.startRequest(Slots.getSlotOfCorrelationKey("k"));

@@ -38,7 +38,7 @@ public final class LiveMessages {
   static void resolveMessages(Execution execution, Channel channel) {
     for (SubscriberGroup group : channel.getGroups().getLoaded()) {
       if (group.hasLostSubscriber()) {
-        group.setAwaitingStart(tryAwaitStart(channel, group));
+        group.setAwaitingStart(tryAwaitStart(execution, channel, group));
         if (!group.isAwaitingStart() && !group.hasSubscribers()) {
           bufferReturnedMessages(execution, channel, group);
         }
@@ -61,15 +61,24 @@ public final class LiveMessages {
   }
 
   /** Returns true, and makes sure that matching resumes, if a start of the process is undecided. */
-  private static boolean tryAwaitStart(Channel channel, SubscriberGroup group) {
+  private static boolean tryAwaitStart(Execution execution, Channel channel, SubscriberGroup group) {
     StartLock lock = channel.getMailbox().findStartLock(group.getProcessId());
     if (lock == null) {
       return group.getStartPosition() != 0 && channel.getGroups().isUnmatched(group);
     }
-    if (lock.isInTransition()) {
+    // A start channel takes no publication during a transition, so it cannot wait for ever.
+    boolean isUndecided =
+        lock.isInTransition()
+            && execution
+                .getState()
+                .getDefinitions()
+                .readLatest(group.getProcessId())
+                .getStartMessageNamesList()
+                .contains(channel.getName());
+    if (isUndecided) {
       lock.addWaitingChannel(channel.getName());
     }
-    return lock.isInTransition();
+    return isUndecided;
   }
 
   private static void bufferReturnedMessages(

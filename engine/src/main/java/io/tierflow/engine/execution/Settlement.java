@@ -51,6 +51,7 @@ public final class Settlement {
   public boolean acceptsInput(Instance instance, @Nullable Object source) {
     Holds holds = execution.getServices().holds();
     return isSettled(instance)
+        && !execution.getSuccessions().yieldsToPublications(instance)
         && !holds.getInputs().hasEarlierInput(instance.getKey(), source)
         && !holds.getAnswers().isAwaited(new HeldAnswers.InstanceSettled(instance.getKey()));
   }

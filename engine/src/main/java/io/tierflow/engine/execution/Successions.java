@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Successions {
   private final Execution execution;
+
+  /** The new holders, in this transaction, of locks for which publications are held. */
+  private final List<Long> yieldingHolderKeys = new ArrayList<>(0);
 
   Successions(Execution execution) {
     this.execution = execution;
@@ -66,6 +70,11 @@ final class Successions {
     return attributes.getHoldsStartLock()
         && (instance.isNew() || attributes.getStartMessageKey() != 0)
         && getLock(instance).isInTransition();
+  }
+
+  /** Held publications precede the next input, which could begin another transition at once. */
+  boolean yieldsToPublications(Instance instance) {
+    return !yieldingHolderKeys.isEmpty() && yieldingHolderKeys.contains(instance.getKey());
   }
 
   /** Ends the transitions of the locks whose new holders have settled. */
@@ -123,6 +132,9 @@ final class Successions {
     Holds holds = execution.getServices().holds();
     long transitionKey = lock.getTransitionKey();
     execution.getTransaction().runAfterSuccess(() -> holds.onTransitionFinished(transitionKey));
+    if (holds.getInputs().hasEarlierInput(transitionKey, null)) {
+      yieldingHolderKeys.add(holderKey);
+    }
     lock.finishTransition(holderKey);
     if (holderKey == 0) {
       mailbox.removeStartLock(lock);
