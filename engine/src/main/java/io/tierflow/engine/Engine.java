@@ -72,6 +72,11 @@ public interface Engine {
    */
   long getPurgeBoundMillis();
 
+  /** Returns for how long the oldest command to another slot is unanswered in this term, or 0. */
+  default long getLongestOutboxWaitMillis() {
+    return 0;
+  }
+
   /** Estimates the jobs that wait for a worker, without a scan. For metrics. */
   default long estimateJobBacklog() {
     return 0;

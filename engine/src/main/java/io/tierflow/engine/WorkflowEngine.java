@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.execution.StartTimerTasks;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.background.DueIndex;
@@ -52,6 +53,7 @@ public final class WorkflowEngine implements Engine {
 
   private final List<Outbox> outboxes;
   private final SlotProbe slotProbe;
+  private final StartTimerTasks startTimerTasks;
   private final InstallationPlanner installations;
   private final FailedGatewayLeases failedGatewayLeases;
 
@@ -108,6 +110,7 @@ public final class WorkflowEngine implements Engine {
             new ResultWaiters(host),
             new Holds(host),
             new RequestRecords(host));
+    this.startTimerTasks = new StartTimerTasks(services);
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
@@ -201,6 +204,11 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
+  public long getLongestOutboxWaitMillis() {
+    return outboxes.stream().mapToLong(Outbox::getLongestWaitMillis).max().orElseThrow();
+  }
+
+  @Override
   public void onTick() {
     outboxes.forEach(Outbox::onTick);
     services.signalBarrier().onTick();
@@ -209,6 +217,7 @@ public final class WorkflowEngine implements Engine {
     dueIndexes.forEach(DueIndex::onTick);
     services.resultWaiters().onTick();
     services.holds().onTick();
+    startTimerTasks.onTick();
   }
 
   @Override
@@ -248,7 +257,7 @@ public final class WorkflowEngine implements Engine {
 
   private void onLatestVersionsChanged(List<String> timerProcessIds) {
     services.definitions().onDeploymentInstalled();
-    timerProcessIds.forEach(this::reconcileStartTimers);
+    timerProcessIds.forEach(startTimerTasks::reconcileTimers);
   }
 
   /** A deployment may have been installed while neither owner of a moving slot served it. */
@@ -261,22 +270,10 @@ public final class WorkflowEngine implements Engine {
           page.stream()
               .map(entry -> entry.value().toStringUtf8())
               .filter(processId -> Slots.containsSlot(slots, StartTimers.getSlot(processId)))
-              .forEach(this::reconcileStartTimers);
+              .forEach(startTimerTasks::reconcileTimers);
           if (page.size() == START_TIMER_PAGE_SIZE) {
             scanStartTimers(range.getRangeAfter(page.getLast().key()), slots);
           }
         });
-  }
-
-  private void reconcileStartTimers(String processId) {
-    int slot = StartTimers.getSlot(processId);
-    if (host.ownsSlot(slot)) {
-      host.submitTask(
-          slot,
-          transaction ->
-              executeAction(
-                  transaction,
-                  execution -> new StartTimers(execution, processId).reconcileTimers()));
-    }
   }
 }

@@ -92,6 +92,12 @@ final class MemoryCluster {
   /** Receives the id of each call whose hold ends without an outcome. */
   LongConsumer interruptionListener = _ -> {};
 
+  /** By default, the failure of a background task fails the test. */
+  Consumer<RuntimeException> taskFailureListener =
+      failure -> {
+        throw failure;
+      };
+
   /** The index of the partition that owns the lower and the upper half of the slots. */
   private final int[] owners = {0, 1};
 
@@ -346,7 +352,7 @@ final class MemoryCluster {
           drawLocalDelayMillis(),
           () -> {
             if (ownsSlot(slot)) {
-              executeTransaction(slot, task::executeTransaction);
+              executeTask(slot, task);
             }
           });
     }
@@ -457,6 +463,15 @@ final class MemoryCluster {
     @Override
     public void countExpiredMessages(String name, long messageCount) {
       expiredCountsByName.merge(name, messageCount, Long::sum);
+    }
+
+    private void executeTask(int slot, Task task) {
+      try {
+        executeTransaction(slot, task::executeTransaction);
+      } catch (IllegalStateException failure) {
+        taskFailureListener.accept(failure);
+        task.onFailure(failure);
+      }
     }
 
     private int drawLocalDelayMillis() {

@@ -148,6 +148,13 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return unprobedSlots.isEmpty() ? purgeBoundMillis : 0;
   }
 
+  /** Entries are tracked in the order of time, so the first has waited longest. */
+  public long getLongestWaitMillis() {
+    return trackedEntries.isEmpty()
+        ? 0
+        : host.getMonotonicMillis() - trackedEntries.values().iterator().next().trackedAtMillis;
+  }
+
   /** Returns a sequence above those of all opens of signal subscriptions so far. */
   long getNextSignalOpenSequence() {
     return nextSignalOpenSequence;

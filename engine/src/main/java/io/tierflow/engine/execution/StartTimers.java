@@ -13,19 +13,15 @@ import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The timer start events of a process id, which live in the slot of that id. */
 public final class StartTimers {
-  private static final Logger LOG = LoggerFactory.getLogger(StartTimers.class);
-
   private final Execution execution;
   private final String processId;
   private final ByteString storageKey;
   private final StartTimersRecord.Builder record;
 
-  public StartTimers(Execution execution, String processId) {
+  StartTimers(Execution execution, String processId) {
     this.execution = execution;
     this.processId = processId;
     this.storageKey =
@@ -39,40 +35,60 @@ public final class StartTimers {
     return Slots.getSlotOfCorrelationKey(processId);
   }
 
-  /** Replaces the timers if they belong to another version than the latest. */
-  public void reconcileTimers() {
+  /** Replaces the timers, and returns true, if they belong to another version than the latest. */
+  boolean reconcileTimers() {
     Definition latest = execution.getState().getDefinitions().findLatest(processId);
     if ((latest == null ? 0 : latest.getKey()) == record.getDefinitionKey()) {
-      return;
+      return false;
     }
     for (TimerRecord timer : record.getTimersList()) {
       execution.getDueTasks().cancelTimer(TimerEntries.createId(record.getOwnerKey(), timer));
     }
+    record.clear();
     if (latest == null) {
-      record.clear();
       execution.getTransaction().delete(storageKey);
-      return;
+      return true;
     }
-    record.clearTimers().setDefinitionKey(latest.getKey());
-    record.setOwnerKey(execution.getTransaction().generateKey());
-    long nowMillis = execution.getCalendarMillis();
+    record.setDefinitionKey(latest.getKey()).setOwnerKey(execution.getTransaction().generateKey());
     for (StartEvent event : latest.process().getStartEvents()) {
-      if (event.getDefinition() instanceof EventDefinition.Timer timer) {
-        try {
-          TimerSchedule schedule = timer.timer().evaluateSchedule(VariableLookup.EMPTY, nowMillis);
-          addTimer(new Timers(execution.getTransaction()).createTimer(event, schedule));
-        } catch (EvaluationException e) {
-          LOG.error("{} of definition {} has no valid timer", event, latest.getKey(), e);
-        }
+      try {
+        startTimer(event);
+      } catch (EvaluationException e) {
+        record.addInvalidEventIndexes(event.getIndex());
       }
     }
+    saveTimers();
+    return true;
+  }
+
+  /** A timer's expression is checked at deployment, but its result can depend on the time. */
+  boolean hasInvalidTimer() {
+    return record.getInvalidEventIndexesCount() > 0;
+  }
+
+  /** Starts the first invalid timer, if any. Throws IllegalStateException if it is still invalid. */
+  void retryInvalidTimer() {
+    if (!hasInvalidTimer()) {
+      return;
+    }
+    List<Integer> indexes = List.copyOf(record.getInvalidEventIndexesList());
+    Definition definition =
+        execution.getState().getDefinitions().getDefinition(record.getDefinitionKey());
+    StartEvent event = (StartEvent) definition.getNode(indexes.getFirst());
+    try {
+      startTimer(event);
+    } catch (EvaluationException e) {
+      throw new IllegalStateException(
+          "%s of process '%s' has no valid timer: %s".formatted(event, processId, e.getMessage()),
+          e);
+    }
+    record.clearInvalidEventIndexes().addAllInvalidEventIndexes(indexes.subList(1, indexes.size()));
     saveTimers();
   }
 
   void fireTimer(int eventIndex) {
     long definitionKey = record.getDefinitionKey();
-    reconcileTimers();
-    if (definitionKey != record.getDefinitionKey()) {
+    if (reconcileTimers()) {
       return;
     }
     List<TimerRecord> timers = List.copyOf(record.getTimersList());
@@ -94,6 +110,14 @@ public final class StartTimers {
     }
     Definition definition = execution.getState().getDefinitions().getDefinition(definitionKey);
     execution.getLifecycle().startInstance(definition, eventIndex, "", ByteString.EMPTY);
+  }
+
+  private void startTimer(StartEvent event) throws EvaluationException {
+    if (event.getDefinition() instanceof EventDefinition.Timer timer) {
+      TimerSchedule schedule =
+          timer.timer().evaluateSchedule(VariableLookup.EMPTY, execution.getCalendarMillis());
+      addTimer(new Timers(execution.getTransaction()).createTimer(event, schedule));
+    }
   }
 
   private void addTimer(TimerRecord timer) {
