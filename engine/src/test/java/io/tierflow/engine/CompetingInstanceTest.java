@@ -82,6 +82,21 @@ class CompetingInstanceTest extends EngineFixture {
   }
 
   @Test
+  void delayedOpenStaysBehindManyEarlierSubscribers() {
+    List<Long> earlierKeys = IntStream.range(0, 20).mapToObj(_ -> startCollector("k")).toList();
+    long delayedKey = startWithDelayedOpen();
+    IntStream.range(0, 20).forEach(_ -> startCollector("k"));
+    cluster.runFor(2_000);
+    cluster.lossProbability = 0;
+    cluster.runFor(10_000);
+
+    earlierKeys.forEach(_ -> publishValue(TTL, -1));
+
+    assertThat(earlierKeys).noneMatch(client::isRunning);
+    assertThat(client.isRunning(delayedKey)).isTrue();
+  }
+
+  @Test
   void startEventDoesNotConsumeAnOlderMessage() {
     client.publishMessage("stop", "k", TTL, "{'value':1}");
     client.deployResource(

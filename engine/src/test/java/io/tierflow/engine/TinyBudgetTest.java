@@ -32,6 +32,9 @@ class TinyBudgetTest {
   class CompetingInstance extends CompetingInstanceTest {}
 
   @Nested
+  class NameOrder extends NameOrderTest {}
+
+  @Nested
   class HeldEffect extends HeldEffectTest {}
 
   @Nested

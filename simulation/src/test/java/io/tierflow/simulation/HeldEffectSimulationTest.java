@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayStats;
 import io.tierflow.gateway.core.Outcome;
@@ -106,6 +107,35 @@ class HeldEffectSimulationTest {
         gateway, Commands.publishMessage("event", leftKey, 0, Commands.createVariables("")));
 
     assertThat(scenario.callGateway(gateway, correlation).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  /**
+   * Two start messages arrive while an instance ends. The first starts the next instance and the
+   * second ends it, although the work budget splits each step.
+   */
+  @Test
+  void returnedMessageReachesTheSuccessorThatAnotherStarts() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    scenario.submitOperation(Commands.deployModels(List.of("toggle"), "").toBuilder());
+    Machine gateway = scenario.cluster.getMachine(0);
+    ObjectNode variables =
+        Commands.createVariables("key")
+            .put("finishKey", "key")
+            .put("itemsBefore", 10_000)
+            .put("itemsAfter", 10_000);
+    scenario.callGateway(gateway, Commands.publishMessage("toggle", "key", 0, variables));
+
+    List<List<CallResult>> calls =
+        Stream.of("finish", "toggle", "toggle")
+            .map(name ->
+                scenario.startCall(gateway, Commands.publishMessage(name, "key", 0, variables)))
+            .toList();
+
+    assertThat(calls).allMatch(results -> scenario.waitForResult(results).isOk());
+    Request.Builder search = Request.newBuilder();
+    search.getFindInstancesBuilder().setCorrelationKey("key");
+    assertThat(scenario.callGateway(gateway, search).response().getPage().getInstanceKeysList())
+        .isEmpty();
   }
 
   @Test

@@ -197,7 +197,9 @@ public final class Correlator {
     channel.getAttributes().setMatchScheduled(false);
     for (SubscriberGroup group : channel.getGroups().takeUnmatched()) {
       requestMatch(channel, group, 0);
-      SiblingOrder.resumeSiblings(this, channel, group.getProcessId());
+      if (group.hasUndrainedKeys()) {
+        execution.getSiblingBacklogs().resumeOldest(channel, group);
+      }
     }
     if (channel.getGroups().hasUnmatched()) {
       scheduleMatch(channel);
@@ -230,6 +232,7 @@ public final class Correlator {
         channel.isSignal()
             ? matchSignals(channel, group, request.subscriberKey())
             : matchMessages(channel, group);
+    execution.getSiblingBacklogs().onMatched(channel, group);
     if (!isFinished) {
       channel.getGroups().markUnmatched(group);
       scheduleMatch(channel);
@@ -390,8 +393,9 @@ public final class Correlator {
   }
 
   private void requestMatch(Channel channel, SubscriptionAddress address) {
-    requestMatch(channel, channel.getGroup(address.getProcessId()), address.getKey());
-    SiblingOrder.resumeSiblings(this, channel, address.getProcessId());
+    SubscriberGroup group = channel.getGroup(address.getProcessId());
+    requestMatch(channel, group, address.getKey());
+    execution.getSiblingBacklogs().resumeOldest(channel, group);
   }
 
   private Channel getChannel(SubscriptionAddress address) {

@@ -135,6 +135,10 @@ final class Deliveries {
     if (message == null && result.position() >= channel.getLog().getEndPosition()) {
       return Outcome.WAITING;
     }
+    if (message != null && message.getKey() > findSiblingMessageKey(subscriber, message)) {
+      execution.getSiblingBacklogs().yieldToOldest(channel, group, subscriber);
+      return Outcome.WAITING;
+    }
     if (message == null || !execution.getState().getBudget().allowsDelivery()) {
       return Outcome.OUT_OF_BUDGET;
     }
@@ -255,13 +259,7 @@ final class Deliveries {
   }
 
   private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {
-    long siblingMessageKey =
-        isLive(subscriber, first)
-            ? NO_MESSAGE
-            : SiblingOrder.findSiblingMessageKey(channel, group, subscriber);
-    if (first.getKey() > siblingMessageKey) {
-      return Outcome.WAITING;
-    }
+    long siblingMessageKey = findSiblingMessageKey(subscriber, first);
     cursor.setPendingSubscriberKey(subscriber.getKey());
     Delivery.Builder batch =
         Delivery.newBuilder()
@@ -285,6 +283,13 @@ final class Deliveries {
     execution.getState().getBudget().chargeBytes(byteCount);
     putDelivery(subscriber, batch);
     return Outcome.WAITING;
+  }
+
+  /** Returns the key of the oldest message of another name that must precede {@code message}. */
+  private long findSiblingMessageKey(Subscriber subscriber, BufferedMessage message) {
+    return isLive(subscriber, message)
+        ? NO_MESSAGE
+        : execution.getSiblingBacklogs().findOldestKey(channel, group, subscriber);
   }
 
   private void putDelivery(Subscriber subscriber, Delivery.Builder delivery) {

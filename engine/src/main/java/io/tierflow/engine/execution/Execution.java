@@ -25,6 +25,7 @@ public final class Execution {
   private final Settlement settlement = new Settlement(this);
   private final PendingStarts pendingStarts = new PendingStarts(this);
   private final EventStarts eventStarts = new EventStarts(this);
+  private final SiblingBacklogs siblingBacklogs = new SiblingBacklogs(this);
   private final Successions successions = new Successions(this);
 
   private Execution(EngineServices services, Transaction transaction, StepGuard stepGuard) {
@@ -116,6 +117,10 @@ public final class Execution {
     return eventStarts;
   }
 
+  SiblingBacklogs getSiblingBacklogs() {
+    return siblingBacklogs;
+  }
+
   Successions getSuccessions() {
     return successions;
   }
@@ -153,6 +158,7 @@ public final class Execution {
     jobs.dispatchActivatableJobs();
     settlement.finishTransaction();
     correlator.resolveLiveMessages();
+    siblingBacklogs.saveHeads();
     Retention retention = new Retention(this);
     for (Channel channel : state.getLoadedChannels()) {
       PendingCorrelations.settleRequests(this, channel);

@@ -2,11 +2,8 @@ package io.tierflow.engine.execution;
 
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
-import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
-import io.tierflow.engine.state.Subscriber;
-import io.tierflow.engine.state.SubscriberGroup;
 import io.tierflow.engine.state.Subscription;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,13 +12,12 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Gives an instance the buffered messages of a key in another slot in publication order, across
- * names. Its subscriptions for that key are <em>siblings</em>. Each open registers all of them, and
- * a sibling's older message is delivered first. The oldest message never yields, so none deadlocks.
+ * An instance's subscriptions for one key in another slot are <em>siblings</em>. Each open
+ * registers all of them, so that {@link SiblingBacklogs} can order their buffered messages.
  */
 final class SiblingOrder {
   /** The opens of more siblings would grow quadratically, so those are not ordered. */
-  private static final int MAX_SIBLING_COUNT = 16;
+  private static final int MAX_SIBLING_COUNT = 128;
 
   private record SiblingSet(long instanceKey, long calledInstanceKey, String correlationKey) {}
 
@@ -69,35 +65,6 @@ final class SiblingOrder {
     return addresses;
   }
 
-  /**
-   * Returns the key of the oldest buffered message that is next for a sibling of {@code
-   * subscriber}. Only an undrained subscriber yields, because its open is resent, which repeats the
-   * matching.
-   */
-  static long findSiblingMessageKey(Channel channel, SubscriberGroup group, Subscriber subscriber) {
-    long messageKey = Deliveries.NO_MESSAGE;
-    for (Channel other : channel.getMailbox().getInlineChannels()) {
-      SubscriberGroup otherGroup = other.findGroup(group.getProcessId());
-      if (group.hasUndrainedKeys() && otherGroup != null && !other.equals(channel)) {
-        messageKey = Math.min(messageKey, findNextMessageKey(other, otherGroup, subscriber));
-      }
-    }
-    return messageKey;
-  }
-
-  /**
-   * Queues the matching of the key's other names that have buffered messages. They may have yielded
-   * to {@code channel}, or have an older message to which it must yield.
-   */
-  static void resumeSiblings(Correlator correlator, Channel channel, String processId) {
-    for (Channel other : channel.getMailbox().getInlineChannels()) {
-      SubscriberGroup group = other.findGroup(processId);
-      if (group != null && group.hasUndrainedKeys() && !other.equals(channel)) {
-        correlator.requestMatch(other, group, 0);
-      }
-    }
-  }
-
   private static void addSiblings(SlotCommand.Builder open, List<SlotCommand.Builder> siblings) {
     siblings.stream()
         .map(SlotCommand.Builder::getSubscription)
@@ -107,19 +74,5 @@ final class SiblingOrder {
                 .addSiblingsBuilder()
                 .setKey(sibling.getKey())
                 .setName(sibling.getName()));
-  }
-
-  private static long findNextMessageKey(
-      Channel channel, SubscriberGroup group, Subscriber subscriber) {
-    long pendingKey = group.getCursor().getPendingSubscriberKey();
-    long nextKey = pendingKey == 0 ? group.getFirstSubscriberKey() : pendingKey;
-    Subscriber next = nextKey == 0 ? null : channel.getSubscriber(nextKey);
-    if (next == null || next.getProcessInstanceKey() != subscriber.getProcessInstanceKey()) {
-      return Deliveries.NO_MESSAGE;
-    }
-    BufferedMessage message = channel.getCursor(group).searchFirst(next).message();
-    return message != null && message.getPosition() < next.getOpenPosition()
-        ? message.getKey()
-        : Deliveries.NO_MESSAGE;
   }
 }

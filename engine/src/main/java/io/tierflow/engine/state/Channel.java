@@ -157,15 +157,12 @@ public final class Channel {
 
   /** Inserts a new subscriber behind those of its group that began to wait no later. */
   public void addSubscriber(SubscriberGroup group, Subscriber subscriber) {
-    long previousKey =
-        isSignal()
-            ? group.lastSubscriberKey
-            : findPredecessor(group, subscriber.getWaitStartMillis());
-    long nextKey =
-        previousKey == 0 ? group.getFirstSubscriberKey() : getSubscriber(previousKey).getNextKey();
     long livePosition = isSignal() ? 0 : getLivePosition(group);
     subscriber.openPosition = livePosition == 0 ? log.getEndPosition() : livePosition;
     subscribers.addEntry(subscriber.getKey(), subscriber);
+    long previousKey = isSignal() ? group.lastSubscriberKey : findPredecessor(group, subscriber);
+    long nextKey =
+        previousKey == 0 ? group.getFirstSubscriberKey() : getSubscriber(previousKey).getNextKey();
     linkSubscribers(group, previousKey, subscriber.getKey());
     linkSubscribers(group, subscriber.getKey(), nextKey);
   }
@@ -239,11 +236,12 @@ public final class Channel {
   }
 
   /**
-   * Searches from the end of the queue and then from its head. If both fail, the result is too
-   * early: behind a later subscriber that matches nothing, a subscriber would miss expired
-   * messages.
+   * Searches from the end of the queue and then from its head. If both fail, the subscriber goes to
+   * the end, and its wait counts from there. Only one with a buffered message, which it could miss
+   * there, goes too early. All that it passes then match that message too, so none is settled.
    */
-  private long findPredecessor(SubscriberGroup group, long waitStartMillis) {
+  private long findPredecessor(SubscriberGroup group, Subscriber subscriber) {
+    long waitStartMillis = subscriber.getWaitStartMillis();
     long key = group.lastSubscriberKey;
     for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
       if (key == 0 || getSubscriber(key).getWaitStartMillis() <= waitStartMillis) {
@@ -255,12 +253,16 @@ public final class Channel {
     key = group.getFirstSubscriberKey();
     for (int step = 0; step < MAX_INSERTION_STEPS; step++) {
       if (getSubscriber(key).getWaitStartMillis() > waitStartMillis) {
-        break;
+        return previousKey;
       }
       previousKey = key;
       key = getSubscriber(key).getNextKey();
     }
-    return previousKey;
+    if (getCursor(group).searchFirst(subscriber).position() < subscriber.getOpenPosition()) {
+      return previousKey;
+    }
+    subscriber.waitStartMillis = getSubscriber(group.lastSubscriberKey).getWaitStartMillis();
+    return group.lastSubscriberKey;
   }
 
   private void linkSubscribers(SubscriberGroup group, long previousKey, long nextKey) {

@@ -80,6 +80,11 @@ public final class Mailbox {
     return getChannels().getLoadedEntries();
   }
 
+  /** Returns whether a later transaction may have to read a channel from a record of its own. */
+  public boolean maySpillChannels() {
+    return getChannels().maySpill();
+  }
+
   public boolean hasSpilledChannels() {
     return getChannels().getSize() > getInlineChannels().size();
   }

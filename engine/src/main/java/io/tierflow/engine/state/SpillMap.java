@@ -79,6 +79,11 @@ final class SpillMap<K, V> {
     return entries.values();
   }
 
+  /** Returns whether an entry has its own record, or would get one if the map were saved now. */
+  boolean maySpill() {
+    return spilledCount > 0 || entries.size() > layout.maxInlineCount();
+  }
+
   int getSize() {
     return entries.size() + spilledCount - spilledRecords.size();
   }

@@ -9,8 +9,8 @@ public final class Subscriber {
   private final long rootInstanceKey;
   private final String mailboxKey;
   private final long calledInstanceKey;
-  private final long waitStartMillis;
   private final ConsumerCursor cursor = new ConsumerCursor();
+  long waitStartMillis;
   long openPosition;
   long previousKey;
   long nextKey;
