@@ -1,6 +1,5 @@
 package io.tierflow.engine;
 
-import io.tierflow.engine.execution.StartTimerTasks;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.background.DueIndex;
@@ -16,6 +15,7 @@ import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.LeaseShortening;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.execution.SlotCommands;
+import io.tierflow.engine.execution.StartTimerTasks;
 import io.tierflow.engine.execution.StartTimers;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.Holds;

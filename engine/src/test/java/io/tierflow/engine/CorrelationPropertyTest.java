@@ -166,6 +166,10 @@ class CorrelationPropertyTest {
       }
     }
     checkResults(instances, results);
+    checkAnswers(cluster, publications);
+  }
+
+  private static void checkAnswers(MemoryCluster cluster, List<Publication> publications) {
     cluster.lossProbability = 0;
     cluster.runFor(5_000);
     // All messages are consumed, so a further retry could only hide an answer that was forgotten.
@@ -196,13 +200,23 @@ class CorrelationPropertyTest {
     private final List<Long> callIds = new ArrayList<>();
     private final Map<Long, Long> arrivalMillisByAwaitedCallId = new HashMap<>();
 
+    /** The attempts from this index on are new requests, which only the message id identifies. */
+    private int firstRenewedIndex = Integer.MAX_VALUE;
+
     Publication(TestClient client, Request.Builder request) {
       this.client = client;
       this.request = request;
+      request.getPublishMessageBuilder().setMessageId("id" + request.getRequestId().getLow());
     }
 
+    /** A gateway repeats a request until its deadline. After that, the client sends a new one. */
     void submitAttempt(long delayMillis) {
-      callIds.add(client.submitRequest(request.setIsRetry(!callIds.isEmpty()), delayMillis));
+      request.setIsRetry(!callIds.isEmpty());
+      if (client.cluster.nowMillis - request.getIssuedAtMillis() >= Limits.MAX_RETRY_MILLIS) {
+        request.mergeFrom(client.startRequest(request.getSlot()).build()).clearIsRetry();
+        firstRenewedIndex = Math.min(firstRenewedIndex, callIds.size());
+      }
+      callIds.add(client.submitRequest(request, delayMillis));
       arrivalMillisByAwaitedCallId.put(callIds.getLast(), client.cluster.nowMillis + delayMillis);
     }
 
@@ -227,7 +241,14 @@ class CorrelationPropertyTest {
 
     void checkResponses() {
       List<Response> responses = getFinalResponses();
-      assertThat(responses).extracting(Response::getStatus).containsOnly(Response.Status.OK);
+      assertThat(responses)
+          .isNotEmpty()
+          .allSatisfy(response ->
+              assertThat(response.getStatus())
+                  .isEqualTo(
+                      callIds.indexOf(response.getCallId()) < firstRenewedIndex
+                          ? Response.Status.OK
+                          : Response.Status.ALREADY_EXISTS));
       assertThat(responses)
           .extracting(Response::getKey)
           .containsOnly(responses.getFirst().getKey());

@@ -2,7 +2,6 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.state.RecordKind;
@@ -35,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 

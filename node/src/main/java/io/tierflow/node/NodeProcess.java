@@ -1,7 +1,5 @@
 package io.tierflow.node;
 
-import io.tierflow.transport.KnownProcessFile;
-import io.tierflow.storage.DiskFileStore;
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.ClientServer;
@@ -19,6 +17,8 @@ import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
+import io.tierflow.storage.DiskFileStore;
+import io.tierflow.transport.KnownProcessFile;
 import io.tierflow.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;

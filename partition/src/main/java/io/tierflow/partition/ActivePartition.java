@@ -70,6 +70,7 @@ final class ActivePartition {
         engine.estimateJobBacklog(),
         findLargestTimeOffsetMillis(),
         engine.getPurgeBoundMillis(),
+        engine.getLongestOutboxWaitMillis(),
         state.scheduler.getRecentFailure());
   }
 

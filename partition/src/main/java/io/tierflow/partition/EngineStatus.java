@@ -13,4 +13,5 @@ public record EngineStatus(
     long jobBacklogCount,
     long timeOffsetMillis,
     long purgeBoundMillis,
+    long longestOutboxWaitMillis,
     String recentFailure) {}

@@ -1,12 +1,12 @@
 package io.tierflow.transport;
 
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.Map;
 import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * This process's incarnation, the last verified one of each peer, and the newest ones that are

@@ -5,16 +5,16 @@ import static io.tierflow.transport.TestNode.takeEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Random;
-import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.IdentityConflictException;
+import io.tierflow.runtime.testing.SimulatedFileStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -179,7 +179,8 @@ class DuplicateProcessTest {
   }
 
   private static TestNode startObserver(FileStore files, Forwarder name) {
-    TestNode node = new TestNode(1, 0, null, new KnownProcessFile(files, Runnable::run)::attachNetwork);
+    TestNode node =
+        new TestNode(1, 0, null, new KnownProcessFile(files, Runnable::run)::attachNetwork);
     node.network.setClusterId(7);
     node.network.setPeerAddress(2, name.getAddress());
     return node;

@@ -2,12 +2,12 @@ package io.tierflow.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Consumer;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.Network;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** A network on a loopback port that records its events. */
 final class TestNode implements Network.Listener, AutoCloseable {

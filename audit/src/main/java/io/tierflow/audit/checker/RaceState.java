@@ -37,7 +37,11 @@ record RaceState(
               .takeBufferedMessages(micros);
       case PUBLISH ->
           new RaceState(
-                  instanceKey, tokens, appendItem(bufferedMessages, raceCall), taskKey, enteredMicros)
+                  instanceKey,
+                  tokens,
+                  appendItem(bufferedMessages, raceCall),
+                  taskKey,
+                  enteredMicros)
               .takeBufferedMessages(micros);
       case PUBLISH_UNBUFFERED -> isWaiting ? endStage(call.getToken(), micros) : List.of(this);
       case BROADCAST -> applyCommand(call, getStage() == Step.RACE_USER_TASK, micros);
@@ -85,7 +89,9 @@ record RaceState(
         Stream.of(Step.FIRST_KEY, Step.SECOND_KEY)
             .filter(this::isWaitingFor)
             .flatMap(key ->
-                bufferedMessages.stream().filter(message -> message.event().getStep() == key).limit(1))
+                bufferedMessages.stream()
+                    .filter(message -> message.event().getStep() == key)
+                    .limit(1))
             .toList();
     if (candidates.isEmpty()) {
       return List.of(this);

@@ -61,7 +61,8 @@ public final class LiveMessages {
   }
 
   /** Returns true, and makes sure that matching resumes, if a start of the process is undecided. */
-  private static boolean tryAwaitStart(Execution execution, Channel channel, SubscriberGroup group) {
+  private static boolean tryAwaitStart(
+      Execution execution, Channel channel, SubscriberGroup group) {
     StartLock lock = channel.getMailbox().findStartLock(group.getProcessId());
     if (lock == null) {
       return group.getStartPosition() != 0 && channel.getGroups().isUnmatched(group);

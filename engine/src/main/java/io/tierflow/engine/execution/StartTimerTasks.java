@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Brings the {@link StartTimers} of a process up to date with its latest version. No instance
- * exists for an incident, so a failure is repeated, which keeps it in the host's status and metrics.
+ * exists for an incident, so a failure is repeated, which keeps it in the host's status and
+ * metrics.
  */
 public final class StartTimerTasks {
   private static final long RETRY_INTERVAL_MILLIS = 10_000;

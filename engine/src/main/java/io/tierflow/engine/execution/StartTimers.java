@@ -66,7 +66,9 @@ public final class StartTimers {
     return record.getInvalidEventIndexesCount() > 0;
   }
 
-  /** Starts the first invalid timer, if any. Throws IllegalStateException if it is still invalid. */
+  /**
+   * Starts the first invalid timer, if any. Throws IllegalStateException if it is still invalid.
+   */
   void retryInvalidTimer() {
     if (!hasInvalidTimer()) {
       return;

@@ -2,7 +2,6 @@ package io.tierflow.engine.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -13,6 +12,7 @@ import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.StartLock;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
