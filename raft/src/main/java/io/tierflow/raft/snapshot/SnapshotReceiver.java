@@ -169,7 +169,7 @@ public final class SnapshotReceiver {
   }
 
   /**
-   * Tries, in this order: the space that a slot move may take, waiting for other reservations,
+   * Tries, in this order: the space that a slot move may take, waiting for other snapshots,
    * deleting the outdated store, and a part of the free space that the node needs for new requests.
    */
   private @Nullable StagingSpace reserveSpace(Transfer current) {
@@ -177,7 +177,10 @@ public final class SnapshotReceiver {
     StagingSpace space =
         StagingSpace.tryReserve(
             diskSpace, DiskSpace.Purpose.SLOT_MOVE, StagingSpace.addGrowth(current.estimatedBytes));
-    if (space != null || diskSpace.getReservedBytes() > 0) {
+    // Compactions can follow each other for minutes, and may only rewrite the outdated store.
+    long ignoredBytes =
+        storeDiscarded ? 0 : diskSpace.getReservedBytes(DiskSpace.Purpose.COMPACTION);
+    if (space != null || diskSpace.getReservedBytes() > ignoredBytes) {
       current.reservationFailureCount = 0;
       return space;
     }

@@ -11,6 +11,7 @@ import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.testing.Latency;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,6 +183,18 @@ class CatchUpTest {
     assertThat(countTransfers()).isEqualTo(groupCount);
     cluster.setLoadEnabled(true);
     cluster.verifyStores();
+  }
+
+  @Test
+  void snapshotThatFitsOnlyInPlaceOfItsStoreDoesNotWaitForCompactions() {
+    stopNodeWithState(1, 1, 40, 8 << 20);
+    cluster.setLoadEnabled(false);
+    long capacityBytes = cluster.getNode(0).stateStorage.getUsedBytes() * 10 / 7;
+    node.stateStorage.setCapacity(capacityBytes, capacityBytes / 20);
+    DiskSpace diskSpace = node.stateStorage.getDiskSpace();
+    assertThat(diskSpace.tryReserve(DiskSpace.Purpose.COMPACTION, VALUE_BYTES)).isNotNull();
+    node.start();
+    cluster.waitUntil("node 2 is caught up", () -> getCatchUp().caughtUp());
   }
 
   @Test
