@@ -28,6 +28,7 @@ import io.tierflow.gateway.http.AcceptBatching;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
+import io.tierflow.gateway.shedding.CallShedder;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Limits;
 import io.tierflow.runtime.FileDescriptors;
@@ -108,6 +109,7 @@ public final class ClientServer {
     ClientApi api =
         new ClientApi(
             bridge,
+            core.getAdmissionGates(),
             new InstancePlacement(processCache, deployments),
             context.compilerPool(),
             responseBudget);
@@ -116,7 +118,7 @@ public final class ClientServer {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
-            .channelFactory(this::createGrpcListener)
+            .channelFactory(() -> createGrpcListener(core))
             .withChildOption(ChannelOption.ALLOCATOR, WriteCoalescer.ALLOCATOR)
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
@@ -181,9 +183,10 @@ public final class ClientServer {
     }
   }
 
-  private ServerChannel createGrpcListener() {
+  private ServerChannel createGrpcListener(GatewayCore core) {
     ServerChannel listener = WriteCoalescer.createServerChannel();
     listener.pipeline().addFirst(connectionLimiter.createAcceptHandler());
+    listener.pipeline().addLast(CallShedder.createAcceptHandler(core.getAdmissionGates()));
     return listener;
   }
 

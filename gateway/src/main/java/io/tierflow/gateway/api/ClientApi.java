@@ -4,6 +4,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
 import io.tierflow.gateway.connections.BufferBudget;
+import io.tierflow.gateway.core.AdmissionGates;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.IdempotencyKeys;
@@ -48,6 +49,7 @@ public final class ClientApi {
   private static final int CREATION_OVERHEAD_BYTES = 1024;
 
   private final CoreBridge bridge;
+  private final AdmissionGates gates;
   private final ResponseLimiter responseLimiter;
   private final InstancePlacement placement;
   private final Executor compilerPool;
@@ -60,10 +62,12 @@ public final class ClientApi {
 
   public ClientApi(
       CoreBridge bridge,
+      AdmissionGates gates,
       InstancePlacement placement,
       Executor compilerPool,
       BufferBudget responseBudget) {
     this.bridge = bridge;
+    this.gates = gates;
     this.compilerPool = compilerPool;
     this.placement = placement;
     responseLimiter = new ResponseLimiter(responseBudget);
@@ -71,6 +75,11 @@ public final class ClientApi {
 
   public ReplyQueue getReplyQueue() {
     return bridge.getReplyQueue();
+  }
+
+  /** Returns false if a request of this size must be refused. Call before parsing it. */
+  public boolean tryAdmitSize(int sizeBytes) {
+    return gates.tryAdmitSize(sizeBytes);
   }
 
   public void submitCommand(Request request, CallOptions options, Consumer<CallResult> callback) {
@@ -183,7 +192,8 @@ public final class ClientApi {
         return;
       }
       Request request =
-          placement.createRequest(creation, key, metadata, ThreadLocalRandom.current());
+          placement.createRequest(
+              creation, key, metadata, () -> gates.chooseSlot(ThreadLocalRandom.current()));
       if (request == null) {
         retryLater(
             waitedMillis,

@@ -100,13 +100,16 @@ final class Call {
   }
 
   /**
-   * Returns whether the call has used most of its time, and would miss its deadline behind a queue.
+   * Returns whether a backlog should skip this call: its client has gone, it has used most of its
+   * time and would miss its deadline in the leader's queue, or it has never been sent and has
+   * waited for longer than {@code maxWaitNanos}.
    */
-  boolean isNearDeadline(long nowNanos) {
-    long remainingNanos = deadlineNanos - nowNanos;
+  boolean isObsolete(long nowNanos, long maxWaitNanos) {
+    long waitNanos = nowNanos - submittedNanos;
     return priority != Priority.COMPLETION
-        && remainingNanos
-            < Math.min(nowNanos - submittedNanos, 3 * CreditGrants.TARGET_DELAY_NANOS);
+        && (deadlineNanos - nowNanos < Math.min(waitNanos, 3 * CreditGrants.TARGET_DELAY_NANOS)
+            || (waitNanos > maxWaitNanos && !hasAttempts() && !isResultWait())
+            || (waitNanos >= RequestRouter.TICK_NANOS && callback.isCancelled()));
   }
 
   boolean hasAttempts() {

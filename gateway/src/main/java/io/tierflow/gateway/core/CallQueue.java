@@ -76,10 +76,16 @@ final class CallQueue {
     return queued.size() + window.callCount;
   }
 
-  /** Returns whether {@code call} could be sent at once within its priority's share. */
-  boolean hasCreditFor(Call call) {
+  int getCredit() {
+    return credit;
+  }
+
+  /**
+   * Returns whether {@code call} would wait behind others of its slot, or behind other searches.
+   */
+  boolean isAtConcurrencyLimit(Call call) {
     ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(call));
-    return getLoadCount() < credit * call.priority.share && (limit == null || !limit.hasWaiting());
+    return limit != null && limit.hasWaiting();
   }
 
   void addCall(Call call) {
@@ -130,9 +136,10 @@ final class CallQueue {
    * Moves calls into flight, as far as the credit allows. A call in backoff holds back the later
    * calls of its slot.
    *
+   * @param maxWaitNanos a call that has waited longer for its first attempt is too late
    * @param onTooLate must remove the calls that it receives, which could no longer be served
    */
-  List<Call> takeDueCalls(long nowNanos, Consumer<Call> onTooLate) {
+  List<Call> takeDueCalls(long nowNanos, long maxWaitNanos, Consumer<Call> onTooLate) {
     List<Call> due = new ArrayList<>();
     List<Call> late = new ArrayList<>(0);
     BitSet delayedSlots = new BitSet(0);
@@ -140,7 +147,8 @@ final class CallQueue {
     Iterator<Call> calls = queued.iterator();
     while (calls.hasNext() && window.callCount < credit && window.sizeBytes < MAX_WINDOW_BYTES) {
       Call call = calls.next();
-      if (call.deadlineNanos <= nowNanos || (hasBacklog && call.isNearDeadline(nowNanos))) {
+      if (call.deadlineNanos <= nowNanos
+          || (hasBacklog && call.isObsolete(nowNanos, maxWaitNanos))) {
         late.add(call);
       } else if (call.notBeforeNanos > nowNanos) {
         delayedSlots.set(call.getSlot());

@@ -13,6 +13,7 @@ final class CoreContext {
   final LoopContext node;
   final GatewaySettings settings;
   final long incarnation;
+  final AdmissionGates gates = new AdmissionGates();
   long submittedCallCount;
   long refusedCallCount;
   long resentCallCount;

@@ -290,6 +290,11 @@ public final class GatewayCore {
   }
 
   /** Thread-safe. */
+  public AdmissionGates getAdmissionGates() {
+    return context.gates;
+  }
+
+  /** Thread-safe. */
   public GatewaySettings getSettings() {
     return context.settings;
   }
@@ -304,11 +309,12 @@ public final class GatewayCore {
   }
 
   public GatewayStats getStats() {
+    long gateRefusalCount = context.gates.getRefusalCount();
     return new GatewayStats(
         router.getCallCount(),
         jobs.getWorkerCount(),
-        context.submittedCallCount,
-        context.refusedCallCount,
+        context.submittedCallCount + gateRefusalCount,
+        context.refusedCallCount + gateRefusalCount,
         context.resentCallCount,
         context.unknownOutcomeCount,
         jobs.getDeliveredJobCount(),

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.random.RandomGenerator;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,12 +72,14 @@ public final class InstancePlacement {
    * <p>All attempts with one idempotency key must reach one slot, through any gateway and at any
    * time. They are therefore placed by version 1 of the process, even after its deletion, and the
    * result is null while {@code metadata} lacks the process or its key is not compiled.
+   *
+   * @param anySlot chooses the slot of a creation that has neither key
    */
   public @Nullable Request createRequest(
       CreateInstance creation,
       @Nullable String idempotencyKey,
       Metadata metadata,
-      RandomGenerator random) {
+      IntSupplier anySlot) {
     Definition definition = findDefinition(creation, idempotencyKey, metadata);
     Optional<Expression> expression =
         definition == null
@@ -94,7 +96,7 @@ public final class InstancePlacement {
     } else if (idempotencyKey != null) {
       request.setSlot(Slots.getSlotOfCorrelationKey(idempotencyKey));
     } else {
-      request.setSlot(random.nextInt(Slots.COUNT));
+      request.setSlot(anySlot.getAsInt());
     }
     return IdempotencyKeys.applyKey(request.build(), idempotencyKey);
   }

@@ -1,5 +1,7 @@
 package io.tierflow.gateway.core;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Arrays;
 
 /**
@@ -17,8 +19,8 @@ final class OverloadDetector {
   /** The excess that is an overload, as the time that the partition needs for it. */
   private static final double MAX_EXCESS_SECONDS = 0.2;
 
-  /** The backlog of a burst grows for fewer consecutive windows. */
-  private static final int MIN_GROWTH_WINDOW_COUNT = 3;
+  /** A burst arrives within fewer windows. */
+  private static final int MIN_GROWTH_WINDOW_COUNT = 4;
 
   /** The calls per second that were answered in each of the last seconds. */
   private final double[] recentRates = new double[MAX_STALL_SECONDS + 1];
@@ -33,108 +35,91 @@ final class OverloadDetector {
   private int backlogWindowCount;
   private int growthWindowCount;
 
-  /** In calls per second. It is known only while there is a backlog. */
-  private double capacity;
+  /** The answers per second, smoothed over about two windows, because they arrive in batches. */
+  private double currentRate;
+
+  /** The highest recent rate. It is the capacity only while there is a backlog. */
+  private double peakRate;
 
   private int previousBacklogCount;
   private int backlogSeconds;
-
-  /** For how long the overload lasts unless another call is refused. */
-  private int overloadSeconds;
+  private long overloadEndNanos;
 
   OverloadDetector(long nowNanos) {
     windowStartNanos = nowNanos;
+    overloadEndNanos = nowNanos;
   }
 
-  /** Counts a call, whether it is accepted or not. */
-  void recordArrival() {
-    arrivalCount++;
+  /** Counts calls, whether they are accepted or not. */
+  void recordArrivals(int count) {
+    arrivalCount += count;
   }
 
-  void recordRefusal() {
-    overloadSeconds = MAX_STALL_SECONDS + 1;
+  /** Starts an overload, or prolongs it because a call has been refused. */
+  void extendOverload(long nowNanos) {
+    overloadEndNanos = nowNanos + SECONDS.toNanos(MAX_STALL_SECONDS);
   }
 
-  /** While true, no call may wait for credit. */
-  boolean isOverloaded() {
-    return overloadSeconds > 0;
+  /** While true, only few calls may wait for credit. */
+  boolean isOverloaded(long nowNanos) {
+    return nowNanos < overloadEndNanos;
   }
 
-  boolean canServeWithin(int callCount, long timeoutNanos) {
+  /** Returns the least time in which the partition can answer {@code callCount} calls, or 0. */
+  long estimateWaitNanos(int callCount) {
     // The first windows of a backlog understate the capacity, because the credit is still growing.
     return backlogWindowCount < MIN_GROWTH_WINDOW_COUNT
-        || callCount / capacity <= (double) timeoutNanos / NANOS_PER_SECOND;
-  }
-
-  /** Another leader has another capacity. */
-  void resetForNewLeader() {
-    overloadSeconds = 0;
-    forgetBacklog();
+        ? 0
+        : (long) (callCount / peakRate * NANOS_PER_SECOND);
   }
 
   /**
    * Counts the final responses of one batch.
    *
-   * @param backlogCount the calls beyond the credit, or 0 if they are no evidence of an overload
+   * @param backlogCount the calls beyond the credit
+   * @param hasRecentFailover another gateway's clients may have moved here, so this gateway's share
+   *     of the capacity may be up to twice what it was
    */
-  void recordAnswers(int count, int backlogCount, long nowNanos) {
+  void recordAnswers(int count, int backlogCount, boolean hasRecentFailover, long nowNanos) {
     answerCount += count;
     double seconds = (double) (nowNanos - windowStartNanos) / NANOS_PER_SECOND;
     if (seconds < WINDOW_SECONDS) {
       return;
     }
-    if (backlogCount > 0) {
-      evaluateBacklog(backlogCount, seconds);
-    } else {
-      forgetBacklog();
-    }
-    addToRecentRates(seconds, backlogCount);
-    windowStartNanos = nowNanos;
-    arrivalCount = 0;
-    answerCount = 0;
-  }
-
-  private void evaluateBacklog(int backlogCount, double windowSeconds) {
-    capacity = Arrays.stream(recentRates).reduce(answerCount / windowSeconds, Math::max);
-    backlogWindowCount++;
-    double windowExcess = arrivalCount - capacity * windowSeconds;
+    currentRate = (currentRate + answerCount / seconds) / 2;
+    peakRate = Arrays.stream(recentRates).reduce(currentRate, Math::max);
+    double capacity = hasRecentFailover ? 2 * peakRate : peakRate;
+    backlogWindowCount = backlogCount > 0 ? backlogWindowCount + 1 : 0;
+    double windowExcess = arrivalCount - capacity * seconds;
     excessCallCount = Math.clamp(excessCallCount + windowExcess, 0, backlogCount);
     growthWindowCount = arrivalCount > answerCount ? growthWindowCount + 1 : 0;
     if (excessCallCount > capacity * MAX_EXCESS_SECONDS
         && growthWindowCount >= MIN_GROWTH_WINDOW_COUNT) {
-      recordRefusal();
+      extendOverload(nowNanos);
     }
+    partialSeconds += seconds;
+    partialAnswerCount += answerCount;
+    if (partialSeconds >= 1) {
+      finishSecond(backlogCount, nowNanos);
+    }
+    windowStartNanos = nowNanos;
+    arrivalCount = 0;
+    answerCount = 0;
   }
 
   /**
    * The highest recent rate overstates the capacity, so a small excess shows only as a backlog that
    * still grows when a stall would have ended.
    */
-  private void evaluateSecond(int backlogCount) {
-    boolean isLarge = backlogCount > capacity * MAX_EXCESS_SECONDS;
-    backlogSeconds = isLarge ? backlogSeconds + 1 : 0;
-    overloadSeconds = Math.max(0, overloadSeconds - 1);
+  private void finishSecond(int backlogCount, long nowNanos) {
+    recentRates[nextRateIndex] = partialAnswerCount / partialSeconds;
+    nextRateIndex = (nextRateIndex + 1) % recentRates.length;
+    partialSeconds = 0;
+    partialAnswerCount = 0;
+    backlogSeconds = backlogCount > peakRate * MAX_EXCESS_SECONDS ? backlogSeconds + 1 : 0;
     if (backlogSeconds > MAX_STALL_SECONDS && backlogCount > previousBacklogCount) {
-      recordRefusal();
+      extendOverload(nowNanos);
     }
     previousBacklogCount = backlogCount;
-  }
-
-  private void forgetBacklog() {
-    backlogWindowCount = 0;
-    excessCallCount = 0;
-    growthWindowCount = 0;
-  }
-
-  private void addToRecentRates(double windowSeconds, int backlogCount) {
-    partialSeconds += windowSeconds;
-    partialAnswerCount += answerCount;
-    if (partialSeconds >= 1) {
-      recentRates[nextRateIndex] = partialAnswerCount / partialSeconds;
-      nextRateIndex = (nextRateIndex + 1) % recentRates.length;
-      partialSeconds = 0;
-      partialAnswerCount = 0;
-      evaluateSecond(backlogCount);
-    }
   }
 }

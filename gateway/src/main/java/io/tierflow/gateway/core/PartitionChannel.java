@@ -1,5 +1,9 @@
 package io.tierflow.gateway.core;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tierflow.gateway.core.AdmissionGates.Admission;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.RequestBatch;
@@ -10,16 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** All traffic to one partition, and its batching. */
 final class PartitionChannel {
+  /** The calls that may wait for credit during an overload, as a fraction of the credit. */
+  private static final double MAX_OVERLOAD_BACKLOG = 0.4;
+
+  /** Otherwise the backlog from before an overload would keep all new calls out until it drains. */
+  private static final long MAX_OVERLOAD_WAIT_NANOS = SECONDS.toNanos(2);
+
   final int partitionId;
   final LeaderLink link;
   final PartitionClock clock = new PartitionClock();
   final CallQueue calls;
-  final OverloadDetector overload;
+  final AdmissionGates.Gate gate;
 
   /** Whether job demand is registered here, so that a lost leader must be looked for. */
   boolean hasJobSession;
 
   private final CoreContext context;
+  private final OverloadDetector overload;
   private final List<Long> queriedCallIds = new ArrayList<>();
   private final List<Long> cancelledCallIds = new ArrayList<>();
   private @Nullable JobDemand demand;
@@ -29,6 +40,7 @@ final class PartitionChannel {
     this.partitionId = partitionId;
     link = new LeaderLink(context, partitionId, this::hasWork);
     calls = new CallQueue(context);
+    gate = context.gates.new Gate();
     overload = new OverloadDetector(context.getNanos());
   }
 
@@ -39,19 +51,54 @@ final class PartitionChannel {
 
   /** Returns false if {@code call} must be refused, because it would wait too long. */
   boolean admitCall(Call call) {
-    if (call.priority != Priority.SEARCH) {
-      overload.recordArrival();
+    // Searches have their own concurrency limit, and say nothing about the partition's capacity.
+    if (call.isSearch()) {
+      return !overload.isOverloaded(call.submittedNanos) || !calls.isAtConcurrencyLimit(call);
     }
+    overload.recordArrivals(1);
     // Completions are bounded by the jobs handed out, and refusing one wastes finished work.
     if (call.priority == Priority.COMPLETION) {
       return true;
     }
-    if (overload.isOverloaded() && !calls.hasCreditFor(call)) {
-      overload.recordRefusal();
+    if (overload.isOverloaded(call.submittedNanos)
+        && (exceedsCredit(call.priority, MAX_OVERLOAD_BACKLOG)
+            || calls.isAtConcurrencyLimit(call))) {
+      overload.extendOverload(call.submittedNanos);
       return false;
     }
-    return !link.isServing()
-        || overload.canServeWithin(calls.getLoadCount(), call.deadlineNanos - call.submittedNanos);
+    return estimateWaitNanos() <= call.deadlineNanos - call.submittedNanos;
+  }
+
+  /** Publishes what {@link #admitCall} and the gateway's budget {@code pending} would decide. */
+  void updateGate(CallBudget pending, long nowNanos) {
+    boolean isOverloaded = overload.isOverloaded(nowNanos);
+    int refusalCount = gate.takeRefusalCount();
+    overload.recordArrivals(refusalCount);
+    if (isOverloaded && refusalCount > 0) {
+      overload.extendOverload(nowNanos);
+    }
+    gate.setAdmission(
+        isOverloaded || (link.isServing() ? calls.getBacklogCount() > 0 : calls.hasQueuedCalls())
+            ? new Admission(
+                true,
+                isGateOpen(Priority.NORMAL, isOverloaded, pending),
+                isGateOpen(Priority.CREATION, isOverloaded, pending),
+                NANOSECONDS.toMillis(estimateWaitNanos()))
+            : Admission.OPEN);
+  }
+
+  /** The gate closes early, so that the calls that have already passed it are accepted. */
+  private boolean isGateOpen(Priority priority, boolean isOverloaded, CallBudget pending) {
+    return !(isOverloaded && exceedsCredit(priority, MAX_OVERLOAD_BACKLOG / 2))
+        && pending.hasCapacity(calls.pending, priority, context.settings);
+  }
+
+  private boolean exceedsCredit(Priority priority, double backlogPerCredit) {
+    return calls.getLoadCount() >= calls.getCredit() * (1 + backlogPerCredit * priority.share);
+  }
+
+  private long estimateWaitNanos() {
+    return link.isServing() ? overload.estimateWaitNanos(calls.getLoadCount()) : 0;
   }
 
   /** Asks the leader whether it still has the attempt in flight. */
@@ -77,9 +124,8 @@ final class PartitionChannel {
   /** Call after the responses of one batch, of which {@code finishedCount} ended their calls. */
   void finishBatch(int finishedCount, long nowNanos) {
     if (finishedCount > 0) {
-      // After a failover the backlog is expected, and the dead node's clients add to the demand.
-      int backlogCount = context.hasRecentFailover(nowNanos) ? 0 : calls.getBacklogCount();
-      overload.recordAnswers(finishedCount, backlogCount, nowNanos);
+      overload.recordAnswers(
+          finishedCount, calls.getBacklogCount(), context.hasRecentFailover(nowNanos), nowNanos);
     }
     if (calls.isAwaitingResponse() && link.isServing()) {
       link.expectAnswer();
@@ -111,7 +157,8 @@ final class PartitionChannel {
     }
     RequestBatch.Builder batch = takeNotices();
     long batchBytes = 0;
-    for (Call call : calls.takeDueCalls(nowNanos, onTooLate)) {
+    long maxWaitNanos = overload.isOverloaded(nowNanos) ? MAX_OVERLOAD_WAIT_NANOS : Long.MAX_VALUE;
+    for (Call call : calls.takeDueCalls(nowNanos, maxWaitNanos, onTooLate)) {
       if (batchBytes > Limits.BATCH_BYTES) {
         link.sendToLeader(batch);
         batch = link.createBatch();

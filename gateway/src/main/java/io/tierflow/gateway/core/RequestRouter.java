@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each call to the leader of its slot's partition until it is answered or times out. */
 final class RequestRouter {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  static final long TICK_NANOS = MILLISECONDS.toNanos(50);
   private static final int MAX_RESEND_DOUBLINGS = 2;
 
   /** Until then a gateway without a slot map holds calls. Later, other nodes serve them sooner. */
@@ -43,6 +43,7 @@ final class RequestRouter {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
 
   private final CallBudget pending = new CallBudget();
+  private final LargeCallQueue largeCalls;
   private final DeadlineTimer tickTimer;
   private final Consumer<Call> lateCallHandler = this::refuseLateCall;
 
@@ -56,11 +57,12 @@ final class RequestRouter {
     this.context = context;
     this.linkListener = linkListener;
     startNanos = context.getNanos();
+    largeCalls = new LargeCallQueue(context, this::admitCall);
     tickTimer = new DeadlineTimer(context, this::checkTimeouts);
   }
 
   int getCallCount() {
-    return calls.size();
+    return calls.size() + largeCalls.getWaitingCount();
   }
 
   @Nullable LeaderHint getLeader(int partitionId) {
@@ -69,6 +71,15 @@ final class RequestRouter {
 
   /** Starts a client's call, or refuses it at once. */
   void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
+    if (request.getSerializedSize() >= LargeCallQueue.MIN_CALL_BYTES
+        && Priority.getPriority(request) != Priority.COMPLETION) {
+      largeCalls.submitCall(request, timeoutMillis, callback);
+    } else {
+      admitCall(request, timeoutMillis, callback);
+    }
+  }
+
+  private void admitCall(Request request, long timeoutMillis, ResultCallback callback) {
     context.submittedCallCount++;
     Call call = createCall(request, timeoutMillis, callback);
     if (call.channel.partitionId == RoutingTable.UNKNOWN_PARTITION
@@ -80,6 +91,7 @@ final class RequestRouter {
       addCall(call);
     } else {
       context.refusedCallCount++;
+      call.channel.updateGate(pending, call.submittedNanos);
       context.deferCallback(() -> callback.accept(OVERLOADED));
     }
   }
@@ -153,6 +165,7 @@ final class RequestRouter {
             : context.node.loop().getWallClockMillis();
     for (PartitionChannel channel : channels.values()) {
       channel.flushRequests(nowNanos, fallbackMillis, lateCallHandler);
+      channel.updateGate(pending, nowNanos);
       if (channel.link.isAwaitingAnswer()) {
         tickTimer.runWithin(TICK_NANOS);
       }
@@ -242,6 +255,7 @@ final class RequestRouter {
       channel.calls.setCredit(batch.getCredit());
     }
     channel.finishBatch(callCountBefore - calls.size(), nowNanos);
+    channel.updateGate(pending, nowNanos);
     if (hasSlotMoved) {
       rerouteCalls();
     }
@@ -341,7 +355,6 @@ final class RequestRouter {
     }
     channel.abandonAttempts();
     channel.link.setLeader(leader);
-    channel.overload.resetForNewLeader();
     context.recordFailover();
     notifyLinkChange(channel);
     return true;
@@ -368,6 +381,7 @@ final class RequestRouter {
   }
 
   private void rerouteCalls() {
+    context.gates.assignSlots(slot -> getChannelOfSlot(slot).gate);
     for (Call call : calls.values()) {
       if (routingTable.getPartitionId(call.getSlot()) != call.channel.partitionId) {
         if (call.isInFlight) {
@@ -409,13 +423,15 @@ final class RequestRouter {
         suspendLink(channel);
       }
       isAwaitingAnswer |= channel.link.isAwaitingAnswer();
+      channel.updateGate(pending, nowNanos);
     }
-    if (isAwaitingAnswer || !calls.isEmpty()) {
+    if (isAwaitingAnswer || !calls.isEmpty() || context.gates.hasCongestion()) {
       tickTimer.runWithin(TICK_NANOS);
     }
   }
 
   void expireCalls() {
+    largeCalls.refuseWaitingCalls();
     List.copyOf(calls.values()).forEach(this::expireCall);
   }
 

@@ -1,13 +1,19 @@
 package io.tierflow.gateway.core;
 
 /** The results of calls that no partition has answered. */
-final class RoutingFailures {
+public final class RoutingFailures {
   // Messages of outcomes that are safe to retry avoid the word "partition", which makes the Node.js
   // SDK give up.
-  static final CallResult OVERLOADED =
+  public static final CallResult OVERLOADED =
       CallResult.createFailure(
           Outcome.OVERLOADED,
           "The cluster is overloaded. The request was not applied; retry later");
+  public static final CallResult TOO_MANY_LARGE_CALLS =
+      CallResult.createFailure(
+          Outcome.OVERLOADED,
+          "The node queues at most %d MiB of requests over %d KiB. This one was not applied; retry later"
+              .formatted(
+                  LargeCallQueue.MAX_WAITING_BYTES >> 20, LargeCallQueue.MIN_CALL_BYTES >> 10));
   static final CallResult DISK_FULL =
       CallResult.createFailure(
           Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");

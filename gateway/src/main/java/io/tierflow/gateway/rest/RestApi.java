@@ -7,6 +7,7 @@ import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.api.JobListener;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.core.RoutingFailures;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
@@ -47,7 +48,7 @@ public final class RestApi {
             response -> RestViews.describeKey("messageKey", response)),
         createRoute("POST", "/jobs/{}/completion", RestParsers::parseCompletion),
         RestCalls.createRoute("POST", "/jobs/activation", this::activateJobs),
-        RestCalls.createRoute("POST", "/process-instances", this::createInstance),
+        createLimitedRoute("POST", "/process-instances", this::createInstance),
         createRoute(
             "POST",
             "/messages/correlation",
@@ -86,7 +87,7 @@ public final class RestApi {
       String path,
       Function<JsonBody, Request> parser,
       Function<Response, JsonNode> view) {
-    return RestCalls.createRoute(
+    return createLimitedRoute(
         method,
         path,
         call ->
@@ -94,6 +95,20 @@ public final class RestApi {
                 parseBody(call, parser),
                 RestCalls.getOptions(call),
                 RestCalls.createResponder(call, view)));
+  }
+
+  /** Returns the route of a command that starts new work, which may be refused for its size. */
+  private HttpRoute createLimitedRoute(String method, String path, HttpRoute.Handler handler) {
+    return RestCalls.createRoute(
+        method,
+        path,
+        call -> {
+          if (api.tryAdmitSize(call.getBody().length)) {
+            handler.handleCall(call);
+          } else {
+            RestCalls.sendFailure(call, RoutingFailures.TOO_MANY_LARGE_CALLS);
+          }
+        });
   }
 
   private static <T> T parseBody(HttpCall call, Function<JsonBody, T> parser) {

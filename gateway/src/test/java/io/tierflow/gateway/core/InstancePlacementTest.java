@@ -54,7 +54,7 @@ class InstancePlacementTest {
         new InstancePlacement(
             new ProcessCache(), sequence -> metadata.getDeployments((int) sequence - 1));
     placement.compileMainKey(creation, key, metadata);
-    return placement.createRequest(creation, key, metadata, random);
+    return placement.createRequest(creation, key, metadata, () -> random.nextInt(Slots.COUNT));
   }
 
   private static Metadata deleteVersion(Metadata metadata, int version) {
@@ -85,7 +85,9 @@ class InstancePlacementTest {
 
     placement.compileMainKey(CREATION, "key", metadata);
 
-    assertThat(placement.createRequest(CREATION, "key", metadata, random)).isNull();
+    assertThat(
+            placement.createRequest(CREATION, "key", metadata, () -> random.nextInt(Slots.COUNT)))
+        .isNull();
   }
 
   @Test

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.FindInstances;
 import io.tierflow.protocol.schema.Request;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,6 +227,73 @@ class OverloadTest {
                 CoreFixture.createCompletion(1),
                 creation.setSlot(fixture.cluster.getFirstSlot(2)).build()))
         .containsExactly(Outcome.OVERLOADED, null, Outcome.OK);
+  }
+
+  @Test
+  void refusedSearchesDoNotProlongAnOverload() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    offerLoad(10, 1_500);
+    Request search =
+        Request.newBuilder().setFindInstances(FindInstances.getDefaultInstance()).build();
+    for (int step = 0; step < 50; step++) {
+      IntStream.range(0, 20).forEach(_ -> core.submitRequest(search, 10_000, null, _ -> {}));
+      offerLoad(3, 100);
+    }
+    counts.clear();
+    offerLoad(2_000, 1);
+    fixture.runMillis(2_000);
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
+  void theBacklogFromBeforeAnOverloadDoesNotKeepNewCallsOut() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    fixture.slowDown(60_000, 10);
+    offerLoad(4, 7_000);
+    maxLatencyMillis = 0;
+    offerLoad(4, 2_000);
+
+    assertThat(maxLatencyMillis).isLessThan(2_500);
+  }
+
+  @Test
+  void aCallForAnyPartitionAvoidsOneWithoutALeader() {
+    fixture.cluster.deposeLeader(1);
+    offerLoad(1, 100);
+    int firstHealthySlot = fixture.cluster.getFirstSlot(2);
+
+    assertThat(
+            IntStream.range(0, 1_000)
+                .map(_ -> core.getAdmissionGates().chooseSlot(fixture.scheduler.getRandom()))
+                .filter(slot -> slot < firstHealthySlot))
+        .hasSizeLessThan(20);
+  }
+
+  @Test
+  void largeCallsReachTheLeadersOneAtATimeAndTheirExcessDisplacesNoSmallOne() {
+    fixture.serviceNanos = 20_000_000;
+    Request.Builder large = CoreFixture.createPublication(0, "m").toBuilder();
+    large.getPublishMessageBuilder().setVariables(ByteString.copyFrom(new byte[3 << 20]));
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      core.submitRequest(
+          large.setSlot(index * 100).build(),
+          10_000,
+          null,
+          result -> outcomes.add(result.outcome()));
+    }
+    assertThat(core.getAdmissionGates().tryAdmitSize(1 << 20)).isFalse();
+    offerLoad(1, 1);
+    fixture.runMillis(1_000);
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+    assertThat(maxLatencyMillis).isLessThan(50);
+    assertThat(outcomes).hasSize(100).containsOnly(Outcome.OK, Outcome.OVERLOADED);
+    assertThat(Collections.frequency(outcomes, Outcome.OK)).isEqualTo(17);
+    assertThat(core.getAdmissionGates().tryAdmitSize(1 << 20)).isTrue();
   }
 
   @Test

@@ -69,6 +69,10 @@ public record RunningNode(
     if (placement.needsCompilation(creation, idempotencyKey, core.getMetadata())) {
       placement.compileMainKey(creation, idempotencyKey, core.getMetadata());
     }
-    return placement.createRequest(creation, idempotencyKey, core.getMetadata(), random);
+    return placement.createRequest(
+        creation,
+        idempotencyKey,
+        core.getMetadata(),
+        () -> core.getGateway().getAdmissionGates().chooseSlot(random));
   }
 }

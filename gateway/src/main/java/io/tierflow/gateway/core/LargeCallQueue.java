@@ -1,0 +1,112 @@
+package io.tierflow.gateway.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Starts the large calls of a gateway a few at a time. Each occupies the event loops, connections
+ * and logs that all partitions share for milliseconds, and credit counts only calls.
+ */
+final class LargeCallQueue {
+  static final int MIN_CALL_BYTES = 64 << 10;
+
+  private static final long MAX_ACTIVE_BYTES = Limits.MAX_PAYLOAD_BYTES;
+  static final long MAX_WAITING_BYTES = 48 << 20;
+
+  /** A call that takes longer waits for a leader or for another slot, and lets the next start. */
+  private static final long MAX_ACTIVE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Submits a call whose turn has come. */
+  interface Starter {
+    void startCall(Request request, long timeoutMillis, ResultCallback callback);
+  }
+
+  private record WaitingCall(Request request, long deadlineNanos, ResultCallback callback) {}
+
+  private final CoreContext context;
+  private final Starter starter;
+  private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
+  private long waitingBytes;
+  private long activeBytes;
+
+  LargeCallQueue(CoreContext context, Starter starter) {
+    this.context = context;
+    this.starter = starter;
+  }
+
+  int getWaitingCount() {
+    return waitingCalls.size();
+  }
+
+  void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
+    if (waitingBytes >= MAX_WAITING_BYTES) {
+      refuseCall(callback);
+      return;
+    }
+    waitingBytes += request.getSerializedSize();
+    waitingCalls.add(
+        new WaitingCall(
+            request, context.getNanos() + MILLISECONDS.toNanos(timeoutMillis), callback));
+    startCalls();
+  }
+
+  void refuseWaitingCalls() {
+    waitingCalls.forEach(call -> refuseCall(call.callback));
+    waitingCalls.clear();
+    waitingBytes = 0;
+  }
+
+  private void startCalls() {
+    while (!waitingCalls.isEmpty()
+        && (activeBytes == 0
+            || activeBytes + waitingCalls.element().request.getSerializedSize()
+                <= MAX_ACTIVE_BYTES)) {
+      WaitingCall call = waitingCalls.remove();
+      waitingBytes -= call.request.getSerializedSize();
+      long timeoutMillis = NANOSECONDS.toMillis(call.deadlineNanos - context.getNanos());
+      if (timeoutMillis <= 0 || call.callback.isCancelled()) {
+        refuseCall(call.callback);
+      } else {
+        ActiveCall active = new ActiveCall(call.request.getSerializedSize());
+        ResultCallback callback = call.callback;
+        starter.startCall(
+            call.request,
+            timeoutMillis,
+            callback.deriveCallback(result -> {
+              active.releaseBytes();
+              callback.accept(result);
+            }));
+      }
+    }
+    context.gates.setRefusingLargeCalls(waitingBytes >= MAX_WAITING_BYTES);
+  }
+
+  private void refuseCall(ResultCallback callback) {
+    context.gates.countRefusal();
+    context.deferCallback(() -> callback.accept(RoutingFailures.TOO_MANY_LARGE_CALLS));
+  }
+
+  private final class ActiveCall {
+    private final EventLoop.Timer timer;
+    private int sizeBytes;
+
+    ActiveCall(int sizeBytes) {
+      this.sizeBytes = sizeBytes;
+      activeBytes += sizeBytes;
+      timer = context.scheduleTask(MAX_ACTIVE_NANOS, this::releaseBytes);
+    }
+
+    void releaseBytes() {
+      timer.cancel();
+      activeBytes -= sizeBytes;
+      sizeBytes = 0;
+      startCalls();
+    }
+  }
+}

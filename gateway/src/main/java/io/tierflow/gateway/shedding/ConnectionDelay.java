@@ -1,0 +1,88 @@
+package io.tierflow.gateway.shedding;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Measures how long requests wait in the buffers of one connection. gRPC sends a timeout, not a
+ * deadline, so a request that has waited there for seconds looks new. A client acknowledges a PING
+ * behind everything that it has written, so whatever is read before the acknowledgement is at least
+ * as old as the PING, less a round trip.
+ */
+final class ConnectionDelay {
+  /** A connection with fewer calls than this per PING interval gets fewer PINGs. */
+  private static final int MIN_CALLS_PER_PING = 128;
+
+  private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Proxies close a connection with too many unanswered PINGs. */
+  private static final int MAX_OPEN_PINGS = 8;
+
+  /** A burst that takes longer than this to read is an overload, whatever its timeouts. */
+  private static final long MAX_BURST_DELAY_NANOS = SECONDS.toNanos(2);
+
+  private static final long MAX_OVERLOAD_DELAY_NANOS = 4 * PING_INTERVAL_NANOS;
+  private static final long OVERLOAD_DURATION_NANOS = SECONDS.toNanos(1);
+
+  private final Queue<Long> openPingNanos = new ArrayDeque<>(0);
+  private long lastPingNanos;
+  private int callsSincePing;
+  private long minRoundTripNanos = Long.MAX_VALUE;
+  private long overloadEndNanos;
+
+  ConnectionDelay(long nowNanos) {
+    lastPingNanos = nowNanos;
+    overloadEndNanos = nowNanos;
+  }
+
+  /** Counts a call. Returns whether to send a PING that carries {@code nowNanos}. */
+  boolean countCall(long nowNanos) {
+    // The interval grows with the open PINGs, so that they cover a long delay.
+    if (++callsSincePing < MIN_CALLS_PER_PING
+        || openPingNanos.size() == MAX_OPEN_PINGS
+        || nowNanos - lastPingNanos < PING_INTERVAL_NANOS << (openPingNanos.size() / 2)) {
+      return false;
+    }
+    callsSincePing = 0;
+    lastPingNanos = nowNanos;
+    openPingNanos.add(nowNanos);
+    return true;
+  }
+
+  /** Returns false if {@code payload} is not that of an open PING. */
+  boolean acknowledgePing(long payload, long nowNanos) {
+    if (!openPingNanos.contains(payload)) {
+      return false;
+    }
+    openPingNanos.removeIf(sentNanos -> sentNanos - payload <= 0);
+    minRoundTripNanos = Math.min(minRoundTripNanos, nowNanos - payload);
+    return true;
+  }
+
+  /** Returns the least time for which the frame that is being read has waited. */
+  long getDelayNanos(long nowNanos) {
+    Long oldestNanos = openPingNanos.peek();
+    long roundTripNanos = minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
+    return oldestNanos == null ? 0 : Math.max(0, nowNanos - oldestNanos - roundTripNanos);
+  }
+
+  /**
+   * Returns whether to refuse a call that has waited for {@code delayNanos}. After one such call
+   * the limit is low, because a queue that stayed just below the limit would delay every call.
+   */
+  boolean isTooLate(long delayNanos, long timeoutNanos, long nowNanos) {
+    boolean isOverloaded = nowNanos - overloadEndNanos < 0;
+    long maxDelayNanos =
+        isOverloaded
+            ? MAX_OVERLOAD_DELAY_NANOS
+            : Math.clamp(timeoutNanos / 2, MAX_BURST_DELAY_NANOS / 4, MAX_BURST_DELAY_NANOS);
+    if (delayNanos <= maxDelayNanos) {
+      return false;
+    }
+    overloadEndNanos = nowNanos + OVERLOAD_DURATION_NANOS;
+    return true;
+  }
+}

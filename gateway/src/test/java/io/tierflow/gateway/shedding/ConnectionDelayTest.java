@@ -1,0 +1,81 @@
+package io.tierflow.gateway.shedding;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One connection in steps of 1 ms. The server reads 20 calls a step, or refuses ten times as many.
+ */
+class ConnectionDelayTest {
+  private static final int CALL_COST = 10;
+  private static final int BUDGET_PER_MILLISECOND = 20 * CALL_COST;
+
+  private record Frame(boolean isPingAck, long nanos) {}
+
+  private final ConnectionDelay delay = new ConnectionDelay(0);
+  private final Queue<Frame> socket = new ArrayDeque<>();
+  private final List<Long> servedDelayMillis = new ArrayList<>();
+  private int refusalCount;
+  private int millis;
+
+  @Test
+  void aBurstWithinHalfOfItsTimeoutIsServed() {
+    runConnection(3_000, now -> now == 500 ? 15_000 : 5);
+
+    assertThat(refusalCount).isZero();
+    assertThat(servedDelayMillis).hasSize(15_000 + 5 * 2_999);
+  }
+
+  @Test
+  void aLastingExcessIsRefusedSoThatTheOtherCallsAreFresh() {
+    runConnection(4_000, _ -> 40);
+    servedDelayMillis.clear();
+    runConnection(5_000, _ -> 40);
+
+    assertThat(servedDelayMillis)
+        .hasSizeGreaterThan(5_000 * 20 * 85 / 100)
+        .allMatch(each -> each < 200);
+
+    runConnection(2_000, _ -> 10);
+    refusalCount = 0;
+    runConnection(2_000, now -> now % 1_000 == 0 ? 5_000 : 10);
+    assertThat(refusalCount).isZero();
+  }
+
+  private void runConnection(int durationMillis, IntUnaryOperator getCallCount) {
+    for (int endMillis = millis + durationMillis; millis < endMillis; millis++) {
+      long nowNanos = MILLISECONDS.toNanos(millis);
+      for (int count = getCallCount.applyAsInt(millis); count > 0; count--) {
+        socket.add(new Frame(false, nowNanos));
+      }
+      for (int budget = BUDGET_PER_MILLISECOND; budget > 0 && !socket.isEmpty(); ) {
+        budget -= readFrame(socket.remove(), nowNanos);
+      }
+    }
+  }
+
+  private int readFrame(Frame frame, long nowNanos) {
+    if (frame.isPingAck) {
+      assertThat(delay.acknowledgePing(frame.nanos, nowNanos)).isTrue();
+      return 0;
+    }
+    long delayNanos = delay.getDelayNanos(nowNanos);
+    assertThat(delayNanos).as("a lower bound").isLessThanOrEqualTo(nowNanos - frame.nanos);
+    if (delay.countCall(nowNanos)) {
+      socket.add(new Frame(true, nowNanos));
+    }
+    if (delay.isTooLate(delayNanos, MILLISECONDS.toNanos(2_000), nowNanos)) {
+      refusalCount++;
+      return 1;
+    }
+    servedDelayMillis.add((nowNanos - frame.nanos) / 1_000_000);
+    return CALL_COST;
+  }
+}
