@@ -43,7 +43,7 @@ final class Responses {
         .setElementInstanceKey(job.getElementInstanceKey())
         .setCustomHeaders(JsonTexts.decodeObject(job.getCustomHeaders()))
         .setRetries(job.getRetries())
-        .setVariables(JsonTexts.decodeObject(job.getVariables()))
+        .setVariablesBytes(JsonTexts.getObjectBytes(job.getVariables()))
         .addAllTags(job.getTagsList())
         .build();
   }

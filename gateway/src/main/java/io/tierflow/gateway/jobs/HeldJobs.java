@@ -14,6 +14,12 @@ final class HeldJobs {
   /** Covers the job type, the worker name and the field names of a REST response. */
   private static final int JOB_OVERHEAD_BYTES = 2500;
 
+  /**
+   * All partitions' credit together covers about this much. Large jobs then arrive one after
+   * another, instead of one from each partition in a burst that delays all other calls.
+   */
+  private static final int MAX_CREDIT_BYTES = 4 << 20;
+
   private record HeldJob(LeasedJob job, JobSession.Credit credit, long receivedNanos) {
     int getSizeBytes() {
       return job.getSerializedSize() + JOB_OVERHEAD_BYTES;
@@ -27,6 +33,9 @@ final class HeldJobs {
 
   /** Rises at once with a large job, and falls gradually. */
   private long expectedJobBytes = JOB_OVERHEAD_BYTES;
+
+  /** Follows the last few jobs, so that a rare large one hardly slows the small ones. */
+  private long recentJobBytes = 1;
 
   HeldJobs(JobHost host, LeaseLedger ledger) {
     this.host = host;
@@ -46,6 +55,11 @@ final class HeldJobs {
     return Math.max(1, MAX_RESPONSE_BYTES / expectedJobBytes);
   }
 
+  /** Returns how many jobs of the recent size the partitions may push at once, at least 1. */
+  long getMaxCredit() {
+    return Math.max(1, MAX_CREDIT_BYTES / recentJobBytes);
+  }
+
   boolean isResponseFull() {
     return jobs.size() >= getJobsPerResponse();
   }
@@ -59,6 +73,7 @@ final class HeldJobs {
     HeldJob held = new HeldJob(job, credit, host.getNanos());
     jobs.add(held);
     totalBytes += held.getSizeBytes();
+    recentJobBytes = Math.ceilDiv(recentJobBytes + job.getSerializedSize(), 2);
     expectedJobBytes = Math.max(held.getSizeBytes(), expectedJobBytes - expectedJobBytes / 8);
   }
 

@@ -279,8 +279,8 @@ final class Subscription {
     boolean mayKeepExcess = nowNanos < excessUntilNanos;
     long capacity =
         Math.min(pool.getTotalCapacity(), pool.getWorkerCount() * heldJobs.getJobsPerResponse());
-    if (!CreditAllocator.allocateCredit(
-        credits, Math.max(0, capacity - heldJobs.getCount()), mayKeepExcess)) {
+    long totalCredit = Math.clamp(capacity - heldJobs.getCount(), 0, heldJobs.getMaxCredit());
+    if (!CreditAllocator.allocateCredit(credits, totalCredit, mayKeepExcess)) {
       excessUntilNanos = NO_EXCESS;
       return;
     }

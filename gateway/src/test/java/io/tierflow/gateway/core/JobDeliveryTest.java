@@ -352,6 +352,22 @@ class JobDeliveryTest {
     assertThat(streams).filteredOn(stream -> stream.jobCount > 0).hasSizeGreaterThan(32);
   }
 
+  @Test
+  void largeJobsGetLittleCreditAndSmallOnesRegainIt() {
+    startCluster(1, 16);
+    IntStream.range(0, 100).forEach(_ -> openStream(core, job -> {}));
+    fixture.runMillis(4_000);
+
+    IntStream.range(0, 3).forEach(_ -> jobs.createJob(0, "x".repeat(3 << 20)));
+    fixture.runMillis(100);
+    assertThat(jobs.getUnusedCredit()).isOne();
+
+    createJobs(2, 20);
+    fixture.runMillis(100);
+    assertThat(delivered).hasSize(23);
+    assertThat(jobs.getUnusedCredit()).isGreaterThan(150);
+  }
+
   private final class StalledStream implements JobReceiver {
     final JobHandle handle = core.openJobStream(SELECTION, this);
     int jobCount;
