@@ -10,9 +10,6 @@ import java.util.List;
  * none. A job that is leased in excess is returned.
  */
 final class CreditAllocator {
-  /** Keeps the shares constant while a large capacity fluctuates, which saves updates. */
-  private static final int MAX_PARTITION_CREDIT = 256;
-
   /** Backlogs whose oldest jobs differ by this, plus 1/8 of their age, count as equally old. */
   private static final long AGE_TOLERANCE_MILLIS = 250;
 
@@ -53,14 +50,11 @@ final class CreditAllocator {
 
   private static boolean splitCapacity(
       List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {
-    if (capacity < (long) MAX_PARTITION_CREDIT * credits.size()) {
-      credits.sort(REMAINDER_ORDER);
-    }
+    credits.sort(REMAINDER_ORDER);
     boolean hasExcess = false;
     for (int index = 0; index < credits.size(); index++) {
       JobSession.Credit credit = credits.get(index);
-      long share = capacity / credits.size() + (index < capacity % credits.size() ? 1 : 0);
-      long target = Math.min(share, MAX_PARTITION_CREDIT);
+      long target = capacity / credits.size() + (index < capacity % credits.size() ? 1 : 0);
       long unused = Math.max(0, credit.getUnusedCount());
       if (unused > target && mayKeepExcess) {
         hasExcess = true;

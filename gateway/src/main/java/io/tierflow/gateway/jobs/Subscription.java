@@ -42,6 +42,9 @@ final class Subscription {
   /** Streams whose workers may not have sent their first poll yet, oldest first. */
   private final SequencedSet<StreamWorker> newStreams = new LinkedHashSet<>();
 
+  /** New streams that have not seen an empty backlog yet. */
+  private final Set<StreamWorker> streamsAwaitingBacklog = new LinkedHashSet<>();
+
   /** Polls that end as soon as no backlog is left, oldest first. */
   private final SequencedSet<PollWorker> shortPolls = new LinkedHashSet<>();
 
@@ -53,7 +56,6 @@ final class Subscription {
   /** The name bits of the streams since there was none. */
   private long streamerNames;
 
-  private boolean hasStreamAwaitingBacklog;
   private long excessUntilNanos = NO_EXCESS;
 
   Subscription(
@@ -105,7 +107,7 @@ final class Subscription {
   void addStream(StreamWorker stream) {
     streams.add(stream);
     newStreams.add(stream);
-    hasStreamAwaitingBacklog = true;
+    streamsAwaitingBacklog.add(stream);
     streamerNames |= stream.nameBit;
     stream.window.recordPollSize(getPollSize(stream), host.getNanos());
     addWorker(stream);
@@ -144,6 +146,7 @@ final class Subscription {
     } else if (worker instanceof StreamWorker stream) {
       streams.remove(stream);
       newStreams.remove(stream);
+      streamsAwaitingBacklog.remove(stream);
       streamerNames = streams.isEmpty() ? 0 : streamerNames;
     }
     broker.countWorkers(-1);
@@ -169,6 +172,7 @@ final class Subscription {
   private void stopAwaitingPolls(long openedBeforeNanos) {
     while (!newStreams.isEmpty() && newStreams.getFirst().openedNanos <= openedBeforeNanos) {
       StreamWorker stream = newStreams.removeFirst();
+      streamsAwaitingBacklog.remove(stream);
       stream.window.stopAwaitingPoll();
       updateCapacity(stream);
     }
@@ -215,12 +219,12 @@ final class Subscription {
 
   /** Passes held jobs to workers, returns those held too long, and ends short polls. */
   void dispatchJobs() {
-    if (hasStreamAwaitingBacklog && !broker.mayHaveBacklog(this, firstSequence)) {
-      hasStreamAwaitingBacklog = false;
-      for (StreamWorker stream : newStreams) {
+    if (!streamsAwaitingBacklog.isEmpty() && !broker.mayHaveBacklog(this, firstSequence)) {
+      for (StreamWorker stream : streamsAwaitingBacklog) {
         stream.window.recordEmptyBacklog();
         updateCapacity(stream);
       }
+      streamsAwaitingBacklog.clear();
     }
     while (!heldJobs.isEmpty()
         && pool.getWorkerCount() > 0
