@@ -19,6 +19,7 @@ import io.tierflow.storage.DataDirectory;
 import io.tierflow.storage.DataDirectoryException;
 import io.tierflow.storage.DiskFileStore;
 import io.tierflow.transport.KnownProcessFile;
+import io.tierflow.transport.MemoryHolder;
 import io.tierflow.transport.NettyNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +59,7 @@ public final class NodeProcess {
     network.enableSentinels();
     new KnownProcessFile(new DiskFileStore(settings.dataDirectory()), threads.backgroundPool)
         .attachNetwork(network);
+    MemoryHolder.startProcess();
     network.bind(settings.host(), settings.clusterPort());
     network.setAdvertisedAddress(settings.core().control().localMember().getClusterAddress());
     List<LoopContext> contexts = threads.createContexts(settings.nodeId(), network);

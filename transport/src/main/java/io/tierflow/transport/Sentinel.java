@@ -7,7 +7,6 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -22,12 +21,6 @@ import java.lang.invoke.MethodHandle;
  * file or wake an event loop. The loop polls its state instead.
  */
 final class Sentinel {
-  /** The number is the same on all architectures. The call exists from Linux 5.9. */
-  private static final long SYS_CLOSE_RANGE = 436;
-
-  private static final long CLOSE_RANGE_UNSHARE = 2;
-  private static final long MAX_DESCRIPTOR = 0xFFFF_FFFFL;
-  private static final int FIRST_NON_STANDARD_DESCRIPTOR = 3;
   private static final short POLLRDHUP = 0x2000;
   private static final int POLL_TIMEOUT_MILLIS = 1000;
 
@@ -62,15 +55,13 @@ final class Sentinel {
       request.set(JAVA_INT, 0, descriptor);
       request.set(JAVA_SHORT, JAVA_INT.byteSize(), POLLRDHUP);
       // This also loads the classes that the thread needs later.
-      if (Libc.poll(request, 0) > 0
-          || !Libc.closeRange(descriptor + 1L, MAX_DESCRIPTOR, CLOSE_RANGE_UNSHARE)) {
+      if (Poll.pollSocket(request, 0) > 0 || !Libc.isolateDescriptor(descriptor)) {
         return;
       }
-      Libc.closeRange(FIRST_NON_STANDARD_DESCRIPTOR, descriptor - 1L, 0);
       ownsSocket = true;
       int readyCount = 0;
       while (readyCount <= 0 && !isStopped) {
-        readyCount = Libc.poll(request, POLL_TIMEOUT_MILLIS);
+        readyCount = Poll.pollSocket(request, POLL_TIMEOUT_MILLIS);
       }
     } catch (Throwable failure) {
       throw new IllegalStateException("A native call of the sentinel failed", failure);
@@ -78,28 +69,12 @@ final class Sentinel {
   }
 
   /** Linked by the first sentinel thread, because linking would stall an event loop. */
-  private static final class Libc {
-    private static final MethodHandle SYSCALL =
-        linkFunction(
-            "syscall",
-            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-            Linker.Option.firstVariadicArg(1));
+  private static final class Poll {
     private static final MethodHandle POLL =
-        linkFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+        Libc.linkFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
-    static boolean closeRange(long first, long last, long flags) throws Throwable {
-      return (long) SYSCALL.invokeExact(SYS_CLOSE_RANGE, first, last, flags) == 0;
-    }
-
-    static int poll(MemorySegment request, int timeoutMillis) throws Throwable {
+    static int pollSocket(MemorySegment request, int timeoutMillis) throws Throwable {
       return (int) POLL.invokeExact(request, 1L, timeoutMillis);
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(
-        String name, FunctionDescriptor signature, Linker.Option... options) {
-      Linker linker = Linker.nativeLinker();
-      return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
   }
 }

@@ -1,0 +1,24 @@
+# Closing a killed node's client connections at once
+
+Linux closes a killed process's descriptors after its memory has been freed. The [sentinels](failover-stall.md) hide that from peers, but not from
+clients. At scale 1, the load generator left a killed gateway 350 to 370 ms after the signal. Until then a third of all messages and completions
+went into its sockets, so no job percentile around a kill could be better, and the time grows with the node's memory.
+
+| Option | Verdict |
+| --- | --- |
+| A sentinel thread per client connection | Thousands of threads, and the event loop needs the descriptor in the shared table |
+| Make a thread with a private table exit last, so that it does the freeing | The order of exits cannot be controlled |
+| A child with `CLONE_VM` and `PR_SET_PDEATHSIG` | The signal comes when one thread has exited. The child could leave before the others |
+| **A child with `CLONE_VM` that reads a pipe** | The pipe ends exactly when the node's descriptor table is closed, after all threads have let go of the memory |
+
+`clone` passes one argument to the child's function, and the child can run no Java. `fgetc_unlocked` is a blocking read with one argument.
+
+Time from SIGKILL until a client's read ends, for an idle single node, three alternating runs:
+
+| Heap, on huge pages | Before | After |
+| --- | --- | --- |
+| 1 GiB | 58, 60, 66 ms | 4.8, 5.3, 3.3 ms |
+| 4 GiB | 93, 115, 101 ms | 2.8, 3.7, 2.5 ms |
+
+The price is a second process, `memory-holder`, for which `ps` shows the node's command line and resident size. The OOM killer and a kill of the whole
+control group end both processes together, so the sentinels stay.
