@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class MemoryHolderTest {
-  /** Connects to the port in its argument, starts the holder, and waits for the connection's end. */
+  /**
+   * Connects to the port in its argument, starts the holder, and waits for the connection's end.
+   */
   static final class Node {
     private Node() {}
 

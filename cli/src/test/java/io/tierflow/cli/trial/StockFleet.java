@@ -50,7 +50,7 @@ final class StockFleet {
       openClient(nodeId)
           .newWorker()
           .jobType(NAME)
-          .handler(this::handleJob)
+          .handler((client, job) -> handleJob(client, job, nodeId != BalancedCluster.BALANCER_ID))
           .streamEnabled(index % 2 == 0)
           .open();
     }
@@ -84,9 +84,10 @@ final class StockFleet {
     }
   }
 
-  private void handleJob(JobClient client, ActivatedJob job) throws InterruptedException {
+  private void handleJob(JobClient client, ActivatedJob job, boolean isDirect)
+      throws InterruptedException {
     long instanceKey = job.getProcessInstanceKey();
-    log.recordStart(instanceKey);
+    log.recordStart(instanceKey, isDirect);
     Thread.sleep(HANDLER_TIME);
     while (true) {
       try {

@@ -149,7 +149,8 @@ public final class WorkerFaultTrial implements Callable<Integer> {
 
   private boolean printReport(List<Fault> faults, JobLog log) {
     PrintWriter output = command.commandLine().getOut();
-    output.println("fault   node  exit ms    jobs  over 15 s  max wait ms  twice  open  streams");
+    output.println(
+        "fault   node  exit ms    jobs  over 15 s  max wait ms  twice  open  direct  streams");
     long firstNanos = faults.isEmpty() ? Long.MAX_VALUE : faults.getFirst().startNanos - LEAD_NANOS;
     Summary before = log.summarizeJobs(Long.MIN_VALUE, firstNanos, WAIT_LIMIT);
     output.printf("%-21s%s%n", "none", formatSummary(before));
@@ -175,12 +176,13 @@ public final class WorkerFaultTrial implements Callable<Integer> {
   }
 
   private static String formatSummary(Summary jobs) {
-    return " %7d %10d %12d %6d %5d"
+    return " %7d %10d %12d %6d %5d %7d"
         .formatted(
             jobs.jobCount(),
             jobs.lateCount(),
             jobs.maxWait().toMillis(),
             jobs.repeatedCount(),
-            jobs.unfinishedCount());
+            jobs.unfinishedCount(),
+            jobs.directCount());
   }
 }
