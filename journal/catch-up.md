@@ -17,7 +17,7 @@ All times below are from a machine with a load average of three times its cores.
 | Keep more log | Moves the limit, and fills the leader's disk |
 | The follower logs new entries while it receives the snapshot | Fills the follower's disk instead, and needs a log with a gap |
 | A store snapshot for each chunk, with the entries in between | The simplest invariant, but each store snapshot flushes the write buffer |
-| **Scan the live store, and forward later changes of the keys already sent** | Chosen |
+| Scan the live store, and forward later changes of the keys already sent | Chosen first, and [replaced](#shipping-table-files) |
 
 Mutations do not depend on old values, so repeating some is harmless, and the receiver is almost unchanged: it applies batches in order.
 The sender needs only the entries since its last step. Forwarded changes bypass `snapshot-rate`, or a load above that rate
@@ -25,6 +25,40 @@ would never let the copy end. At 20 MB/s of writes, 128 KiB/s and a 64 MiB log, 
 
 The log then peaked at 104 MiB: the setting did not count preallocated and recycled segments, nor those that wait for a flush. It now leaves six of sixteen segments for them.
 The same run then peaked at 70 MiB: a flush that is slow enough still exceeds the setting.
+
+## Shipping table files
+
+With 20 million instances, the scan copied about 30 MB/s in all and took 697 s. Each of some 150 million records was decompressed, merged,
+copied through JNI and encoded on a sender that had no CPU to spare, and decoded, buffered, sorted and compressed again on the receiver. The roofline is
+a file copy: about 2 ns per stored byte.
+
+| Option | Verdict |
+| --- | --- |
+| The sender merges key ranges into sorted files, which the receiver ingests | Keeps the algorithm, but costs the sender a full compaction, an estimated 250 core-seconds. Not built |
+| Ingest the sender's files with `allow_db_generated_files` | Flushed files have their sequence number only in the manifest, and can lie between compacted ones. Not built |
+| Build the import's metadata through the C API | It has no setter for internal key bounds, which truncate range deletions. Not built |
+| **Export the column family into a small database, send its files, and export it again** | Exact, and only public Java API |
+
+A fixed set of files brings back the first problem: the log may move on before it has arrived. So the store also links each table that it flushes
+into the export, and the receiver ingests those in order. The sender reads no log entry at all, and the changes arrive compressed and coalesced.
+When it has sent all, it flushes once more and ends. The links would keep the inputs of a full compaction on disk, so that waits for the export.
+
+A node sends two snapshots at a time. All at once would pin every store, and no replica would be of use before the end.
+
+Both sides verify each table. Without the sender's check, a corrupt block would be sent again and again until the background verification
+found it. RocksDB accepts a manifest whose end is missing, so the receiver also counts the tables.
+
+Three 4-vCPU VMs, 20 million instances in 12 GB, 12,000 messages/s, an empty disk, still at the old fixed rate of 64 MiB/s per sender: ready after 116 s.
+Reading and verifying took 0.07 cores of a sender, and its main loop about 0.03 more.
+
+That run showed that the leader's log grew throughout the copy. It kept entries for the replica of the lost disk and for its successor, and neither could use them.
+
+## One throttle
+
+Snapshots had a fixed rate and the replay of missed entries had none: its reads ran back to back on the pool that clients' reads need. Both now take the share that
+slot moves already used, which halves while the loop is congested. A limit below the write rate would never let a replay end, so it applies to
+how fast the lag shrinks: entries that were appended meanwhile are free, as are a snapshot's later flushes. A replay also ignores it while a commit
+has waited for an election timeout, because that commit may need this peer.
 
 ## Not copying what the node has
 
@@ -53,7 +87,10 @@ The offer carries the size of the leader's store, and the receiver answers only 
 transfer, and a nearly complete copy was discarded. It now reserves an eighth more. A store that leaves no room for its successor is deleted first, and
 the replica continues as one with a damaged store. With 591 of 900 MiB used, a returning node peaked at 812 MiB, and no publish was refused.
 
-## Two suspicions, both confirmed
+A receiver waited while anything was reserved. On a disk that was 73% full, it spent 50 of 70 s compacting the stores that it was about to
+replace, and under load compactions never pause. It now waits only for other snapshots before it deletes the outdated store.
+
+## Suspicions
 
 - Each start deleted the log of a removed replica and then wrote its tombstone again. A crash in between lost it, and outdated metadata
   created the replica anew (`MembershipTest.tombstoneSurvivesCrashAtEveryStepOfARestart` failed). The log is now reset, which keeps the hard state.

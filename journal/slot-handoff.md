@@ -84,3 +84,24 @@ resize, these figures would be its p99.8. The old version was not run on these 3
 Per-second samples of each thread show what remains. In most of the busiest seconds, a node's C2 compiler threads used 100 to 150% of a
 vCPU, and its event loop ran 50% of the time and waited for a CPU another 35%. That lasted for about the first 40 s. The state writer stayed near 10% or
 less there, so the copy itself is cheap at this rate. Fewer compiler threads and `-XX:PerMethodTrapLimit=0` were not tried.
+
+## Hundreds of partitions on three nodes
+
+Three nodes and `bench --scale 0.03` shared a VM of 8 vCPUs. Each row is one run from 4 partitions, with a window of 60 s.
+
+| Code | Partitions | Publish p99, ms | Elections by timeout | CPU of the store threads at most, cores |
+| --- | --- | --- | --- | --- |
+| Before | 256 | 167 | 0 | 2.2 |
+| Before | 1,024 | 1,279 | 656 | 2.9 |
+| Paced, with larger batches | 256 | 47 | 0 | 0.6 |
+
+There were three causes.
+
+- Without a spare node, all partitions were created at once, so that the loss of a node could not strand the resize. A step now creates 8 replicas per node, once the
+  previous ones have leaders. The first version also split small resizes into 16 steps, and the simulator found one that waited for a lost node; up to 8 new partitions are one step again.
+- Each call that creates column families rewrites the options of all, at 0.5 ms each. The batching meant to prevent that made about 70 calls for 256: a thread whose request
+  was done still queued for the lock, and newcomers overtook it with batches of one. Now only a batch's first thread takes the lock, and it waits as long as the last batch took.
+- Idle replicas cost ticks and heartbeats, and every change of the metadata visits all partitions. At 1,024 replicas the main loops were 80% busy.
+  Hence the limit of 256 per node.
+
+The two changes to the code were not measured separately.
