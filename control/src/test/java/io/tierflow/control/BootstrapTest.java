@@ -26,6 +26,12 @@ class BootstrapTest {
   }
 
   @Test
+  void createsNoClusterWithMoreReplicasThanANodeCarries() {
+    assertThatThrownBy(() -> TestCluster.startCluster(1, 3, 257))
+        .hasStackTraceContaining("257 replicas on one node, and the limit is 256");
+  }
+
+  @Test
   void waitsForEveryInitialMember() {
     TestCluster cluster = new TestCluster(1, 3, settings -> settings);
     cluster.nodes.subList(0, 2).forEach(TestNode::start);

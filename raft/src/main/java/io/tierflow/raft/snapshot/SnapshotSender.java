@@ -175,15 +175,18 @@ public final class SnapshotSender {
   }
 
   /**
-   * Increments count against the limit but do not wait for it, or writes above that rate would
-   * never let the transfer end. A replica that is up receives the same writes as entries.
+   * Increments are exempt from the limit, or writes above that rate would never let the transfer
+   * end. A replica that is up receives the same writes as entries.
    */
   private void paceNextRead(StorePart part) {
     sentBytes += part.getData().size();
+    if (part.getIsIncrement()) {
+      return;
+    }
     EventLoop loop = services.context().loop();
     long delayNanos =
         services.pacer().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
-    if (delayNanos > 0 && !part.getIsIncrement()) {
+    if (delayNanos > 0) {
       pacingTimer =
           loop.schedule(
               delayNanos,
