@@ -67,3 +67,9 @@ recovery; 1,000 seeds of 12 crashes each passed. Eight defects were planted one 
 seven: no fsync, stale batches of a recycled file accepted, hard states not carried forward, a replaced entry moved,
 a segment recycled during a read, a replaced entry read, and recovered data not synced. It missed
 the removal of recovery's directory sync, which now has its own test.
+
+## The direct log leaked its writes
+
+For 24 minutes after the direct log landed, every node grew by the size of its log writes: 8 GB in 11 minutes. No test ran long enough to notice. For a direct write from the heap, JDK 25
+takes a cached temporary buffer, drops it without freeing it if it is not aligned, and allocates another. With a fixed mmap threshold no large buffer is ever aligned. The first guesses were
+Zstandard's contexts and RocksDB's table writer, which had changed at the same time. The log now copies into one aligned buffer, and `DiskFileStoreTest` checks the resident size.
