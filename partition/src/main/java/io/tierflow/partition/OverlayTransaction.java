@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a command. Nothing outside it changes before {@link #commitTo}. */
 final class OverlayTransaction implements Transaction {
+  /** Bounds the time for which one attempt reads the store; further records load on the pool. */
+  private static final int MAX_READS_ON_LOOP = 64;
+
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
   private final PartitionCounters counters;
@@ -220,7 +223,7 @@ final class OverlayTransaction implements Transaction {
   }
 
   private StateOverlay.Cell readCell(ByteString key) {
-    StateOverlay.Cell cell = overlay.getOrLoadCell(key);
+    StateOverlay.Cell cell = overlay.getOrLoadCell(key, readCells.size() < MAX_READS_ON_LOOP);
     readCells.add(cell);
     return cell;
   }

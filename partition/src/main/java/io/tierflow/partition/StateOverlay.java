@@ -6,6 +6,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,15 +82,23 @@ final class StateOverlay {
     this.loader = loader;
   }
 
-  /** Returns the key's cell, and starts a load if there was none. */
-  Cell getOrLoadCell(ByteString key) {
+  /**
+   * Returns the key's cell, and starts a load if there was none. With {@code mayReadOnLoop}, a
+   * record that the store has in memory is loaded on return.
+   */
+  Cell getOrLoadCell(ByteString key, boolean mayReadOnLoop) {
     Cell existing = cells.get(key);
     if (existing != null) {
       existing.referenced = true;
       return existing;
     }
     Cell cell = addCell(key);
-    loader.loadRecord(store, key, value -> completeLoad(cell, value));
+    ReadResult cached = mayReadOnLoop ? store.getIfCached(key) : null;
+    if (cached == null) {
+      loader.loadRecord(store, key, value -> completeLoad(cell, value));
+    } else {
+      setValue(cell, cached.value());
+    }
     return cell;
   }
 

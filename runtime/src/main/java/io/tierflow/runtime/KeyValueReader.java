@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 public interface KeyValueReader {
   @Nullable ByteString get(ByteString key);
 
+  /**
+   * Never blocks, so an event loop may call it. Returns null unless the answer is in memory; {@link
+   * #get} then has it.
+   */
+  default @Nullable ReadResult getIfCached(ByteString key) {
+    return null;
+  }
+
   /** Returns one element per key, null where the key is absent. */
   List<@Nullable ByteString> getAll(List<ByteString> keys);
 

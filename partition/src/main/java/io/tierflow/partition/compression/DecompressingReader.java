@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,17 @@ public final class DecompressingReader implements KeyValueReader {
   @Override
   public @Nullable ByteString get(ByteString key) {
     return decodeValue(store.get(key));
+  }
+
+  @Override
+  public @Nullable ReadResult getIfCached(ByteString key) {
+    ReadResult result = store.getIfCached(key);
+    ByteString stored = result == null ? null : result.value();
+    if (stored == null || !ValueFormat.hasMarker(stored)) {
+      return result;
+    }
+    ValueDecoder decoder = findCachedDecoder(ValueFormat.getDictionaryId(stored));
+    return decoder == null ? null : new ReadResult(decoder.decodeValue(stored));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.ReadResult;
 import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.StoreExport;
 import java.util.ArrayDeque;
@@ -31,6 +32,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private boolean discarded;
   private Consumer<StoreDamage> damageListener = _ -> {};
   private boolean damaged;
+  private boolean hasCache;
 
   @Override
   public void write(List<MutationBatch> batches) {
@@ -55,6 +57,18 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
       flush();
     }
     writeListener.run();
+  }
+
+  /** Which records are cached changes with each write. */
+  @Override
+  public @Nullable ReadResult getIfCached(ByteString key) {
+    boolean isCached = hasCache && (hashRecord(key, key) + stateHash) % 2 == 0;
+    return isCached ? new ReadResult(get(key)) : null;
+  }
+
+  /** Without this call, no read can run on an event loop. */
+  public void enableCache() {
+    hasCache = true;
   }
 
   @Override

@@ -168,6 +168,7 @@ public final class SimulatedStateStorage implements StateStorage {
   }
 
   private void installStore(int groupId, SimulatedKeyValueStore store) {
+    store.enableCache();
     store.setWriteListener(() -> {
       checkCapacity();
       writeListener.accept(store, groupId);

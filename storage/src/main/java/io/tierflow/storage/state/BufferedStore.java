@@ -4,15 +4,18 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.ReadResult;
 import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.StoreExport;
 import io.tierflow.storage.state.RocksReader.Read;
 import io.tierflow.storage.state.RocksStore.RocksSnapshot;
+import io.tierflow.storage.state.WriteBuffer.Version;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,12 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
 
   /** Newest first. The first one is active and the others are frozen. */
   private final List<WriteBuffer> buffers = new ArrayList<>();
+
+  /**
+   * Every change of the buffers also holds this lock for writing. It lets the read of one key skip
+   * the monitor, for which an event loop must not wait.
+   */
+  private final StampedLock changeLock = new StampedLock();
 
   /** Increases when the active buffer is replaced. */
   private volatile long generation;
@@ -74,6 +83,17 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
   }
 
   @Override
+  public @Nullable ByteString get(ByteString key) {
+    ReadResult result = findDirectly(key, true);
+    return result == null ? super.get(key) : result.value();
+  }
+
+  @Override
+  public @Nullable ReadResult getIfCached(ByteString key) {
+    return findDirectly(key, false);
+  }
+
+  @Override
   public void write(List<MutationBatch> batches) {
     scheduler.awaitCapacity();
     synchronized (this) {
@@ -82,12 +102,14 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
         return;
       }
       WriteBuffer active = buffers.getFirst();
-      for (MutationBatch batch : batches) {
-        for (Mutation mutation : batch.getMutationsList()) {
-          active.applyMutation(mutation);
-          activeDeletionCount += mutation.hasValue() ? 0 : 1;
+      changeBuffers(() -> {
+        for (MutationBatch batch : batches) {
+          for (Mutation mutation : batch.getMutationsList()) {
+            active.applyMutation(mutation);
+            activeDeletionCount += mutation.hasValue() ? 0 : 1;
+          }
         }
-      }
+      });
       scheduler.addActiveBytes(active.getSizeBytes() - activeBytes);
       activeBytes = active.getSizeBytes();
     }
@@ -155,7 +177,7 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
       return;
     }
     WriteBuffer frozen = buffers.getFirst();
-    buffers.addFirst(scheduler.createBuffer());
+    changeBuffers(() -> buffers.addFirst(scheduler.createBuffer()));
     generation++;
     activeBytes = 0;
     activeDeletionCount = 0;
@@ -173,7 +195,7 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
 
   /** Rejects further calls, and starts the last flush. */
   synchronized void startClose() {
-    closed = true;
+    changeBuffers(() -> closed = true);
     startFlush();
   }
 
@@ -183,7 +205,42 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
   }
 
   private synchronized void removeBuffer(WriteBuffer buffer) {
-    buffers.remove(buffer);
+    changeBuffers(() -> buffers.remove(buffer));
+  }
+
+  private void changeBuffers(Runnable change) {
+    long stamp = changeLock.writeLock();
+    try {
+      change.run();
+    } finally {
+      changeLock.unlockWrite(stamp);
+    }
+  }
+
+  /**
+   * Reads without RocksDB, or returns null. A buffer leaves only after the tables have its records,
+   * so the result is at least as new as the writes that preceded the call.
+   */
+  private @Nullable ReadResult findDirectly(ByteString key, boolean mayBlock) {
+    byte[] keyBytes = key.toByteArray();
+    long stamp = mayBlock ? changeLock.readLock() : changeLock.tryReadLock();
+    if (stamp == 0) {
+      return null;
+    }
+    try {
+      if (closed || tables.isDeleted()) {
+        return null;
+      }
+      for (WriteBuffer buffer : buffers) {
+        Version version = buffer.findVersion(keyBytes);
+        if (version != null) {
+          return new ReadResult(version.value());
+        }
+      }
+    } finally {
+      changeLock.unlockRead(stamp);
+    }
+    return tables.findDirectly(keyBytes, mayBlock);
   }
 
   private void requireNotClosed() {

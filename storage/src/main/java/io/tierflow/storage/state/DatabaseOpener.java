@@ -2,6 +2,7 @@ package io.tierflow.storage.state;
 
 import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.DiskFileStore;
+import io.tierflow.storage.state.table.DirectTables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ public final class DatabaseOpener {
   public static void checkDatabase(
       Path directory, StateSettings settings, IntPredicate isRequiredGroup) {
     requireDatabase(directory);
-    try (RocksOptions options = new RocksOptions(settings)) {
+    try (RocksOptions options = new RocksOptions(settings, true)) {
       options.database.setParanoidChecks(true);
       List<StoreName> names = StoreName.listNames(directory);
       for (StoreName name : names) {
@@ -53,6 +54,19 @@ public final class DatabaseOpener {
     } catch (RocksDBException e) {
       throw translateFailure(directory, e);
     }
+  }
+
+  /** Whether {@link DirectTables} can read most of the data. */
+  static boolean hasMostlyDirectTables(Path directory) {
+    requireDatabase(directory);
+    long balanceBytes = 0;
+    for (String name : new DiskFileStore(directory).listFiles()) {
+      if (name.endsWith(".sst")) {
+        Path table = directory.resolve(name);
+        balanceBytes += table.toFile().length() * (DirectTables.isSupported(table) ? 1 : -1);
+      }
+    }
+    return balanceBytes >= 0;
   }
 
   static OpenedDatabase createDatabase(Path directory, RocksOptions options) {

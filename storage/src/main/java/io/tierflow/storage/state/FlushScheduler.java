@@ -26,7 +26,6 @@ final class FlushScheduler implements AutoCloseable {
 
   private final RocksDatabase database;
   private final long budgetBytes;
-  private final TableWriter tableWriter;
   private final PagePool pages = new PagePool();
   private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
   private final AtomicLong activeBytes = new AtomicLong();
@@ -41,7 +40,6 @@ final class FlushScheduler implements AutoCloseable {
   FlushScheduler(RocksDatabase database) {
     this.database = database;
     budgetBytes = database.options().writeBufferBytes;
-    tableWriter = new TableWriter(database);
   }
 
   BufferedStore openStore(RocksStore tables) {
@@ -117,7 +115,7 @@ final class FlushScheduler implements AutoCloseable {
             LockSupport.parkNanos(POLL_INTERVAL_NANOS);
             requireNoFailure();
           }
-          tables.ingestBuffer(buffer, tableWriter);
+          tables.ingestBuffer(buffer);
           onIngested.run();
           buffer.releaseMemory();
           return frozenBytes.addAndGet(-sizeBytes);
@@ -169,7 +167,6 @@ final class FlushScheduler implements AutoCloseable {
     stores.forEach(BufferedStore::startClose);
     executor.close();
     stores.forEach(BufferedStore::finishClose);
-    tableWriter.close();
     pages.close();
   }
 }

@@ -2,6 +2,8 @@ package io.tierflow.storage.state;
 
 import io.tierflow.storage.state.compaction.CompactionPacer;
 import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.table.MetadataBudget;
+import io.tierflow.storage.state.table.TableFormat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.rocksdb.AbstractNativeReference;
@@ -13,7 +15,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -25,6 +26,7 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 /** The native option objects of one database. journal/rocksdb-layout.md has the measurements. */
 final class RocksOptions implements AutoCloseable {
   private static final long RATE_LIMIT_INTERVAL_MICROS = 10_000;
+  private static final int FILTER_BITS_PER_KEY = 10;
 
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final Cache cache;
@@ -34,22 +36,25 @@ final class RocksOptions implements AutoCloseable {
   final long minFreeDiskBytes;
   final int compactionThreadCount;
   final TableMetadataCache metadataCache;
+  final MetadataBudget metadataBudget;
   final DBOptions database;
   final ColumnFamilyOptions columnFamily;
-  final Options table;
   final Options verification;
-  final EnvOptions tableFile;
   final IngestExternalFileOptions ingestion;
 
-  RocksOptions(StateSettings settings) {
+  /**
+   * @param favorsDirectTables false for the tables of release 0.1.0, whose filters RocksDB caches
+   */
+  RocksOptions(StateSettings settings, boolean favorsDirectTables) {
     RocksDB.loadLibrary();
     minFreeDiskBytes = settings.minFreeDiskBytes();
-    writeBufferBytes = settings.memoryBytes() / 2;
+    writeBufferBytes = settings.memoryBytes() / 8 * 3;
+    long cacheBytes = settings.memoryBytes() / 16 * (favorsDirectTables ? 3 : 8);
+    metadataBudget = new MetadataBudget(settings.memoryBytes() - writeBufferBytes - cacheBytes);
     compactionThreadCount = settings.compactionThreadCount();
-    metadataCache = new TableMetadataCache(settings.memoryBytes() - writeBufferBytes);
+    metadataCache = new TableMetadataCache(cacheBytes);
     // Lock-free, so that a descheduled compaction thread cannot block a read.
-    cache =
-        addResource(new HyperClockCache(settings.memoryBytes() - writeBufferBytes, 0, -1, false));
+    cache = addResource(new HyperClockCache(cacheBytes, 0, -1, false));
     compactionLimiter =
         addResource(
             new RateLimiter(
@@ -58,15 +63,12 @@ final class RocksOptions implements AutoCloseable {
                 RateLimiter.DEFAULT_FAIRNESS,
                 RateLimiterMode.ALL_IO));
     database = createDatabaseOptions();
-    columnFamily = createColumnFamilyOptions(10);
+    columnFamily = createColumnFamilyOptions();
     ingestion =
         addResource(new IngestExternalFileOptions()).setMoveFiles(true).setWriteGlobalSeqno(false);
-    // A lookup probes the filters of many flushed files, which hold few of the keys.
-    table = addResource(new Options(database, createColumnFamilyOptions(16)));
     verification =
         addResource(new Options())
             .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
-    tableFile = addResource(new EnvOptions(database));
   }
 
   private DBOptions createDatabaseOptions() {
@@ -89,14 +91,14 @@ final class RocksOptions implements AutoCloseable {
         .setKeepLogFileNum(4);
   }
 
-  private ColumnFamilyOptions createColumnFamilyOptions(int filterBitsPerKey) {
+  private ColumnFamilyOptions createColumnFamilyOptions() {
     // Indexes and filters are not partitioned: that adds a search per table to each lookup.
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
-            .setFilterPolicy(addResource(new BloomFilter(filterBitsPerKey)))
-            .setBlockSize(4 << 10)
-            .setFormatVersion(6)
+            .setFilterPolicy(addResource(new BloomFilter(FILTER_BITS_PER_KEY)))
+            .setBlockSize(TableFormat.DATA_BLOCK_BYTES)
+            .setFormatVersion(TableFormat.VERSION)
             .setChecksumType(ChecksumType.kCRC32c)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)

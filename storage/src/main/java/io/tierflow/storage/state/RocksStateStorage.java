@@ -57,7 +57,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   /** Creates an empty database in {@code directory}. */
   public static RocksStateStorage create(Path directory, StateSettings settings) {
     return new RocksStateStorage(
-        DatabaseOpener.createDatabase(directory, new RocksOptions(settings)),
+        DatabaseOpener.createDatabase(directory, new RocksOptions(settings, true)),
         Volume.ofDirectory(directory));
   }
 
@@ -68,7 +68,8 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
    */
   public static RocksStateStorage open(Path directory, StateSettings settings) {
     return new RocksStateStorage(
-        DatabaseOpener.openDatabase(directory, new RocksOptions(settings)),
+        DatabaseOpener.openDatabase(
+            directory, new RocksOptions(settings, DatabaseOpener.hasMostlyDirectTables(directory))),
         Volume.ofDirectory(directory));
   }
 
@@ -101,7 +102,8 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
 
   /** Returns the size of the filters and indexes of all tables. */
   public long getTableMetadataBytes() {
-    return database.options().metadataCache.getMetadataBytes();
+    return database.options().metadataCache.getMetadataBytes()
+        + database.options().metadataBudget.getUsedBytes();
   }
 
   @Override

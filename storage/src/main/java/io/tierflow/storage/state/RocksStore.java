@@ -1,10 +1,12 @@
 package io.tierflow.storage.state;
 
+import io.tierflow.runtime.ReadResult;
 import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.StoreExport;
 import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
+import io.tierflow.storage.state.table.DirectTables;
 import io.tierflow.storage.state.transfer.TableExport;
 import io.tierflow.storage.state.transfer.TransferDirectory;
 import java.io.IOException;
@@ -34,6 +36,9 @@ import org.rocksdb.SstFileReader;
  * freed handle.
  */
 final class RocksStore implements RocksReader {
+  /** Only one thread flushes. */
+  private static final String FLUSH_FILE = "flush.tmp";
+
   private enum State {
     OPEN,
     /** Reads find nothing and writes are ignored. */
@@ -51,6 +56,10 @@ final class RocksStore implements RocksReader {
   private final Object ingestionLock = new Object();
   private final TableInspector inspector;
   private final DamageMarker damage;
+
+  /** Changes under this object's monitor. If open, it has every ingestion that has returned. */
+  private final DirectTables directTables;
+
   private final AtomicLong rangeDeletedBytes = new AtomicLong();
   private final ReadOptions cachingOptions = new ReadOptions();
   private final ReadOptions nonCachingOptions = new ReadOptions().setFillCache(false);
@@ -71,15 +80,20 @@ final class RocksStore implements RocksReader {
     inspector = new TableInspector(database.db(), handle);
     damage = new DamageMarker(database.directory(), name);
     layout = inspector.readLayout();
+    directTables = new DirectTables(database.directory(), database.options().metadataBudget);
+    if (layout.runs().isEmpty()) {
+      directTables.openTables(layout);
+    }
   }
 
   /** Adds the contents of {@code buffer} atomically and durably. */
-  void ingestBuffer(WriteBuffer buffer, TableWriter writer) {
+  void ingestBuffer(WriteBuffer buffer) {
     long deletedBytes = estimateBytes(buffer.deletedRanges.sampleRanges());
     synchronized (ingestionLock) {
       callIfOpen(
           () -> {
-            Path file = writer.writeFile(buffer);
+            Path file = database.directory().resolve(FLUSH_FILE);
+            buffer.writeTable(file);
             exports.forEach(export -> export.addIncrement(file));
             List<String> files = List.of(file.toString());
             database.db().ingestExternalFile(handle, files, database.options().ingestion);
@@ -178,7 +192,31 @@ final class RocksStore implements RocksReader {
   }
 
   synchronized void refreshLayout() {
-    layout = callIfOpen(inspector::readLayout, new TableLayout(List.of()));
+    TableLayout current = callIfOpen(inspector::readLayout, new TableLayout(List.of()));
+    // First, because a compaction may delete any file of a published layout.
+    if (directTables.isOpen()) {
+      directTables.openTables(current);
+    }
+    layout = current;
+  }
+
+  /** Blocks. Lets {@link #findDirectly} answer if the tables' format and metadata permit it. */
+  synchronized void openDirectTables() {
+    if (state == State.OPEN
+        && !directTables.isOpen()
+        && getDamage() == null
+        && database.options().metadataBudget.admitsStore(getMetadataBytes(true))) {
+      directTables.openTables(layout);
+    }
+  }
+
+  boolean hasDirectTables() {
+    return directTables.isOpen();
+  }
+
+  /** Returns null if only {@link #runRead} can answer, or without {@code mayBlock}, the disk. */
+  @Nullable ReadResult findDirectly(byte[] key, boolean mayBlock) {
+    return state == State.OPEN ? directTables.findKey(key, mayBlock) : null;
   }
 
   /** Returns what range deletions have covered since the last full compaction of this process. */
@@ -206,16 +244,19 @@ final class RocksStore implements RocksReader {
     return callIfIntact(() -> inspector.hasLiveRecords(file), true, false);
   }
 
-  long getMetadataBytes() {
-    return getDamage() != null ? 0 : callIfIntact(inspector::sumMetadataBytes, 0L, false);
+  /** Returns the size of the indexes, and with {@code includesFilters} that of the filters too. */
+  long getMetadataBytes(boolean includesFilters) {
+    return getDamage() != null
+        ? 0
+        : callIfIntact(() -> inspector.sumMetadataBytes(includesFilters), 0L, false);
   }
 
-  void touchMetadata() {
+  void touchMetadata(boolean includesFilters) {
     for (TableFile file : layout.getFiles()) {
       if (getDamage() == null) {
         callIfIntact(
             () -> {
-              inspector.touchMetadata(file);
+              inspector.touchMetadata(file, includesFilters);
               return true;
             },
             false,
@@ -282,6 +323,9 @@ final class RocksStore implements RocksReader {
       nonCachingOptions.close();
     } finally {
       lock.writeLock().unlock();
+    }
+    synchronized (this) {
+      directTables.closeTables();
     }
   }
 

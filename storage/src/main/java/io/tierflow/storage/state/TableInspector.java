@@ -72,10 +72,9 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
     return String.valueOf(Path.of(path).getFileName());
   }
 
-  /** Returns the size of all filters and indexes. */
-  long sumMetadataBytes() throws RocksDBException {
+  long sumMetadataBytes(boolean includesFilters) throws RocksDBException {
     return db.getPropertiesOfAllTables(handle).values().stream()
-        .mapToLong(table -> table.getFilterSize() + table.getIndexSize())
+        .mapToLong(table -> table.getIndexSize() + (includesFilters ? table.getFilterSize() : 0))
         .sum();
   }
 
@@ -83,9 +82,11 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
    * Reads the filter and the index of {@code file} through the cache. The lookup of an absent key
    * needs the filter, and a size estimate needs the index. Neither needs a data block.
    */
-  void touchMetadata(TableFile file) throws RocksDBException {
+  void touchMetadata(TableFile file, boolean includesFilter) throws RocksDBException {
     byte[] absentKey = getSuccessor(file.smallestKey().toByteArray());
-    var _ = db.get(handle, absentKey);
+    if (includesFilter) {
+      var _ = db.get(handle, absentKey);
+    }
     var _ = estimateRangeBytes(absentKey, getSuccessor(absentKey));
   }
 

@@ -1,10 +1,12 @@
 package io.tierflow.storage.state;
 
+import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps the filters and indexes of all tables in the block cache, whether or not this node reads
- * them, so that a follower that becomes a leader loads none. They are not pinned, which would let
+ * Keeps the filters and indexes of all tables in memory, whether or not this node reads them, so
+ * that a follower that becomes a leader loads none. A store with direct tables needs only its
+ * indexes in RocksDB's block cache, for scans. The blocks there are not pinned, which would let
  * them exceed {@code state-memory}. See journal/resident-filters.md.
  */
 final class TableMetadataCache {
@@ -23,9 +25,12 @@ final class TableMetadataCache {
 
   /** Loads the blocks that are missing, and marks the others as recently used. Blocks. */
   void refreshBlocks(Set<BufferedStore> stores) {
-    metadataBytes = stores.stream().mapToLong(store -> store.getTables().getMetadataBytes()).sum();
+    List<RocksStore> tables = stores.stream().map(BufferedStore::getTables).toList();
+    tables.forEach(RocksStore::openDirectTables);
+    metadataBytes =
+        tables.stream().mapToLong(store -> store.getMetadataBytes(!store.hasDirectTables())).sum();
     if (fitsCache()) {
-      stores.forEach(store -> store.getTables().touchMetadata());
+      tables.forEach(store -> store.touchMetadata(!store.hasDirectTables()));
     }
   }
 

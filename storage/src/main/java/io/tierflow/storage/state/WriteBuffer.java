@@ -4,6 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.storage.state.table.TableBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -86,23 +91,30 @@ final class WriteBuffer {
     return new Version(UnsafeByteOperations.unsafeWrap(value));
   }
 
-  void writeTable(TableWriter table) {
-    visitRecords(
-        new byte[0],
-        null,
-        record -> {
-          int valueBytes = memory.getInt(record + VALUE_SIZE);
-          if (valueBytes == DELETED) {
-            table.addDeletion(readKey(record));
-          } else {
-            int keyBytes = memory.getInt(record + KEY_SIZE);
-            memory.readBytes(record + HEADER_BYTES, table.prepareKey(keyBytes));
-            memory.readBytes(memory.getInt(record + VALUE_ADDRESS), table.prepareValue(valueBytes));
-            table.addPreparedRecord();
-          }
-          return true;
-        });
-    deletedRanges.forEachRange(table::addRangeDeletion);
+  /** Creates the synced table {@code file} from this buffer, which is not empty. */
+  void writeTable(Path file) {
+    try {
+      // After a crash during an ingestion, the name can be a second link to a live table.
+      Files.deleteIfExists(file);
+      try (TableBuilder table = new TableBuilder(file)) {
+        visitRecords(new byte[0], null, record -> addToTable(record, table));
+        deletedRanges.forEachRange(table::addRangeDeletion);
+        table.finishTable();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + file, e);
+    }
+  }
+
+  private boolean addToTable(int record, TableBuilder table) {
+    int valueBytes = memory.getInt(record + VALUE_SIZE);
+    if (valueBytes == DELETED) {
+      table.addDeletion(readKey(record));
+    } else {
+      memory.readBytes(
+          memory.getInt(record + VALUE_ADDRESS), table.addRecord(readKey(record), valueBytes));
+    }
+    return true;
   }
 
   /** No other call may follow or be in progress. */

@@ -159,6 +159,7 @@ class BufferedStoreTest {
   private static void compareReads(KeyValueReader actual, KeyValueReader expected, Random random) {
     List<ByteString> keys = List.of(createRandomKey(random), createRandomKey(random));
     assertThat(actual.getAll(keys)).isEqualTo(expected.getAll(keys));
+    assertThat(actual.get(keys.getFirst())).isEqualTo(expected.get(keys.getFirst()));
     List<KeyRange> ranges = List.of(new KeyRange(keys.getFirst(), keys.getLast()));
     int maxCount = random.nextBoolean() ? random.nextInt(1, 8) : Integer.MAX_VALUE;
     int maxBytes = random.nextBoolean() ? random.nextInt(1, 300) : Integer.MAX_VALUE;

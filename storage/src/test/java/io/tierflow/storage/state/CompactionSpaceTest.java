@@ -33,7 +33,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Compactions on a volume whose free space is a capacity less the size of the tables. */
 class CompactionSpaceTest {
   private static final long MIB = 1 << 20;
-  private static final StateSettings SETTINGS = new StateSettings(16 * MIB, 2, 8 * MIB);
+
+  /** The write buffers get 3/8 of the memory, and determine the sizes of the runs. */
+  private static final StateSettings SETTINGS = new StateSettings((16 * MIB) / 3 * 4, 2, 8 * MIB);
+
   private static final int RECORD_COUNT = 20_000;
   private static final int VALUE_BYTES = 1000;
 
@@ -224,7 +227,7 @@ class CompactionSpaceTest {
   private void openStorage() {
     storage =
         new RocksStateStorage(
-            DatabaseOpener.openDatabase(directory, new RocksOptions(SETTINGS)),
+            DatabaseOpener.openDatabase(directory, new RocksOptions(SETTINGS, true)),
             new Volume(() -> capacityBytes.get() - measureTableBytes(directory), 0));
     store = storage.openStore(1);
   }

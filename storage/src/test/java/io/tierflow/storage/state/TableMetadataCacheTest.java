@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Statistics;
 import org.rocksdb.TickerType;
 
@@ -21,13 +23,17 @@ class TableMetadataCacheTest {
   @TempDir Path directory;
 
   /** The reads of the led group turn the cache of 8 MiB over several times. */
-  @Test
-  void firstReadsOfAFollowerLoadNoFilterOrIndex() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstReadsOfAFollowerLoadNoFilterOrIndex(boolean hasDirectTables) {
     try (RocksStateStorage storage = RocksStateStorage.create(directory, SETTINGS)) {
       putRecords(storage.openStore(1), range(0, RECORD_COUNT), 0, 1000);
       putRecords(storage.openStore(2), range(0, RECORD_COUNT), 0, 1000);
     }
-    RocksOptions options = new RocksOptions(SETTINGS);
+    RocksOptions options = new RocksOptions(SETTINGS, false);
+    if (!hasDirectTables) {
+      assertThat(options.metadataBudget.tryReserve(SETTINGS.memoryBytes() / 8)).isTrue();
+    }
     try (Statistics statistics = new Statistics()) {
       options.database.setStatistics(statistics);
       try (RocksStateStorage storage =
@@ -42,7 +48,8 @@ class TableMetadataCacheTest {
         long missCount = countMetadataMisses(statistics);
         readRecords(followed, 0);
         assertThat(countMetadataMisses(statistics)).isEqualTo(missCount);
-        assertThat(storage.getTableMetadataBytes()).isBetween(50_000L, 1L << 20);
+        assertThat(followed.getTables().hasDirectTables()).isEqualTo(hasDirectTables);
+        assertThat(options.metadataCache.getMetadataBytes()).isBetween(50_000L, 1L << 20);
       }
     }
   }
@@ -53,7 +60,7 @@ class TableMetadataCacheTest {
       BufferedStore store = (BufferedStore) storage.openStore(1);
       putRecords(store, range(0, 1000), 0, 1000);
       store.flush();
-      long metadataBytes = store.getTables().getMetadataBytes();
+      long metadataBytes = store.getTables().getMetadataBytes(false);
       assertThat(admitsReads(store, metadataBytes * 3)).isTrue();
       assertThat(admitsReads(store, metadataBytes * 3 / 2)).isFalse();
       assertThat(admitsReads(store, metadataBytes / 2)).isTrue();

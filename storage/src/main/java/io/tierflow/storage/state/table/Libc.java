@@ -1,0 +1,116 @@
+package io.tierflow.storage.state.table;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+
+/** The functions of 64-bit Linux for which the JDK has no API. Addresses are numbers. */
+final class Libc {
+  private static final MethodHandle OPEN = findFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
+  private static final MethodHandle CLOSE = findFunction("close", JAVA_INT, JAVA_INT);
+  private static final MethodHandle ADVISE =
+      findFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle SYNC_RANGE =
+      findFunction("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle MAP =
+      findFunction(
+          "mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+  private static final MethodHandle UNMAP = findFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle QUERY_RESIDENCY =
+      findFunction("mincore", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle READ =
+      findFunction("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle ALLOCATE =
+      findFunction("aligned_alloc", JAVA_LONG, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle FREE = findFunction("free", JAVA_INT, JAVA_LONG);
+  private static final MethodHandle GET_PAGE_SIZE = findFunction("getpagesize", JAVA_INT);
+
+  static final int PAGE_BYTES = (int) call(() -> (int) GET_PAGE_SIZE.invokeExact());
+
+  static final int POSIX_FADV_RANDOM = 1;
+  static final int RWF_NOWAIT = 8;
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int PROT_NONE = 0;
+  private static final int MAP_SHARED = 1;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
+
+  private interface Call {
+    long invoke() throws Throwable;
+  }
+
+  private Libc() {}
+
+  /** Returns a descriptor, or -1. */
+  static int openForReading(MemorySegment path) {
+    return (int) call(() -> (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC));
+  }
+
+  static void closeFile(int descriptor) {
+    call(() -> (int) CLOSE.invokeExact(descriptor));
+  }
+
+  static void adviseFile(int descriptor, int advice) {
+    call(() -> (int) ADVISE.invokeExact(descriptor, 0L, 0L, advice));
+  }
+
+  /** Starts to write the file's dirty pages, and does not wait for them. */
+  static void startWriteback(int descriptor) {
+    call(() -> (int) SYNC_RANGE.invokeExact(descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE));
+  }
+
+  /** Returns the address of a mapping that only {@link #queryResidency} can use, or -1. */
+  static long mapFile(int descriptor, long sizeBytes) {
+    return call(() -> (long) MAP.invokeExact(0L, sizeBytes, PROT_NONE, MAP_SHARED, descriptor, 0L));
+  }
+
+  static void unmapFile(long address, long sizeBytes) {
+    call(() -> (int) UNMAP.invokeExact(address, sizeBytes));
+  }
+
+  /** Sets the lowest bit of one byte per page if the page cache has it. Returns whether it did. */
+  static boolean queryResidency(long address, long sizeBytes, long resultAddress) {
+    return call(() -> (int) QUERY_RESIDENCY.invokeExact(address, sizeBytes, resultAddress)) == 0;
+  }
+
+  /** Returns the number of bytes that were read into one {@code struct iovec}, or -1. */
+  static long readFile(int descriptor, long vectorAddress, long fileOffset, int flags) {
+    return call(() -> (long) READ.invokeExact(descriptor, vectorAddress, 1, fileOffset, flags));
+  }
+
+  /** Unlike closing a shared arena, freeing this memory does not interrupt every thread. */
+  @SuppressWarnings("restricted")
+  static MemorySegment allocateMemory(long sizeBytes, long alignment) {
+    long paddedBytes = Math.ceilDiv(sizeBytes, alignment) * alignment;
+    long address = call(() -> (long) ALLOCATE.invokeExact(alignment, paddedBytes));
+    if (address == 0) {
+      throw new OutOfMemoryError("Cannot allocate " + sizeBytes + " bytes");
+    }
+    return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
+  }
+
+  static void freeMemory(MemorySegment memory) {
+    call(() -> (int) FREE.invokeExact(memory.address()));
+  }
+
+  private static long call(Call call) {
+    try {
+      return call.invoke();
+    } catch (Throwable e) {
+      throw new IllegalStateException("A call to the C library has failed", e);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle findFunction(
+      String name, MemoryLayout result, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+  }
+}
