@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchCompressor {
   private final BlockingExecutor backgroundPool;
-  private ValueEncoder encoder = ValueEncoder.WITHOUT_DICTIONARY;
+  private ValueEncoder encoder = ValueEncoder.createWithoutDictionary();
 
   /** Null until the latest dictionary has been read. */
   private @Nullable DictionaryTrainer trainer;
@@ -35,7 +35,8 @@ public final class BatchCompressor {
         latest ->
             latest.ifPresent(found -> {
               encoder = found;
-              trainer = new DictionaryTrainer(!found.equals(ValueEncoder.WITHOUT_DICTIONARY));
+              trainer =
+                  new DictionaryTrainer(found.dictionaryId != ValueFormat.EMPTY_DICTIONARY_ID);
             }));
   }
 
@@ -75,7 +76,7 @@ public final class BatchCompressor {
     ValueEncoder current = encoder;
     List<ByteString> samples = trainer.takeSamples();
     backgroundPool.submit(
-        () -> DictionaryTrainer.trainSuccessor(current, samples),
+        () -> DictionaryTrainer.trainSuccessor(current.dictionaryId, current.dictionary, samples),
         successor -> {
           training = false;
           encoder = successor.orElse(current);
@@ -87,7 +88,7 @@ public final class BatchCompressor {
   private static Optional<ValueEncoder> readLatestEncoder(KeyValueReader store) {
     ByteString encodedId = store.get(ValueFormat.LATEST_ID_KEY);
     if (encodedId == null) {
-      return Optional.of(ValueEncoder.WITHOUT_DICTIONARY);
+      return Optional.of(ValueEncoder.createWithoutDictionary());
     }
     int id = ValueFormat.decodeId(encodedId);
     return Optional.ofNullable(store.get(ValueFormat.createDictionaryKey(id)))

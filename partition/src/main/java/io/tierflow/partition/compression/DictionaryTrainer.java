@@ -13,7 +13,7 @@ import java.util.Optional;
 final class DictionaryTrainer {
   private static final int SAMPLE_BYTES_PER_ROUND = 128 << 10;
   private static final int MAX_SAMPLE_BYTES = 4 << 10;
-  private static final int DICTIONARY_BYTES = 8 << 10;
+  private static final int DICTIONARY_BYTES = 4 << 10;
 
   /** A round then spans 256 MiB of values. */
   private static final int MAX_SAMPLING_INTERVAL = 2048;
@@ -65,8 +65,10 @@ final class DictionaryTrainer {
     return taken;
   }
 
-  /** Returns a successor of {@code current} if it compresses better. Takes about 30 ms. */
-  static Optional<ValueEncoder> trainSuccessor(ValueEncoder current, List<ByteString> samples) {
+  /** Returns a successor of the current dictionary if it compresses better. Takes about 30 ms. */
+  static Optional<ValueEncoder> trainSuccessor(
+      int currentId, ByteString currentDictionary, List<ByteString> samples) {
+    ValueEncoder current = new ValueEncoder(currentId, currentDictionary);
     List<byte[]> trainingSamples = new ArrayList<>();
     List<ByteString> validationSamples = new ArrayList<>();
     for (int index = 0; index < samples.size(); index++) {

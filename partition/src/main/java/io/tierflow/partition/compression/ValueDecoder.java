@@ -14,14 +14,21 @@ final class ValueDecoder {
 
   static final ValueDecoder WITHOUT_DICTIONARY = new ValueDecoder(ValueEncoder.EMPTY_DICTIONARY);
 
+  private final byte[] dictionary;
   private final ZstdDictDecompress tables;
 
   ValueDecoder(ByteString dictionary) {
-    tables = new ZstdDictDecompress(dictionary.toByteArray());
+    this.dictionary = dictionary.toByteArray();
+    tables = new ZstdDictDecompress(this.dictionary);
   }
 
   ByteString decodeValue(ByteString compressedValue) {
     byte[] frame = compressedValue.toByteArray();
+    if (ValueFormat.isLz4(compressedValue)) {
+      byte[] value = new byte[ValueFormat.getLz4ValueBytes(compressedValue)];
+      Lz4Block.decompressValue(dictionary, frame, ValueFormat.LZ4_HEADER_BYTES, value);
+      return UnsafeByteOperations.unsafeWrap(value);
+    }
     ValueFormat.restoreMagic(frame);
     byte[] value = new byte[Math.toIntExact(Zstd.getFrameContentSize(frame))];
     CONTEXTS.get().loadDict(tables).decompress(value, frame);

@@ -6,13 +6,13 @@ import com.github.luben.zstd.ZstdDictCompress;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 
-/** Compresses values with one dictionary. Thread-safe. */
+/** Compresses values with one dictionary, on one thread at a time. */
 final class ValueEncoder {
   /** The lowest level with entropy coding. See journal/value-compression.md. */
   static final int LEVEL = 1;
 
-  /** A shorter value gains less than the frame's header and the call cost. */
-  static final int MIN_VALUE_BYTES = 96;
+  /** A shorter value gains less than its header costs. */
+  static final int MIN_VALUE_BYTES = 64;
 
   /** Zstandard needs at least eight bytes of content. */
   static final ByteString EMPTY_DICTIONARY = ByteString.copyFrom(new byte[Long.BYTES]);
@@ -21,17 +21,20 @@ final class ValueEncoder {
   private static final ThreadLocal<ZstdCompressCtx> CONTEXTS =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL).setDictID(false));
 
-  static final ValueEncoder WITHOUT_DICTIONARY =
-      new ValueEncoder(ValueFormat.EMPTY_DICTIONARY_ID, EMPTY_DICTIONARY);
-
   final int dictionaryId;
   final ByteString dictionary;
   private final ZstdDictCompress tables;
+  private final Lz4Block lz4;
 
   ValueEncoder(int dictionaryId, ByteString dictionary) {
     this.dictionaryId = dictionaryId;
     this.dictionary = dictionary;
     tables = new ZstdDictCompress(dictionary.toByteArray(), LEVEL);
+    lz4 = new Lz4Block(dictionary.toByteArray());
+  }
+
+  static ValueEncoder createWithoutDictionary() {
+    return new ValueEncoder(ValueFormat.EMPTY_DICTIONARY_ID, EMPTY_DICTIONARY);
   }
 
   /** Returns {@code value} itself unless it gets shorter, or would be mistaken as compressed. */
@@ -40,12 +43,25 @@ final class ValueEncoder {
     if (value.size() < MIN_VALUE_BYTES && !isAmbiguous) {
       return value;
     }
+    ByteString compressed =
+        value.size() <= Lz4Block.MAX_VALUE_BYTES
+            ? compressWithLz4(value)
+            : compressWithZstandard(value);
+    return compressed.size() < value.size() || isAmbiguous ? compressed : value;
+  }
+
+  private ByteString compressWithLz4(ByteString value) {
+    byte[] target =
+        new byte[ValueFormat.LZ4_HEADER_BYTES + Lz4Block.getMaxCompressedBytes(value.size())];
+    ValueFormat.writeLz4Header(target, dictionaryId, value.size());
+    int end = lz4.compressValue(value, target, ValueFormat.LZ4_HEADER_BYTES);
+    return UnsafeByteOperations.unsafeWrap(target, 0, end);
+  }
+
+  private ByteString compressWithZstandard(ByteString value) {
     byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(value.size()))];
     int frameBytes = CONTEXTS.get().loadDict(tables).compress(frame, value.toByteArray());
-    if (frameBytes >= value.size() && !isAmbiguous) {
-      return value;
-    }
-    ValueFormat.writeHeader(frame, dictionaryId);
+    ValueFormat.writeZstandardHeader(frame, dictionaryId);
     return UnsafeByteOperations.unsafeWrap(frame, 0, frameBytes);
   }
 }

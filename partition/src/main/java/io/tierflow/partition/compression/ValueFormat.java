@@ -5,11 +5,13 @@ import io.tierflow.protocol.StorageKeys;
 import java.nio.ByteBuffer;
 
 /**
- * A compressed value is a Zstandard frame whose four magic bytes are replaced by {@code FF 00} and
- * the id of its dictionary. Any other value is stored as it is. No record of release 0.1.0 starts
- * with these two bytes, which are neither UTF-8 nor a minimal varint.
+ * A compressed value starts with a marker and the id of its dictionary, in two bytes each. Any
+ * other value is stored as it is. No record of release 0.1.0 starts with a marker, which is neither
+ * UTF-8 nor a minimal varint.
  */
 final class ValueFormat {
+  static final int LZ4_HEADER_BYTES = 6;
+
   /** Names the dictionary without contents, which is not stored. */
   static final int EMPTY_DICTIONARY_ID = 0;
 
@@ -19,21 +21,42 @@ final class ValueFormat {
   static final ByteString LATEST_ID_KEY =
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("d"));
 
-  private static final short MARKER = (short) 0xFF00;
+  /** The size of the value follows in two bytes, and then an {@link Lz4Block}. */
+  private static final short LZ4_MARKER = (short) 0xFE00;
+
+  /** The marker and the id replace the magic bytes of a Zstandard frame. */
+  private static final short ZSTANDARD_MARKER = (short) 0xFF00;
+
   private static final int ZSTANDARD_MAGIC = 0x28B52FFD;
 
   private ValueFormat() {}
 
   static boolean hasMarker(ByteString value) {
-    return value.size() >= Short.BYTES && (short) readShort(value, 0) == MARKER;
+    return value.size() >= Short.BYTES
+        && (isLz4(value) || (short) readShort(value, 0) == ZSTANDARD_MARKER);
+  }
+
+  static boolean isLz4(ByteString compressedValue) {
+    return (short) readShort(compressedValue, 0) == LZ4_MARKER;
+  }
+
+  static int getLz4ValueBytes(ByteString compressedValue) {
+    return readShort(compressedValue, LZ4_HEADER_BYTES - Short.BYTES);
   }
 
   static int getDictionaryId(ByteString compressedValue) {
     return readShort(compressedValue, Short.BYTES);
   }
 
-  static void writeHeader(byte[] frame, int dictionaryId) {
-    ByteBuffer.wrap(frame).putShort(MARKER).putShort((short) dictionaryId);
+  static void writeLz4Header(byte[] target, int dictionaryId, int valueBytes) {
+    ByteBuffer.wrap(target)
+        .putShort(LZ4_MARKER)
+        .putShort((short) dictionaryId)
+        .putShort((short) valueBytes);
+  }
+
+  static void writeZstandardHeader(byte[] frame, int dictionaryId) {
+    ByteBuffer.wrap(frame).putShort(ZSTANDARD_MARKER).putShort((short) dictionaryId);
   }
 
   static void restoreMagic(byte[] compressedValue) {

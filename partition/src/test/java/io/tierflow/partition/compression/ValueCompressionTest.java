@@ -14,6 +14,8 @@ import io.tierflow.runtime.WallClock;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -22,7 +24,8 @@ import org.junit.jupiter.api.Test;
 class ValueCompressionTest {
   private static final KeyRange SLOT_ZERO =
       new KeyRange(StorageKeys.getPrefix(0), StorageKeys.getPrefix(1));
-  private static final ByteString MARKER = ByteString.fromHex("ff00");
+  private static final List<ByteString> MARKERS =
+      List.of(ByteString.fromHex("fe00"), ByteString.fromHex("ff00"));
 
   private final Random random = new Random(1);
   private final SimulatedKeyValueStore store = new SimulatedKeyValueStore();
@@ -40,7 +43,8 @@ class ValueCompressionTest {
         () ->
             switch (random.nextInt(5)) {
               case 0 -> createRandomBytes(random.nextInt(300));
-              case 1 -> MARKER.concat(createRandomBytes(random.nextInt(40)));
+              case 1 ->
+                  MARKERS.get(random.nextInt(2)).concat(createRandomBytes(random.nextInt(40)));
               case 2 -> ByteString.copyFrom(new byte[random.nextInt(20_000)]);
               default -> createDocument(1);
             });
@@ -53,6 +57,38 @@ class ValueCompressionTest {
       int maxBytes = random.nextInt(random.nextBoolean() ? 100 : 30_000);
       assertThat(reader.scan(ranges, maxCount, maxBytes))
           .isEqualTo(expected.scan(ranges, maxCount, maxBytes));
+    }
+  }
+
+  /** Pieces of the dictionary and of the value itself give matches of every position and length. */
+  @Test
+  void lz4RestoresValuesOfEveryShape() {
+    for (int trial = 0; trial < 20_000; trial++) {
+      ByteString dictionary = createRandomBytes(8 + random.nextInt(700));
+      ByteString text = dictionary;
+      int end = dictionary.size() + random.nextInt(Lz4Block.MAX_VALUE_BYTES + 1);
+      while (text.size() < end) {
+        int pieceBytes = 1 + random.nextInt(random.nextBoolean() ? 20 : 600);
+        ByteString tail =
+            text.substring(text.size() - 1 - random.nextInt(Math.min(pieceBytes, text.size())));
+        text =
+            text.concat(
+                switch (random.nextInt(3)) {
+                  case 0 -> createRandomBytes(pieceBytes);
+                  case 1 -> ByteString.copyFrom(Collections.nCopies(random.nextInt(5), tail));
+                  default -> text.substring(random.nextInt(text.size()));
+                });
+      }
+      ByteString value = text.substring(dictionary.size(), end);
+      byte[] compressed = new byte[Lz4Block.getMaxCompressedBytes(value.size())];
+      int compressedBytes =
+          new Lz4Block(dictionary.toByteArray()).compressValue(value, compressed, 0);
+      byte[] restored = new byte[value.size()];
+
+      Lz4Block.decompressValue(
+          dictionary.toByteArray(), Arrays.copyOf(compressed, compressedBytes), 0, restored);
+
+      assertThat(restored).isEqualTo(value.toByteArray());
     }
   }
 

@@ -65,6 +65,6 @@ final class FilterBlock {
   }
 
   private static int selectLineOffset(long hash, int lineCount) {
-    return (int) ((hash & 0xFFFF_FFFFL) * lineCount >>> Integer.SIZE) * LINE_BYTES;
+    return (int) (((hash & 0xFFFF_FFFFL) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
   }
 }
