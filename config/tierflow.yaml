@@ -59,8 +59,8 @@
 # The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8. (N)
 #partition-loops:
 
-# The limit of the synthetic load that precedes a restarted node's readiness. (TIME)
-#warm-up: 40s
+# The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long. (TIME)
+#warm-up: 20s
 
 # How long a stopping node waits for the jobs that it has delivered to end. (TIME)
 #shutdown-grace: 20s

@@ -41,7 +41,9 @@ public enum Setting {
       "",
       "The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8."),
   WARM_UP(
-      "TIME", "40s", "The limit of the synthetic load that precedes a restarted node's readiness."),
+      "TIME",
+      "20s",
+      "The longest time for which a synthetic load delays a node's readiness. Leaderships wait up to twice as long."),
   SHUTDOWN_GRACE(
       "TIME", "20s", "How long a stopping node waits for the jobs that it has delivered to end."),
   // Gain: the jobs that a killed or paused node held run again after this time, not after their

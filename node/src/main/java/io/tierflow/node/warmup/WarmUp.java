@@ -27,9 +27,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a synthetic load until the code is compiled. The node replicates and votes from the start,
- * but is cold and not ready. Once it leads a partition of a cluster with deployments, the real load
- * takes over: the node is ready at once, and remains cold for the duration of a warm-up. See
+ * Runs a synthetic load until the code is compiled. The node replicates and votes from the start.
+ * It is not ready for at most {@code duration}, and cold for at most twice that, so clients return
+ * before leaderships do. Once it leads a partition of a cluster with deployments, the real load
+ * takes over: the node is ready at once, and cold for another {@code duration}. See
  * journal/node-health.md.
  */
 public final class WarmUp {
@@ -97,6 +98,7 @@ public final class WarmUp {
     }
     if (metadata.getSlotMapCount() > 0 && !isStarted) {
       isStarted = true;
+      loop.schedule(duration.toNanos(), () -> core.setWarmingUp(false));
       Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
     }
     loop.schedule(COLD_POLL_NANOS, this::pollColdNode);
@@ -106,8 +108,8 @@ public final class WarmUp {
     long startNanos = System.nanoTime();
     try {
       deleteDirectory();
-      long callCount = runSyntheticLoadIfSpace();
       compileDeployments(metadata.getDeploymentsList());
+      long callCount = runSyntheticLoadIfSpace();
       deleteDirectory();
       LOG.info(
           "Warmed up with {} synthetic calls in {} ms",
@@ -128,7 +130,7 @@ public final class WarmUp {
             "The warm-up is skipped: it needs {} MiB above min-free-disk", SCRATCH_BYTES >> 20);
         return 0;
       }
-      return runSyntheticLoad(directory, duration, cancelled);
+      return runSyntheticLoad(directory, duration.multipliedBy(2), cancelled);
     }
   }
 

@@ -30,11 +30,6 @@ public final class ReplicaHost {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int HANDOVER_ELECTION_TIMEOUTS = 3;
 
-  /** A successor processes one group's backlog and index scans before it receives the next. */
-  private static final long HANDOVER_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-  private static final long MAX_HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final HostServices host;
   private final LogStorage logStorage;
   private final Map<Integer, ReplicaLifecycle> lifecyclesByGroupId = new TreeMap<>();
@@ -149,28 +144,23 @@ public final class ReplicaHost {
   }
 
   /**
-   * Transfers each led group to another voter, one after the other. From now on the replicas still
-   * vote and replicate, but never campaign. {@code onDone} runs when all those groups have a new
-   * leader, or three election timeouts after the last transfer began.
+   * Transfers each led group to another voter. From now on the replicas still vote and replicate,
+   * but never campaign. {@code onDone} runs when all those groups have a new leader, or three
+   * election timeouts later.
    */
   public void handOverLeadership(Runnable onDone) {
     host.beginHandover();
     EventLoop loop = host.context.loop();
 
     List<Replica> leaders = getReplicas().stream().filter(ReplicaHost::needsHandover).toList();
-    long intervalNanos =
-        Math.min(HANDOVER_INTERVAL_NANOS, MAX_HANDOVER_NANOS / Math.max(1, leaders.size()));
-    long delayNanos = 0;
-    for (Replica leader : leaders) {
-      loop.schedule(delayNanos, () -> leader.deliverInput(RaftCore::handOverLeadership));
-      delayNanos += intervalNanos;
-    }
     long deadlineNanos =
         loop.getMonotonicNanos()
-            + delayNanos
             + TimeUnit.MILLISECONDS.toNanos(
                 HANDOVER_ELECTION_TIMEOUTS * host.settings.electionTimeoutMillis());
-    loop.execute(() -> waitForHandover(leaders, deadlineNanos, onDone));
+    loop.execute(() -> {
+      leaders.forEach(leader -> leader.deliverInput(RaftCore::handOverLeadership));
+      waitForHandover(leaders, deadlineNanos, onDone);
+    });
   }
 
   private void waitForHandover(List<Replica> leaders, long deadlineNanos, Runnable onDone) {

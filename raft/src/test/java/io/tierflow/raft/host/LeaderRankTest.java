@@ -72,6 +72,23 @@ class LeaderRankTest {
   }
 
   @Test
+  void leadershipsReturnOneAtATime() {
+    int groupCount = 4;
+    TestCluster groups = new TestCluster(1, TestCluster.SETTINGS, 3, 3, groupCount);
+    TestNode node = groups.getNode(0);
+    groups.waitUntil("node 0 leads all groups", () -> node.sessionsByGroupId.size() == groupCount);
+    node.executeTask(() -> node.host.setHealth(NodeHealth.DEGRADED));
+    groups.runForMillis(10_000);
+    assertThat(node.sessionsByGroupId).isEmpty();
+    node.executeTask(() -> node.host.setHealth(NodeHealth.HEALTHY));
+
+    groups.waitUntil("the second return", () -> node.sessionsByGroupId.size() >= 2);
+    groups.runForMillis(100);
+    assertThat(node.sessionsByGroupId).hasSize(2);
+    groups.waitUntil("the last return", () -> node.sessionsByGroupId.size() == groupCount);
+  }
+
+  @Test
   void coldNodesLeadIfThereIsNoOther() {
     setHealth(1, NodeHealth.COLD);
     setHealth(2, NodeHealth.COLD);
