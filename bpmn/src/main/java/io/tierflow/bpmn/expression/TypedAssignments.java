@@ -34,7 +34,8 @@ final class TypedAssignments {
   /** Returns whether an expression with these variables may depend on an assignment. */
   boolean mayAffect(List<String> variableNames) {
     return !functionsByName.isEmpty()
-        || variableNames.stream().anyMatch(assignmentsByName::containsKey);
+        || (!assignmentsByName.isEmpty()
+            && variableNames.stream().anyMatch(assignmentsByName::containsKey));
   }
 
   @Nullable ValFunction findFunction(String name) {

@@ -94,16 +94,20 @@ public final class VariableMappings {
     List<JsonVariable> results = new ArrayList<>(mappings.size());
     List<JsonVariable> assigned = new ArrayList<>();
     VariableLookup targets = destination.withOverlay(results);
-    VariableLookup sources = lookup.withOverlay(assigned);
-    TypedAssignments typed = new TypedAssignments();
+    VariableLookup sources = lookup;
+    TypedAssignments typed = null;
     long totalBytes = 0;
     for (int index = 0; index < mappings.size(); index++) {
       Mapping mapping = mappings.get(index);
       String name = mapping.targetPath().getFirst();
-      boolean readsTyped = typed.mayAffect(mapping.source().getVariableNames());
+      boolean readsTyped = typed != null && typed.mayAffect(mapping.source().getVariableNames());
       Expression.Result result =
           mapping.source().evaluateResult(sources, readsTyped ? typed : null, nowMillis);
       if (chainedIndexes.get(index) || result.value() instanceof ValFunction) {
+        if (typed == null) {
+          sources = lookup.withOverlay(assigned);
+          typed = new TypedAssignments();
+        }
         putVariable(assigned, name, assignPath(mapping, sources, result.json(), lookup));
         typed.addAssignment(mapping.targetPath(), result.json(), result.value());
       }

@@ -81,22 +81,31 @@ public final class JsonDocuments {
 
   /** Returns the object with the given properties, whose names must be distinct. */
   public static byte[] joinObject(Collection<JsonVariable> variables) {
-    int capacity = 2;
+    byte[][] names = new byte[variables.size()][];
+    int sizeBytes = variables.isEmpty() ? 2 : 1;
+    int index = 0;
     for (JsonVariable variable : variables) {
-      capacity += variable.name().length() + variable.value().length + 4;
+      names[index] = encodeString(variable.name());
+      sizeBytes += names[index++].length + variable.value().length + 2;
     }
-    ByteArrayOutputStream output = new ByteArrayOutputStream(capacity);
-    output.write('{');
+    byte[] object = new byte[sizeBytes];
+    int position = 0;
+    index = 0;
     for (JsonVariable variable : variables) {
-      if (output.size() > 1) {
-        output.write(',');
-      }
-      output.writeBytes(encodeString(variable.name()));
-      output.write(':');
-      output.writeBytes(variable.value());
+      object[position] = ',';
+      position = appendBytes(names[index++], object, position + 1);
+      object[position] = ':';
+      position = appendBytes(variable.value(), object, position + 1);
     }
-    output.write('}');
-    return output.toByteArray();
+    object[0] = '{';
+    object[sizeBytes - 1] = '}';
+    return object;
+  }
+
+  /** Returns the position after the copy. */
+  private static int appendBytes(byte[] source, byte[] target, int position) {
+    System.arraycopy(source, 0, target, position, source.length);
+    return position + source.length;
   }
 
   /** Returns the result of {@link #splitObject} for a document that is known to be valid. */
@@ -140,6 +149,20 @@ public final class JsonDocuments {
 
   /** Returns {@code text} as a JSON string, with an escape for each unpaired surrogate. */
   public static byte[] encodeString(String text) {
+    byte[] json = new byte[text.length() + 2];
+    for (int index = 0; index < text.length(); index++) {
+      char unit = text.charAt(index);
+      if (unit < ' ' || unit > '~' || unit == '"' || unit == '\\') {
+        return encodeEscapedString(text);
+      }
+      json[index + 1] = (byte) unit;
+    }
+    json[0] = '"';
+    json[json.length - 1] = '"';
+    return json;
+  }
+
+  private static byte[] encodeEscapedString(String text) {
     StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
     JsonStringEncoder.getInstance().quoteAsString(text, quoted);
     quoted.append('"');

@@ -1,4 +1,6 @@
 package io.tierflow.engine.execution;
+import java.util.Deque;
+import java.util.ArrayDeque;
 
 import static java.util.Objects.requireNonNull;
 
@@ -41,9 +43,12 @@ final class Agenda {
   private final InstanceAttributes.Builder attributes;
 
   /** The entries that follow the stored ones. */
-  private final SequencedSet<Element> appended = new LinkedHashSet<>();
+  private final Deque<Element> appended = new ArrayDeque<>(4);
 
   private @Nullable AgendaPage firstPage;
+
+  /** The interpreter's queue of runnable agendas has this one. */
+  boolean isRunnable;
 
   Agenda(Execution execution, Instance instance) {
     this.execution = execution;
@@ -77,7 +82,11 @@ final class Agenda {
     instance.getAttributes().getAgendaBuilder().setStartMillis(startMillis).clearSpentWork();
   }
 
-  /** Returns whether entries remain, other than those of an endless loop. */
+  Instance getInstance() {
+ return instance;
+ }
+
+ /** Returns whether entries remain, other than those of an endless loop. */
   boolean hasSteps() {
     return !isEmpty() && !isEndless(attributes.getAgenda());
   }
@@ -87,15 +96,18 @@ final class Agenda {
   }
 
   void addElement(Element element) {
-    if (!hasPages() || !element.getDetails().getInAgendaPage()) {
-      appended.add(element);
+    if (!element.isScheduled() && (!hasPages() || !element.getDetails().getInAgendaPage())) {
+ element.setScheduled(true);
+ appended.add(element);
     }
   }
 
   /** Removes the first entry. Returns its element, or null if that is no longer stored. */
   @Nullable Element removeFirst() {
     if (!hasPages()) {
-      return appended.removeFirst();
+      Element first = appended.removeFirst();
+ first.setScheduled(false);
+ return first;
     }
     AgendaRecord.Builder record = attributes.getAgendaBuilder();
     AgendaPage page = firstPage == null ? readFirstPage() : firstPage;
@@ -116,7 +128,8 @@ final class Agenda {
 
   /** Removes all entries of an instance that has ended, in constant time. */
   void clearEntries() {
-    appended.clear();
+    appended.forEach(element -> element.setScheduled(false));
+ appended.clear();
     if (hasPages()) {
       AgendaRecord.Builder record = attributes.getAgendaBuilder();
       execution

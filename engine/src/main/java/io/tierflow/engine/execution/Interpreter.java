@@ -1,4 +1,7 @@
 package io.tierflow.engine.execution;
+import io.tierflow.bpmn.expression.EvaluationException;
+import java.util.Deque;
+import java.util.ArrayDeque;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
@@ -31,10 +34,13 @@ public final class Interpreter {
   private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
 
   private final Execution execution;
-  private final Map<Instance, Agenda> agendas = new LinkedHashMap<>(2);
+  private final Map<Long, Agenda> agendas = new LinkedHashMap<>(2);
+
+ /** Most transactions have one instance, and then need no lookup. */
+ private @Nullable Agenda lastAgenda;
 
   /** The agendas that are not empty and that this transaction is to continue. */
-  private final SequencedSet<Agenda> runnableAgendas = new LinkedHashSet<>(2);
+  private final Deque<Agenda> runnableAgendas = new ArrayDeque<>(1);
 
   private final Removals removals;
 
@@ -52,7 +58,7 @@ public final class Interpreter {
    * budget. Its next timer or message must wait for them. False for an endless loop.
    */
   public boolean hasDeferredSteps(Instance instance) {
-    Agenda agenda = agendas.get(instance);
+    Agenda agenda = findAgenda(instance);
     return agenda == null ? Agenda.hasStoredSteps(instance) : agenda.hasSteps();
   }
 
@@ -120,8 +126,16 @@ public final class Interpreter {
 
   /** Makes {@link #runAgendas} continue the steps of {@code instance}. */
   Agenda resumeAgenda(Instance instance) {
-    Agenda agenda = agendas.computeIfAbsent(instance, _ -> new Agenda(execution, instance));
-    runnableAgendas.add(agenda);
+    Agenda agenda = findAgenda(instance);
+    if (agenda == null) {
+      agenda = new Agenda(execution, instance);
+      agendas.put(instance.getKey(), agenda);
+    }
+    lastAgenda = agenda;
+    if (!agenda.isRunnable) {
+      agenda.isRunnable = true;
+      runnableAgendas.add(agenda);
+    }
     return agenda;
   }
 
@@ -158,7 +172,8 @@ public final class Interpreter {
         removals.runRemovals();
       }
       if (agenda.isEmpty()) {
-        runnableAgendas.remove(agenda);
+        agenda.isRunnable = false;
+ runnableAgendas.remove(agenda);
       }
     }
   }
@@ -177,6 +192,12 @@ public final class Interpreter {
 
   Behavior getBehavior(Element element) {
     return execution.getServices().behaviors().apply(element.getNode());
+  }
+
+  private @Nullable Agenda findAgenda(Instance instance) {
+    return lastAgenda == null || lastAgenda.getInstance().equals(instance)
+        ? lastAgenda
+        : agendas.get(instance.getKey());
   }
 
   private void runStep(@Nullable Element element) {
@@ -256,13 +277,14 @@ public final class Interpreter {
 
   private List<JsonVariable> evaluateMappings(
       Element element, VariableMappings mappings, VariableLookup destination) throws StepFailure {
-    return mappings.isEmpty()
-        ? List.of()
-        : StepFailure.evaluateOrFail(
-            ErrorType.IO_MAPPING_ERROR,
-            () ->
-                mappings.evaluateMappings(
-                    element.getVariables(), destination, execution.getCalendarMillis()));
+    try {
+      return mappings.isEmpty()
+          ? List.of()
+          : mappings.evaluateMappings(
+              element.getVariables(), destination, execution.getCalendarMillis());
+    } catch (EvaluationException e) {
+      throw new StepFailure(ErrorType.IO_MAPPING_ERROR, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Takes the element out of its scope. Only the removal of its descendants may be left. */

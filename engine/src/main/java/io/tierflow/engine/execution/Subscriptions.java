@@ -105,7 +105,9 @@ public final class Subscriptions {
 
   /** A local open that its own transaction did not drain continues like one to another slot. */
   void storeOpens() {
-    localOpens.values().forEach(this::putOutboxEntry);
+    if (!localOpens.isEmpty()) {
+      localOpens.values().forEach(this::putOutboxEntry);
+    }
     if (!remoteOpens.isEmpty()) {
       SiblingOrder.linkOpens(remoteOpens.values());
       remoteOpens.values().forEach(this::putOutboxEntry);

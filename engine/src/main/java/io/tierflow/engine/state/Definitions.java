@@ -28,7 +28,11 @@ public final class Definitions {
   }
 
   public Definition getDefinition(long definitionKey) {
-    return requireNonNull(findByKey(definitionKey), () -> "No definition " + definitionKey);
+    Definition definition = findByKey(definitionKey);
+    if (definition == null) {
+      throw new IllegalStateException("No definition " + definitionKey);
+    }
+    return definition;
   }
 
   /** Also finds a deleted definition, which running instances may still use. */
@@ -75,8 +79,12 @@ public final class Definitions {
   }
 
   public List<StartSubscription> getMessageStarts(String name) {
-    return cache.messageStarts.computeIfAbsent(
-        name, _ -> readStartSubscriptions(RecordKind.MESSAGE_START, name));
+    List<StartSubscription> starts = cache.messageStarts.get(name);
+    if (starts == null) {
+      starts = readStartSubscriptions(RecordKind.MESSAGE_START, name);
+      cache.messageStarts.put(name, starts);
+    }
+    return starts;
   }
 
   /**
@@ -89,7 +97,9 @@ public final class Definitions {
         transaction.prefetchKey(createNumberKey(RecordKind.DEFINITION, start.getDefinitionKey()));
       }
     }
-    starts.forEach(start -> getDefinition(start.getDefinitionKey()));
+    for (StartSubscription start : starts) {
+ getDefinition(start.getDefinitionKey());
+ }
   }
 
   public static ByteString createNameKey(RecordKind kind, String name) {

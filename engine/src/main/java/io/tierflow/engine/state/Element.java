@@ -16,8 +16,10 @@ public final class Element {
   private @Nullable ElementDetailsOrBuilder details;
   private @Nullable Element parent;
   private @Nullable Definition definition;
+  private @Nullable FlowNode node;
   private @Nullable VariableScope variables;
   private boolean isRemoved;
+  private boolean isScheduled;
 
   Element(Instance instance, StoredElement stored) {
     this.instance = instance;
@@ -99,7 +101,10 @@ public final class Element {
   }
 
   public FlowNode getNode() {
-    return getDefinition().getNode(stored.index);
+    if (node == null) {
+ node = getDefinition().getNode(stored.index);
+ }
+ return node;
   }
 
   public VariableScope getVariables() {
@@ -127,6 +132,15 @@ public final class Element {
     long[] keys = stored.subscriptionKeys;
     stored.subscriptionKeys = StoredElement.NO_KEYS;
     return keys;
+  }
+
+  /** Returns whether the part of the agenda that is in memory has this element. */
+  public boolean isScheduled() {
+    return isScheduled;
+  }
+
+  public void setScheduled(boolean isScheduled) {
+    this.isScheduled = isScheduled;
   }
 
   public boolean isRemoved() {

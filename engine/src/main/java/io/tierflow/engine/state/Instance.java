@@ -60,7 +60,7 @@ public final class Instance {
     this.attributes =
         attributeBytes.isEmpty()
             ? InstanceAttributes.newBuilder()
-            : Records.parseRecord(InstanceAttributes.parser(), attributeBytes).toBuilder();
+            : Records.mergeRecord(InstanceAttributes.newBuilder(), attributeBytes);
     for (int index = attributes.getCompletionsCount() - 1; index >= 0; index--) {
       if (attributes.getCompletions(index).getExpiryMillis()
           <= state.getTransaction().getTimeMillis()) {
@@ -211,8 +211,11 @@ public final class Instance {
   }
 
   Element getElement(long elementKey) {
-    return requireNonNull(
-        findElement(elementKey), () -> "Instance " + key + " lacks element " + elementKey);
+    Element element = findElement(elementKey);
+    if (element == null) {
+      throw new IllegalStateException("Instance " + key + " lacks element " + elementKey);
+    }
+    return element;
   }
 
   /**

@@ -25,9 +25,11 @@ public final class KeyBuilder {
   }
 
   public KeyBuilder addLong(long value) {
-    for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      addByte((int) (value >>> shift));
+    ensureCapacity(Long.BYTES);
+    for (int index = 0; index < Long.BYTES; index++) {
+      bytes[length + index] = (byte) (value >>> (Long.SIZE - Byte.SIZE * (index + 1)));
     }
+    length += Long.BYTES;
     return this;
   }
 
@@ -40,9 +42,10 @@ public final class KeyBuilder {
   public KeyBuilder addBytes(byte[] value) {
     boolean isLiteral = value.length <= MAX_LITERAL_BYTES;
     addByte(isLiteral ? value.length : HASHED_MARKER);
-    for (byte part : isLiteral ? value : computeDigest(value)) {
-      addByte(part);
-    }
+    byte[] part = isLiteral ? value : computeDigest(value);
+    ensureCapacity(part.length);
+    System.arraycopy(part, 0, bytes, length, part.length);
+    length += part.length;
     return this;
   }
 
@@ -76,10 +79,14 @@ public final class KeyBuilder {
   }
 
   private void addByte(int value) {
-    if (length == bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * length);
-    }
+    ensureCapacity(1);
     bytes[length++] = (byte) value;
+  }
+
+  private void ensureCapacity(int count) {
+    if (length + count > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * (length + count));
+    }
   }
 
   private static byte[] computeDigest(byte[] value) {

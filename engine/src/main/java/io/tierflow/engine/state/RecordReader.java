@@ -51,12 +51,20 @@ final class RecordReader {
   }
 
   long readLong() {
-    byte part = array[advance(1)];
-    return part >= 0 ? part : readMultiByteLong(part);
+    int offset = position;
+    if (offset < limit && array[offset] >= 0) {
+      position = offset + 1;
+      return array[offset];
+    }
+    return readMultiByteLong();
   }
 
   int readInt() {
-    return Math.toIntExact(readLong());
+    long value = readLong();
+    if (value != (int) value) {
+      throw new IllegalStateException("A stored count or index is " + value);
+    }
+    return (int) value;
   }
 
   long readKey() {
@@ -111,14 +119,17 @@ final class RecordReader {
     return storedVersion;
   }
 
-  private long readMultiByteLong(byte firstPart) {
-    long value = firstPart & 0x7F;
-    byte part = firstPart;
-    for (int shift = 7; part < 0; shift += 7) {
-      part = array[advance(1)];
+  private long readMultiByteLong() {
+    long value = 0;
+    for (int offset = position, shift = 0; offset < limit; shift += 7) {
+      byte part = array[offset++];
       value |= (part & 0x7FL) << shift;
+      if (part >= 0) {
+        position = offset;
+        return value;
+      }
     }
-    return value;
+    throw new IllegalStateException("A stored record ends within a number");
   }
 
   /** Consumes {@code count} bytes and returns the offset of the first. */

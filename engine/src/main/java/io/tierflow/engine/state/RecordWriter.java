@@ -23,7 +23,7 @@ final class RecordWriter {
   static final int VERSION = 2;
 
   static final int MARKER_BYTES = 2;
-  private static final int MAX_VARINT_BYTES = 10;
+  static final int MAX_VARINT_BYTES = 10;
 
   private byte[] array;
   private int length;
@@ -42,13 +42,13 @@ final class RecordWriter {
   }
 
   void writeLong(long value) {
-    ensureCapacity(MAX_VARINT_BYTES);
-    long remaining = value;
-    while ((remaining & ~0x7FL) != 0) {
-      array[length++] = (byte) (remaining | 0x80);
-      remaining >>>= 7;
+    int position = length;
+    if ((value & ~0x7FL) == 0 && position < array.length) {
+      array[position] = (byte) value;
+      length = position + 1;
+    } else {
+      writeMultiByteLong(value);
     }
-    array[length++] = (byte) remaining;
   }
 
   /** Writes a public key, or 0 for none. */
@@ -102,6 +102,19 @@ final class RecordWriter {
 
   RecordSection toSection() {
     return new RecordSection(array, 0, length);
+  }
+
+  private void writeMultiByteLong(long value) {
+    ensureCapacity(MAX_VARINT_BYTES);
+    byte[] target = array;
+    int position = length;
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      target[position++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    target[position] = (byte) remaining;
+    length = position + 1;
   }
 
   private void writeRange(byte[] source, int offset, int count) {

@@ -1,4 +1,6 @@
 package io.tierflow.engine.state;
+import java.io.IOException;
+import com.google.protobuf.MessageLite;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -20,6 +22,16 @@ public final class Records {
     try {
       return parser.parseFrom(createInput(bytes));
     } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("A record of " + bytes.size() + " bytes is malformed", e);
+    }
+  }
+
+  /** Parses into {@code builder} and returns it, which saves the copy of an immutable message. */
+  static <B extends MessageLite.Builder> B mergeRecord(B builder, ByteString bytes) {
+    try {
+      builder.mergeFrom(createInput(bytes));
+      return builder;
+    } catch (IOException e) {
       throw new IllegalStateException("A record of " + bytes.size() + " bytes is malformed", e);
     }
   }

@@ -41,7 +41,7 @@ final class StoredElement {
 
   long[] subscriptionKeys = NO_KEYS;
 
-  /** See {@link PackedVariables}. A value is empty if it is large and has a record of its own. */
+  /** See {@link VariableTable}. A value is empty if it is large and has a record of its own. */
   RecordSection variables = RecordSection.EMPTY;
 
   /** A serialized {@link ElementDetails}. */

@@ -45,12 +45,13 @@ public final class VariableScope implements VariableLookup {
   private final Element element;
   private final StoredElement stored;
   private final WorkflowState state;
-  private final Map<String, byte[]> values;
+  private final VariableTable values;
+  private final boolean isLoopBody;
 
   /** The large variables whose records a change has made obsolete. */
   private final List<String> replacedLargeNames = new ArrayList<>();
 
-  private @Nullable Map<String, byte[]> coldValues;
+  private @Nullable VariableTable coldValues;
   private @Nullable LargeVariables largeVariables;
   private boolean isChanged;
   private long writtenBytes;
@@ -59,19 +60,25 @@ public final class VariableScope implements VariableLookup {
     this.stored = stored;
     this.element = element;
     this.state = element.getInstance().getState();
+    this.isLoopBody = element.getNode() instanceof MultiInstanceBody;
     this.values = unpackVariables(stored.variables);
   }
 
   @Override
   public byte @Nullable [] getVariable(String name) {
-    VariableScope scope = findDefiningScope(name);
-    if (scope == null) {
-      return null;
+    for (VariableScope scope = this; scope != null; scope = scope.findOuterScope()) {
+      byte[] inlineValue = scope.values.findValue(name);
+      if (isSmall(inlineValue) && !scope.isLoopBody) {
+        return inlineValue;
+      }
+      if (inlineValue != null || scope.definesSeparately(name)) {
+        return loadCharged(scope, name);
+      }
     }
-    byte[] inlineValue = scope.element.isProcess() ? scope.values.get(name) : null;
-    if (isSmall(inlineValue)) {
-      return inlineValue;
-    }
+    return null;
+  }
+
+  private byte[] loadCharged(VariableScope scope, String name) {
     int size = scope.peekSize(name);
     if (size == LargeVariables.UNKNOWN_SIZE) {
       size = scope.loadLocal(name).length;
@@ -109,9 +116,9 @@ public final class VariableScope implements VariableLookup {
     if (name.equals(findOutputCollectionName())) {
       return new LoopCollection(element, RecordKind.LOOP_OUTPUT).readJson();
     }
-    byte[] value = values.get(name);
+    byte[] value = values.findValue(name);
     if (value == null) {
-      return mayBeCold(name) ? getColdValues().get(name) : null;
+      return mayBeCold(name) ? getColdValues().findValue(name) : null;
     }
     return LargeVariables.isReference(value) ? getLargeVariables().loadValue(name, value) : value;
   }
@@ -122,8 +129,8 @@ public final class VariableScope implements VariableLookup {
     }
     state.getBudget().chargeWork(VARIABLE_COST);
     state.getBudget().chargeBytes(name.length() + value.length);
-    byte[] previous = values.put(name, value);
-    if (previous != null && LargeVariables.isReference(previous)) {
+    byte[] previous = values.putValue(name, value);
+ if (previous != null && LargeVariables.isReference(previous)) {
       replacedLargeNames.add(name);
     }
     writtenBytes += value.length;
@@ -133,12 +140,14 @@ public final class VariableScope implements VariableLookup {
   /** Throws LimitExceededException, and sets nothing, if the scope would become too large. */
   public void setLocal(Collection<JsonVariable> variables) {
     checkRoomFor(variables);
-    variables.forEach(variable -> setLocal(variable.name(), variable.value()));
+    for (JsonVariable variable : variables) {
+ setLocal(variable.name(), variable.value());
+ }
   }
 
   /** Reverts the creation of a variable in this transaction. */
   public void removeLocal(String name) {
-    values.remove(name);
+ values.putValue(name, null);
   }
 
   /**
@@ -195,15 +204,15 @@ public final class VariableScope implements VariableLookup {
       return (int) loop.getOutputBytes()
           + "null,".length() * (loop.getItemCount() - loop.getCompletedCount());
     }
-    byte[] value = values.get(name);
+    byte[] value = values.findValue(name);
     return LargeVariables.getSize(
-        value == null ? requireNonNull(getColdValues().get(name)) : value);
+        value == null ? requireNonNull(getColdValues().findValue(name)) : value);
   }
 
   /** Returns the known size of the variable's own record, or 0. */
   int getSeparateBytes(String name) {
-    byte[] value = values.get(name);
-    return value != null && LargeVariables.isReference(value)
+    byte[] value = values.findValue(name);
+ return value != null && LargeVariables.isReference(value)
         ? Math.max(0, LargeVariables.getSize(value))
         : 0;
   }
@@ -223,37 +232,38 @@ public final class VariableScope implements VariableLookup {
       return;
     }
     for (String name : replacedLargeNames) {
-      if (isSmall(values.get(name))) {
+      if (isSmall(values.findValue(name))) {
         getLargeVariables().deleteValue(name);
       }
     }
     int bufferedBytes = 0;
-    for (Map.Entry<String, byte[]> entry : values.entrySet()) {
-      String name = entry.getKey();
-      byte[] value = entry.getValue();
-      if (value.length > MAX_INLINE_VALUE_BYTES) {
-        entry.setValue(getLargeVariables().storeValue(name, value));
-      } else if (isBuffered(name, value)) {
-        bufferedBytes += name.length() + value.length;
+    for (int index = 0; index < values.getEndIndex(); index++) {
+      byte[] value = values.getValue(index);
+      if (value != null && value.length > MAX_INLINE_VALUE_BYTES) {
+        values.setValue(index, getLargeVariables().storeValue(values.getName(index), value));
+      } else if (value != null && isBuffered(index)) {
+        bufferedBytes += values.getName(index).length() + value.length;
       }
     }
-    int volatileBytes =
-        stored.hasColdVariables ? element.getDetails().getVolatileVariableBytes() : 0;
+    int volatileBytes = bufferedBytes > 0 && stored.hasColdVariables ? element.getDetails().getVolatileVariableBytes() : 0;
     if (volatileBytes > 0 && countIdleChange(volatileBytes) > MAX_VOLATILE_IDLE_COUNT) {
       flushColdValues(0);
     } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes) {
       flushColdValues(MAX_VOLATILE_BYTES);
     }
-    stored.variables = PackedVariables.packVariables(values, element);
+    stored.variables = values.packVariables();
   }
 
   void deleteRecords() {
-    replacedLargeNames.forEach(name -> getLargeVariables().deleteValue(name));
-    values.forEach((name, value) -> {
-      if (LargeVariables.isReference(value)) {
-        getLargeVariables().deleteValue(name);
+    for (String name : replacedLargeNames) {
+ getLargeVariables().deleteValue(name);
+ }
+    for (int index = 0; index < values.getEndIndex(); index++) {
+      byte[] value = values.getValue(index);
+      if (value != null && LargeVariables.isReference(value)) {
+        getLargeVariables().deleteValue(values.getName(index));
       }
-    });
+    }
     if (stored.hasColdVariables) {
       state.getTransaction().delete(RecordKind.COLD_VARIABLES.createKey(element.getKey()));
     }
@@ -271,22 +281,23 @@ public final class VariableScope implements VariableLookup {
 
   /** Keeps up to {@code maxVolatileBytes} inline of the values that replace a different one. */
   private void flushColdValues(int maxVolatileBytes) {
-    Map<String, byte[]> cold = getColdValues();
-    int volatileBytes = 0;
+    VariableTable cold = getColdValues();
+ int volatileBytes = 0;
     boolean isColdChanged = false;
-    for (String name : List.copyOf(values.keySet())) {
-      byte[] value = requireNonNull(values.get(name));
-      if (!isBuffered(name, value)) {
+    for (int index = 0; index < values.getEndIndex(); index++) {
+      if (!isBuffered(index)) {
         continue;
       }
-      byte[] previous = cold.get(name);
+      String name = values.getName(index);
+      byte[] value = requireNonNull(values.getValue(index));
+      byte[] previous = cold.findValue(name);
       boolean isUnchanged = Arrays.equals(previous, value);
       int sizeBytes = name.length() + value.length;
       if (previous != null && !isUnchanged && volatileBytes + sizeBytes <= maxVolatileBytes) {
         volatileBytes += sizeBytes;
       } else {
-        values.remove(name);
-        cold.put(name, value);
+        values.setValue(index, null);
+ cold.putValue(name, value);
         isColdChanged |= !isUnchanged;
       }
     }
@@ -298,36 +309,47 @@ public final class VariableScope implements VariableLookup {
     }
   }
 
-  private void putColdValues(Map<String, byte[]> cold) {
+  private void putColdValues(VariableTable cold) {
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
     state
         .getTransaction()
-        .put(key, PackedVariables.packVariables(cold, element).copyToByteString());
+        .put(key, cold.packVariables().asByteString());
     stored.hasColdVariables = true;
-    if (cold.size() > ScopeSize.SAFE_COUNT) {
+    if (cold.getVariableCount() > ScopeSize.SAFE_COUNT) {
       element.editDetails().setHasManyColdVariables(true);
     }
   }
 
   private void addLocalVariables(VariableSelection selection) {
-    values.keySet().forEach(name -> selection.addVariable(name, this));
-    getColdValues().keySet().forEach(name -> selection.addVariable(name, this));
+    addVariables(selection, values);
+    if (stored.hasColdVariables) {
+      addVariables(selection, getColdValues());
+    }
     String outputCollectionName = findOutputCollectionName();
     if (outputCollectionName != null) {
       selection.addVariable(outputCollectionName, this);
     }
   }
 
+  private void addVariables(VariableSelection selection, VariableTable table) {
+    for (int index = 0; index < table.getEndIndex(); index++) {
+      if (table.getValue(index) != null) {
+        selection.addVariable(table.getName(index), this);
+      }
+    }
+  }
+
   /** Decides without a cold read, which the usual message must not need. */
   private boolean mayReachLimit(int addedCount) {
-    return values.size() + addedCount > ScopeSize.SAFE_COUNT
+    return values.getVariableCount() + addedCount > ScopeSize.SAFE_COUNT
         || (stored.hasColdVariables && element.getDetails().getHasManyColdVariables());
   }
 
   private void checkRoomFor(Collection<JsonVariable> variables) {
     if (!variables.isEmpty() && mayReachLimit(variables.size())) {
-      Map<String, byte[]> all = new HashMap<>(getColdValues());
-      all.putAll(values);
+      Map<String, byte[]> all = new HashMap<>();
+ getColdValues().copyTo(all);
+ values.copyTo(all);
       ScopeSize before = ScopeSize.measureVariables(all);
       variables.forEach(variable -> all.put(variable.name(), variable.value()));
       state.getBudget().chargeWork((long) VARIABLE_COST * all.size());
@@ -351,13 +373,13 @@ public final class VariableScope implements VariableLookup {
     return scope;
   }
 
-  private Map<String, byte[]> unpackVariables(RecordSection packed) {
-    Map<String, byte[]> unpacked = PackedVariables.unpackVariables(packed, element);
-    state.getBudget().chargeWork((long) VARIABLE_COST * unpacked.size());
+  private VariableTable unpackVariables(RecordSection packed) {
+    VariableTable unpacked = new VariableTable(packed, element.getDefinition().process());
+    state.getBudget().chargeWork((long) VARIABLE_COST * unpacked.getVariableCount());
     return unpacked;
   }
 
-  private Map<String, byte[]> getColdValues() {
+  private VariableTable getColdValues() {
     if (coldValues == null) {
       RecordSection packed = RecordSection.EMPTY;
       if (stored.hasColdVariables) {
@@ -374,15 +396,19 @@ public final class VariableScope implements VariableLookup {
   }
 
   private boolean definesVariable(String name) {
-    return values.containsKey(name)
-        || name.equals(findOutputCollectionName())
-        || (mayBeCold(name) && getColdValues().containsKey(name));
+    return values.findValue(name) != null || definesSeparately(name);
+  }
+
+  /** Returns whether {@code name} is the output collection or a cold variable. */
+  private boolean definesSeparately(String name) {
+    return name.equals(findOutputCollectionName())
+        || (mayBeCold(name) && getColdValues().findValue(name) != null);
   }
 
   /** The variable exists once the body has evaluated its input collection. */
   private @Nullable String findOutputCollectionName() {
-    return element.getNode() instanceof MultiInstanceBody body && element.getDetails().hasLoop()
-        ? body.getLoop().outputCollection()
+    return isLoopBody && element.getDetails().hasLoop()
+        ? ((MultiInstanceBody) element.getNode()).getLoop().outputCollection()
         : null;
   }
 
@@ -394,8 +420,8 @@ public final class VariableScope implements VariableLookup {
     return element.getDefinition().process().getReferencedVariableIndex(name) >= 0;
   }
 
-  private boolean isBuffered(String name, byte @Nullable [] value) {
-    return isSmall(value) && !isReferenced(name);
+  private boolean isBuffered(int index) {
+    return isSmall(values.getValue(index)) && !values.isReferenced(index);
   }
 
   static boolean isSmall(byte @Nullable [] value) {
