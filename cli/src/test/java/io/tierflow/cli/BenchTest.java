@@ -1,4 +1,6 @@
 package io.tierflow.cli;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +32,16 @@ class BenchTest extends ClusterTest {
 
     assertThat(report.get("phases").findValuesAsText("name"))
         .contains("timers: fire", "cross-slot, 250,000 B", "deployment, 1,000 tasks");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"relay --rest", "nested --message-ttl 3d", "rules --burst-factor 10", "order"})
+  void verifiesTheOtherModels(String arguments) {
+    JsonNode report = runBench("--duration 1s --workload " + arguments);
+
+    assertThat(report.at("/checker/verifiedMessages").asInt()).isPositive();
+    assertThat(report.at("/steps/0/problemExamples").toString()).doesNotContain("REST");
   }
 
   @Test

@@ -37,13 +37,9 @@ final class CaseOptions {
       description = "When the timers case's timers are due. Default: 5s plus 1s per 8,000.")
   @Nullable Duration timerDelay;
 
-  @Option(
-      names = "--rest-port-offset",
-      paramLabel = "N",
-      description = "A gateway's HTTP port minus its gRPC port. Default: 1.")
-  int restPortOffset = 1;
+  
 
   CaseSettings createSettings() {
-    return new CaseSettings(names, sizes, concurrency, timerDelay, restPortOffset);
+    return new CaseSettings(names, sizes, concurrency, timerDelay);
   }
 }

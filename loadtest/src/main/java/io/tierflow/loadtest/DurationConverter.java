@@ -7,9 +7,9 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Reads durations such as 500ms, 60s, 5m and 2h. A bare number is seconds. */
+/** Reads durations such as 500ms, 60s, 5m, 2h and 3d. A bare number is seconds. */
 public final class DurationConverter implements ITypeConverter<Duration> {
-  private static final Pattern FORMAT = Pattern.compile("([0-9]{1,6})(ms|s|m|h|)");
+  private static final Pattern FORMAT = Pattern.compile("([0-9]{1,6})(ms|s|m|h|d|)");
 
   @Override
   public Duration convert(String text) {
@@ -23,6 +23,7 @@ public final class DurationConverter implements ITypeConverter<Duration> {
           case "ms" -> ChronoUnit.MILLIS;
           case "m" -> ChronoUnit.MINUTES;
           case "h" -> ChronoUnit.HOURS;
+ case "d" -> ChronoUnit.DAYS;
           default -> ChronoUnit.SECONDS;
         };
     return Duration.of(Long.parseLong(matcher.group(1)), unit);

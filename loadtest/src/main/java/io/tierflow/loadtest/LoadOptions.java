@@ -1,4 +1,7 @@
 package io.tierflow.loadtest;
+import java.util.stream.Collectors;
+import io.tierflow.loadtest.client.Credentials;
+import io.tierflow.loadtest.load.PublishOptions;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tierflow.loadtest.client.RetryPolicy;
@@ -32,7 +35,7 @@ public final class LoadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "shipment (default), simple or dispatch.")
+      description = "shipment (default), simple, dispatch, relay, nested, rules or order.")
   String workloadName = "shipment";
 
   @Option(
@@ -85,6 +88,28 @@ public final class LoadOptions {
 
   @Option(names = "--feed", description = "Publish in batches through the Feed service.")
   boolean usesFeed;
+
+  @Option(names = "--rest", description = "Publish through the REST API.")
+  boolean usesRest;
+
+  @Option(
+      names = "--rest-port-offset",
+      paramLabel = "N",
+      description = "A gateway's HTTP port minus its gRPC port. Default: 1.")
+  int restPortOffset = PublishOptions.DEFAULT.restPortOffset();
+
+  @Option(
+      names = "--message-ttl",
+      paramLabel = "TIME",
+      converter = DurationConverter.class,
+      description = "TTL of the messages. Default: 10m.")
+  Duration messageTtl = PublishOptions.DEFAULT.messageTtl();
+
+  @Option(
+      names = "--burst-factor",
+      paramLabel = "N",
+      description = "Send each second's messages at N times the rate, in 1/N s. Default: 1.")
+  int burstFactor = PublishOptions.DEFAULT.burstFactor();
 
   @Option(
       names = "--hot-key",
@@ -156,9 +181,7 @@ public final class LoadOptions {
             .findAny()
             .orElseThrow(() ->
                 new IllegalArgumentException(
-                    "workload must be shipment, simple or dispatch, but is '"
-                        + workloadName
-                        + "'"));
+                    "workload must be one of %s, but is '%s'".formatted(Arrays.stream(Workload.values()).map(Workload::getProcessId).collect(Collectors.joining(", ")), workloadName)));
     Optional<StateDirectory.Header> saved =
         stateDirectory == null ? Optional.empty() : StateDirectory.readHeader(stateDirectory);
     return new LoadSettings(
@@ -178,11 +201,19 @@ public final class LoadOptions {
         credentials.readCredentials(),
         new RunOptions(
             stateDirectory,
-            creationWindow,
-            usesFeed,
+            creationWindow, createPublishOptions(),
             usesHotKey,
             new RetryPolicy(requestTimeout, retryInterval),
             slotDirectory));
+  }
+
+  private PublishOptions createPublishOptions() throws IOException {
+    if (usesRest && (usesFeed || !credentials.readCredentials().equals(Credentials.PLAINTEXT))) {
+      throw new IllegalArgumentException("rest supports neither feed nor a cluster with TLS");
+    }
+    PublishOptions.Api api = usesRest ? PublishOptions.Api.REST : PublishOptions.Api.GRPC;
+    return new PublishOptions(
+        usesFeed ? PublishOptions.Api.FEED : api, restPortOffset, messageTtl, burstFactor);
   }
 
   /** Returns the line or lines that show a step as it ends. */

@@ -13,14 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param concurrency calls in flight, or 0 for the case's default
  * @param timerDelay from the first creation until the timers are due, or null for a default that
  *     grows with the size
- * @param restPortOffset a gateway's HTTP port minus its gRPC port
+ 
  */
 public record CaseSettings(
     List<String> names,
     List<Integer> sizes,
     int concurrency,
-    @Nullable Duration timerDelay,
-    int restPortOffset) {
+    @Nullable Duration timerDelay) {
   public CaseSettings {
     sizes.forEach(size -> LoadSettings.requireRange("size", size, 0, 20_000_000));
     LoadSettings.requireRange("concurrency", concurrency, 0, 16_384);

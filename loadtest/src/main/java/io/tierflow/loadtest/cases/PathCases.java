@@ -178,7 +178,7 @@ record PathCases(CaseRun run, int payloadBytes, int count) {
             .put("messageId", message.getMessageId())
             .put("timeToLive", message.getTimeToLive())
             .putRawValue("variables", new RawValue(message.getVariables()));
-    int port = gateway.getPort() + run.settings().restPortOffset();
+    int port = gateway.getPort() + run.load().options().publishing().restPortOffset();
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create(

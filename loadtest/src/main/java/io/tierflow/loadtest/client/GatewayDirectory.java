@@ -64,7 +64,11 @@ public final class GatewayDirectory implements AutoCloseable {
     return String.valueOf(lastProbeStatus.asException().getMessage());
   }
 
-  boolean isUp(int gateway) {
+  InetSocketAddress getAddress(int gateway) {
+ return addresses.get(gateway);
+ }
+
+ boolean isUp(int gateway) {
     return upFlags.get(gateway) == 1 && !isClosed;
   }
 

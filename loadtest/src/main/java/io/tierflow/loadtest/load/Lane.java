@@ -55,9 +55,7 @@ final class Lane {
     ProcessModels models = new ProcessModels(settings.workload(), settings.shard());
     RequestFactory requests =
         new RequestFactory(
-            models,
-            plan,
-            runId,
+            models, plan, settings.options().publishing().messageTtl(), runId,
             state == null ? runId : state.getPopulationId(),
             index,
             random.split());
@@ -72,7 +70,7 @@ final class Lane {
             requests::getInstanceName,
             recorder::recordJobTimeout,
             recorder::recordJobRepetition);
-    context = new LaneContext(loop, settings.workload(), plan, requests, checker, recorder, random);
+    context = new LaneContext(loop, settings.workload(), settings.options().publishing(), plan, requests, checker, recorder, random);
     publisher = new Publisher(context, directory, index, settings.options());
     int sampleSize =
         settings.verifySample() == 0

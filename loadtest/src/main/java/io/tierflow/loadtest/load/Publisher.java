@@ -1,4 +1,5 @@
 package io.tierflow.loadtest.load;
+import io.tierflow.loadtest.client.RestPublisher;
 
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
@@ -47,6 +48,7 @@ final class Publisher {
   private final LaneContext lane;
   private final @Nullable SlotDirectory slotDirectory;
   private final List<FeedStream> feeds;
+ private final List<RestPublisher> restPublishers;
   private final List<FeedStream.Publication> batch = new ArrayList<>();
   private final List<GatewayConnection> connections;
 
@@ -66,7 +68,13 @@ final class Publisher {
             .mapToObj(gateway -> new GatewayConnection(directory, gateway, lane.loop()))
             .toList();
     slotDirectory = options.slotDirectory();
-    int feedCount = options.usesFeed() ? Math.min(connections.size(), MAX_FEED_COUNT) : 0;
+    PublishOptions publishing = options.publishing();
+    restPublishers =
+        connections.stream()
+            .filter(_ -> publishing.api() == PublishOptions.Api.REST)
+            .map(connection -> new RestPublisher(connection, publishing.restPortOffset()))
+            .toList();
+    int feedCount = publishing.api() == PublishOptions.Api.FEED ? Math.min(connections.size(), MAX_FEED_COUNT) : 0;
     feeds =
         IntStream.range(laneIndex * feedCount, (laneIndex + 1) * feedCount)
             .mapToObj(index -> new FeedStream(connections.get(index % connections.size())))
@@ -127,21 +135,22 @@ final class Publisher {
           }
           callback.accept(reply.answer());
         };
-    if (timing == null || feeds.isEmpty()) {
-      sendCommand(command, replyHandler);
-    } else {
-      addToBatch(command, replyHandler);
+    switch (timing == null ? PublishOptions.Api.GRPC : lane.publishing().api()) {
+      case GRPC -> sendCommand(command, replyHandler);
+      case FEED ->
+          batch.add(new FeedStream.Publication(command.request(), trackResult(command, replyHandler)));
+      case REST ->
+          restPublishers
+              .get(lane.random().nextInt(restPublishers.size()))
+              .publishMessage(command.request(), trackResult(command, replyHandler));
     }
   }
 
-  /** A message without a final result counts as an error, and is repeated as a unary call. */
-  private <R> void addToBatch(
+  /** A message without a final result counts as an error, and is repeated as a gRPC call. */
+  private <R> Consumer<Status> trackResult(
       Command<PublishMessageRequest, R> command, Consumer<Reply<R>> callback) {
     inFlightCount++;
-    batch.add(
-        new FeedStream.Publication(
-            command.request(),
-            status -> {
+    return status -> {
               inFlightCount--;
               if (status.isOk() || status.getCode() == Status.Code.ALREADY_EXISTS) {
                 callback.accept(new Reply<>(new Answer(status, false), null, false, 0, 0, null));
@@ -157,9 +166,9 @@ final class Publisher {
                                 reply.refusalCount(),
                                 reply.errorCount() + 1,
                                 status)));
-              }
-            }));
-  }
+ }
+ };
+ }
 
   /** Sends the messages since the last call as one batch, on the next feed. */
   void flushBatch() {

@@ -29,7 +29,7 @@ public record ProcessModels(Workload workload, String shard) {
       String model =
           readModel(processId)
               .replaceAll(
-                  "(process id|id=\"plane\" bpmnElement|taskDefinition type)=\"([^\"]+)\"",
+                  "(process id|id=\"plane\" bpmnElement|taskDefinition type|calledElement processId)=\"([^\"]+)\"",
                   "$1=\"" + qualifyName("$2") + "\"");
       deployment.addResources(
           Resource.newBuilder()

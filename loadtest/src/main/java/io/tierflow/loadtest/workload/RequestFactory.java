@@ -9,12 +9,13 @@ import java.util.SplittableRandom;
 
 /** Builds the requests of one lane. Not thread-safe. */
 public final class RequestFactory {
-  private static final long MESSAGE_TTL_MS = Duration.ofMinutes(10).toMillis();
+  
   private static final String CUSTOMS_PREFIX = "customs-";
   private static final int PADDING_SOURCE_BYTES = 1 << 20;
 
   private final ProcessModels models;
   private final MessagePlan plan;
+ private final Duration messageTtl;
   private final String shipmentPrefix;
   private final String depotPrefix;
   private final SplittableRandom random;
@@ -25,13 +26,13 @@ public final class RequestFactory {
   /** Depots are named after {@code runId}, and shipments after {@code populationId}. */
   public RequestFactory(
       ProcessModels models,
-      MessagePlan plan,
-      String runId,
+      MessagePlan plan, Duration messageTtl, String runId,
       String populationId,
       int lane,
       SplittableRandom random) {
     this.models = models;
     this.plan = plan;
+ this.messageTtl = messageTtl;
     this.random = random;
     shipmentPrefix = InstanceName.formatPrefix(populationId, lane);
     depotPrefix = InstanceName.formatPrefix(runId, lane);
@@ -84,7 +85,8 @@ public final class RequestFactory {
 
   public PublishMessageRequest createPublication(Message message) {
     String name = getInstanceName(message.instance());
-    StringBuilder json = new StringBuilder(Workload.MESSAGE_VARIABLES_BYTES);
+    int sizeBytes = models.workload().getMessageVariablesBytes();
+ StringBuilder json = new StringBuilder(sizeBytes);
     json.append("{\"value\":").append(message.value());
     json.append(",\"action\":").append(message.getAction());
     return PublishMessageRequest.newBuilder()
@@ -92,8 +94,8 @@ public final class RequestFactory {
         .setCorrelationKey(
             message.stream() == Message.Stream.CUSTOMS ? CUSTOMS_PREFIX + name : name)
         .setMessageId(name + ":" + message.position())
-        .setTimeToLive(MESSAGE_TTL_MS)
-        .setVariables(padObject(json, "scan", Workload.MESSAGE_VARIABLES_BYTES))
+        .setTimeToLive(messageTtl.toMillis())
+        .setVariables(padObject(json, "scan", sizeBytes))
         .build();
   }
 

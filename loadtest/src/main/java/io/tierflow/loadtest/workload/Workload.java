@@ -8,10 +8,14 @@ import java.util.random.RandomGenerator;
 public enum Workload {
   SHIPMENT(500, 463, 1_500, 1_000, 0.10, 0.10),
   SIMPLE(300, 30_000 / 65.0, 0, 0, 0, 0.03),
-  DISPATCH(2_000, 30_000 / 65.0, 0, 0, 0, 1);
+  DISPATCH(2_000, 30_000 / 65.0, 0, 0, 0, 1),
+  RELAY(500, 30_000 / 65.0, 0, 0, 0, 0.5),
+  NESTED(2_000, 30_000 / 65.0, 0, 0, 0, 0.10),
+  RULES(500, 30_000 / 65.0, 0, 0, 0, 0.10),
+  ORDER(500, 30_000 / 4.0, 0, 0, 0, 0.10);
 
   public static final double MESSAGE_RATE = 30_000;
-  static final int MESSAGE_VARIABLES_BYTES = 150;
+  
   private static final double SERVICE_MEDIAN_NANOS = 100e6;
 
   /** Puts the 99th percentile (2.326 standard deviations) at 20 times the median. */
@@ -49,7 +53,11 @@ public enum Workload {
         : List.of(getProcessId());
   }
 
-  public double getShipmentMessageRate() {
+  int getMessageVariablesBytes() {
+ return this == NESTED ? 600 : 150;
+ }
+
+ public double getShipmentMessageRate() {
     return MESSAGE_RATE - depotMessageRate;
   }
 
@@ -89,7 +97,7 @@ public enum Workload {
     return switch (this) {
       case SHIPMENT -> (int) Math.max(20, 2_000 * scale);
       case SIMPLE -> 60;
-      case DISPATCH -> (int) Math.max(20, 300 * scale);
+      default -> (int) Math.max(20, 300 * scale);
     };
   }
 }

@@ -1,4 +1,5 @@
 package io.tierflow.loadtest.workload;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -58,7 +59,7 @@ class MessagePlanTest {
     MessagePlan plan = new MessagePlan(workload, 1, 0);
     RequestFactory requests =
         new RequestFactory(
-            new ProcessModels(workload, ""), plan, "run", "run", 0, new SplittableRandom(1));
+            new ProcessModels(workload, ""), plan, Duration.ofMinutes(10), "run", "run", 0, new SplittableRandom(1));
 
     assertThat(requests.createCreation(7, 0).getVariables()).hasSize(startBytes);
     assertThat(requests.createCreation(7, Message.CLOSE).getVariables()).hasSize(startBytes);
