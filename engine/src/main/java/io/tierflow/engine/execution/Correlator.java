@@ -1,4 +1,5 @@
 package io.tierflow.engine.execution;
+import java.util.ArrayList;
 
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.OpenSubscription;
@@ -32,9 +33,9 @@ public final class Correlator {
   private static final int MAX_COMPARED_REQUESTS = 16;
 
   private final Execution execution;
-  private final Deque<MatchRequest> requests = new ArrayDeque<>();
+  private final Deque<MatchRequest> requests = new ArrayDeque<>(2);
 
-  private final Set<Channel> matchedChannels = new LinkedHashSet<>(2);
+  private final List<Channel> matchedChannels = new ArrayList<>(1);
 
   /** The message that this transaction published. */
   private long publishedKey;
@@ -190,7 +191,9 @@ public final class Correlator {
 
   /** Must follow all matching. Only matching ends a message's being live. */
   void resolveLiveMessages() {
-    matchedChannels.forEach(channel -> LiveMessages.resolveMessages(execution, channel));
+    for (Channel channel : matchedChannels) {
+ LiveMessages.resolveMessages(execution, channel);
+ }
   }
 
   void continueMatching(Channel channel) {
@@ -226,7 +229,9 @@ public final class Correlator {
   private void serveRequest(MatchRequest request) {
     Channel channel = request.channel();
     SubscriberGroup group = request.group();
-    matchedChannels.add(channel);
+    if (!matchedChannels.contains(channel)) {
+ matchedChannels.add(channel);
+ }
     execution.getSuccessions().resumePredecessor(channel.getMailbox(), group.getProcessId());
     boolean isFinished =
         channel.isSignal()

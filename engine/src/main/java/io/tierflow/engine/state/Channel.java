@@ -19,13 +19,21 @@ public final class Channel {
   /** Opens arrive nearly in order, so a subscriber's position is close to the end of its queue. */
   private static final int MAX_INSERTION_STEPS = 16;
 
+  private static final SpillMap.Layout<Mailbox, Subscriber> SUBSCRIBERS =
+      new SpillMap.Layout<>(
+          MAX_INLINE_SUBSCRIBERS,
+          (_, subscriber) -> subscriber.getKey(),
+          (mailbox, key) -> mailbox.startKey(RecordKind.SUBSCRIBER).addLong(key).build(),
+          (_, reader) -> Subscriber.decode(reader),
+          (_, subscriber, writer) -> subscriber.encode(writer));
+
   private final Mailbox mailbox;
   private final String name;
   private final ChannelAttributes.Builder attributes;
   private final MessageLog log;
   private final RangePages rangePages;
   private final SubscriberGroups groups;
-  private final SpillMap<Long, Subscriber> subscribers;
+  private final SpillMap<Mailbox, Subscriber> subscribers;
 
   /** The stored log's {@link #getRetainedPosition}, if the groups are in pages. */
   private final long storedRetainedPosition;
@@ -33,12 +41,12 @@ public final class Channel {
   Channel(WorkflowState state, Mailbox mailbox, String name, RecordReader reader) {
     this.mailbox = mailbox;
     this.name = name;
-    this.rangePages = new RangePages(state, mailbox::startKey);
+    this.rangePages = new RangePages(state, mailbox);
     ByteString attributeBytes = reader.readByteString();
     this.attributes =
         attributeBytes.isEmpty()
             ? ChannelAttributes.newBuilder()
-            : Records.parseRecord(ChannelAttributes.parser(), attributeBytes).toBuilder();
+            : Records.mergeRecord(ChannelAttributes.newBuilder(), attributeBytes);
     this.groups =
         new SubscriberGroups(
             state,
@@ -46,21 +54,9 @@ public final class Channel {
             page -> mailbox.startKey(RecordKind.GROUP_PAGE).addString(name).addLong(page).build(),
             reader);
     this.subscribers =
-        new SpillMap<>(
-            state,
-            new SpillMap.Layout<>(
-                MAX_INLINE_SUBSCRIBERS,
-                Subscriber::getKey,
-                key -> mailbox.startKey(RecordKind.SUBSCRIBER).addLong(key).build(),
-                Subscriber::decode,
-                Subscriber::encode),
-            reader);
+        new SpillMap<>(state, mailbox, SUBSCRIBERS, reader);
     this.log =
-        new MessageLog(
-            state,
-            kind -> mailbox.startKey(kind).addString(name),
-            new PageRuns(attributes),
-            reader);
+        new MessageLog(state, this, reader);
     this.storedRetainedPosition = groups.isPaged() ? getRetainedPosition() : 0;
   }
 
@@ -121,7 +117,11 @@ public final class Channel {
   }
 
   public Subscriber getSubscriber(long key) {
-    return requireNonNull(findSubscriber(key), () -> "No subscriber " + key);
+    Subscriber subscriber = findSubscriber(key);
+    if (subscriber == null) {
+      throw new IllegalStateException("No subscriber " + key);
+    }
+    return subscriber;
   }
 
   /** Returns the cursor from which {@code subscriber} consumes. */
@@ -212,6 +212,11 @@ public final class Channel {
         && attributes.getRequestRecordsUntilMillis() == 0
         && attributes.getPendingCorrelationsCount() == 0
         && attributes.getPendingSignalsCount() == 0;
+  }
+
+  /** Starts the key of a record that belongs to this channel. */
+  KeyBuilder startKey(RecordKind kind) {
+    return mailbox.startKey(kind).addString(name);
   }
 
   RangePages getRangePages() {

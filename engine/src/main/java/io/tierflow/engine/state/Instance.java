@@ -31,13 +31,28 @@ public final class Instance {
   private static final int SPARE_BYTES = 96;
   private static final int PREFETCH_KEY_COUNT = 128;
 
+  private static final SpillMap.Layout<Instance, Element> ELEMENTS =
+      new SpillMap.Layout<>(
+          MAX_INLINE_ELEMENTS,
+          (_, element) -> element.getKey(),
+          (_, key) -> RecordKind.ELEMENT.createKey(key),
+          (instance, reader) -> new Element(instance, StoredElement.decode(reader)),
+          (_, element, writer) -> element.saveElement(writer));
+  private static final SpillMap.Layout<Instance, Subscription> SUBSCRIPTIONS =
+      new SpillMap.Layout<>(
+          MAX_INLINE_SUBSCRIPTIONS,
+          (_, subscription) -> subscription.getKey(),
+          (_, key) -> RecordKind.SUBSCRIPTION.createKey(key),
+          (instance, reader) -> Subscription.decode(reader, instance.getMailboxKey()),
+          (instance, subscription, writer) -> subscription.encode(writer, instance.getMailboxKey()));
+
   private final WorkflowState state;
   private final long key;
   private final RecordSection stored;
   private final InstanceAttributes.Builder attributes;
   private final @Nullable Mailbox embeddingMailbox;
-  private final SpillMap<Long, Element> elements;
-  private final SpillMap<Long, Subscription> subscriptions;
+  private final SpillMap<Instance, Element> elements;
+  private final SpillMap<Instance, Subscription> subscriptions;
 
   /** How many of the keys that follow the instance's own have been given to jobs. */
   private int usedBlockKeyCount;
@@ -67,26 +82,8 @@ public final class Instance {
         attributes.removeCompletions(index);
       }
     }
-    this.elements =
-        new SpillMap<>(
-            state,
-            new SpillMap.Layout<>(
-                MAX_INLINE_ELEMENTS,
-                Element::getKey,
-                RecordKind.ELEMENT::createKey,
-                input -> new Element(this, StoredElement.decode(input)),
-                Element::saveElement),
-            reader);
-    this.subscriptions =
-        new SpillMap<>(
-            state,
-            new SpillMap.Layout<>(
-                MAX_INLINE_SUBSCRIPTIONS,
-                Subscription::getKey,
-                RecordKind.SUBSCRIPTION::createKey,
-                input -> Subscription.decode(input, getMailboxKey()),
-                (subscription, writer) -> subscription.encode(writer, getMailboxKey())),
-            reader);
+    this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
+    this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
   }
 
   /** Reserves a block of keys and returns its first. */

@@ -1,4 +1,5 @@
 package io.tierflow.engine.state;
+import java.util.ArrayList;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -15,6 +16,14 @@ public final class Mailbox {
 
   private static final int HEADER_BYTES = 32;
 
+  private static final SpillMap.Layout<Mailbox, Channel> CHANNELS =
+      new SpillMap.Layout<>(
+          MAX_INLINE_CHANNELS,
+          (mailbox, channel) -> mailbox.getChannelId(channel.getName()),
+          Mailbox::createChannelKey,
+          Mailbox::decodeChannel,
+          (_, channel, writer) -> channel.saveChannel(writer));
+
   private final WorkflowState state;
   private final String correlationKey;
   private final ByteString storageKey;
@@ -29,7 +38,10 @@ public final class Mailbox {
   /** Null for a key without locks, until one is taken. */
   private @Nullable ProcessMap<StartLock> startLocks;
 
-  private @Nullable SpillMap<String, Channel> channels;
+  private @Nullable SpillMap<Mailbox, Channel> channels;
+
+  /** The names that this transaction has used. A name's index is its id in {@link #channels}. */
+  private final List<String> channelNames = new ArrayList<>(2);
 
   Mailbox(WorkflowState state, String correlationKey) {
     this.state = state;
@@ -67,10 +79,11 @@ public final class Mailbox {
 
   /** Returns the channel, which is empty if it has no record. */
   public Channel getChannel(String name) {
-    Channel channel = getChannels().findEntry(name);
+    int id = getChannelId(name);
+    Channel channel = getChannels().findEntry(id);
     if (channel == null) {
       channel = new Channel(state, this, name, new RecordReader(RecordSection.EMPTY));
-      getChannels().addEntry(name, channel);
+      getChannels().addEntry(id, channel);
     }
     return channel;
   }
@@ -179,13 +192,13 @@ public final class Mailbox {
     }
   }
 
-  private RecordSection saveChannels(SpillMap<String, Channel> loaded) {
-    for (Iterator<Channel> iterator = loaded.getLoadedEntries().iterator(); iterator.hasNext(); ) {
-      Channel channel = iterator.next();
+  private RecordSection saveChannels(SpillMap<Mailbox, Channel> loaded) {
+    for (int index = loaded.getLoadedEntries().size() - 1; index >= 0; index--) {
+      Channel channel = loaded.getLoadedEntries().get(index);
       if (channel.removeUnusedState()) {
         // Saving it deletes the records of the subscribers that it has just lost.
         channel.saveChannel(new RecordWriter(HEADER_BYTES));
-        iterator.remove();
+        loaded.removeEntry(getChannelId(channel.getName()));
       }
     }
     boolean isEmpty = loaded.getSize() == 0;
@@ -219,17 +232,24 @@ public final class Mailbox {
     return new Channel(state, this, reader.readString(), reader);
   }
 
-  private SpillMap<String, Channel> getChannels() {
+  private int getChannelId(String name) {
+    int id = channelNames.indexOf(name);
+    if (id < 0) {
+      id = channelNames.size();
+      channelNames.add(name);
+    }
+    return id;
+  }
+
+  private ByteString createChannelKey(long id) {
+    return startKey(RecordKind.CHANNEL).addString(channelNames.get((int) id)).build();
+  }
+
+  private SpillMap<Mailbox, Channel> getChannels() {
     if (channels == null) {
       channels =
           new SpillMap<>(
-              state,
-              new SpillMap.Layout<>(
-                  MAX_INLINE_CHANNELS,
-                  Channel::getName,
-                  name -> startKey(RecordKind.CHANNEL).addString(name).build(),
-                  this::decodeChannel,
-                  Channel::saveChannel),
+              state, this, CHANNELS,
               new RecordReader(channelSection));
     }
     return channels;

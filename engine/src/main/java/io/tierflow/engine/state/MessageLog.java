@@ -1,4 +1,5 @@
 package io.tierflow.engine.state;
+import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
@@ -43,7 +44,7 @@ public final class MessageLog {
   private static final int MIN_RANGE_DELETED_PAGE_COUNT = 64;
 
   private final WorkflowState state;
-  private final Function<RecordKind, KeyBuilder> keyPrefix;
+  private final Channel channel;
 
   /** The retained messages of the last page. */
   private final List<BufferedMessage> tail;
@@ -87,12 +88,11 @@ public final class MessageLog {
 
   MessageLog(
       WorkflowState state,
-      Function<RecordKind, KeyBuilder> keyPrefix,
-      PageRuns runs,
+      Channel channel,
       RecordReader reader) {
     this.state = state;
-    this.runs = runs;
-    this.keyPrefix = keyPrefix;
+    this.runs = new PageRuns(channel.getAttributes());
+    this.channel = channel;
     this.endPosition = FIRST_POSITION + reader.readLong();
     this.sealedEndPosition = reader.readLong();
     this.maxPageExpiryMillis = reader.readLong();
@@ -260,7 +260,11 @@ public final class MessageLog {
 
   /** Removes the tail's messages and the summarized pages with a purge time before the limit. */
   public void purgeMessages(long limitMillis) {
-    tail.removeIf(message -> message.getPurgeTimeMillis() < limitMillis);
+    for (int index = tail.size() - 1; index >= 0; index--) {
+      if (tail.get(index).getPurgeTimeMillis() < limitMillis) {
+        tail.remove(index);
+      }
+    }
     for (Iterator<PageSummary> iterator = summaries.iterator(); iterator.hasNext(); ) {
       PageSummary summary = iterator.next();
       if (summary.purgeTimeMillis < limitMillis) {
@@ -339,7 +343,7 @@ public final class MessageLog {
     long page = run.getFirstPage();
     if (PageRuns.getPageCount(run) >= MIN_RANGE_DELETED_PAGE_COUNT
         && run.getEndPage() <= minReportedPosition >>> PAGE_BITS) {
-      KeyRange dedupRange = keyPrefix.apply(RecordKind.RUN_DEDUP).addLong(id).buildRange();
+      KeyRange dedupRange = channel.startKey(RecordKind.RUN_DEDUP).addLong(id).buildRange();
       transaction.deleteRange(dedupRange.start(), dedupRange.end());
       transaction.deleteRange(createPageKey(page), createPageKey(run.getEndPage()));
       page = run.getEndPage();
@@ -381,8 +385,9 @@ public final class MessageLog {
     // A channel that has just filled a long run would only carry the summaries in its record.
     if (summaries.size() < MAX_SUMMARY_COUNT
         && (runs.countPagesBefore(page) < MAX_SUMMARY_COUNT || !runs.hasCapacity())) {
-      int[] fingerprints =
-          getTokens(messages).stream().mapToInt(BufferedMessage::computeFingerprint).toArray();
+      List<ByteString> tokens = getTokens(messages);
+      int[] fingerprints = new int[tokens.size()];
+      Arrays.setAll(fingerprints, index -> BufferedMessage.computeFingerprint(tokens.get(index)));
       summaries.add(new PageSummary(page, purgeTimeMillis, sizeBytes / 1024, fingerprints));
       return null;
     }
@@ -513,15 +518,15 @@ public final class MessageLog {
   }
 
   private ByteString createPageKey(long page) {
-    return keyPrefix.apply(RecordKind.MESSAGE_PAGE).addLong(page).build();
+    return channel.startKey(RecordKind.MESSAGE_PAGE).addLong(page).build();
   }
 
   private ByteString createDedupKey(PageRun run, ByteString token) {
-    KeyBuilder key = keyPrefix.apply(RecordKind.RUN_DEDUP).addLong(run.getId());
+    KeyBuilder key = channel.startKey(RecordKind.RUN_DEDUP).addLong(run.getId());
     return key.addBytes(token.toByteArray()).build();
   }
 
   private ByteString createDedupKey(ByteString token) {
-    return keyPrefix.apply(RecordKind.MESSAGE_DEDUP).addBytes(token.toByteArray()).build();
+    return channel.startKey(RecordKind.MESSAGE_DEDUP).addBytes(token.toByteArray()).build();
   }
 }

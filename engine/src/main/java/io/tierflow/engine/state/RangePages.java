@@ -16,11 +16,11 @@ final class RangePages {
   private static final int PAGE_RANGE_COUNT = 64;
 
   private final WorkflowState state;
-  private final Function<RecordKind, KeyBuilder> keyPrefix;
+  private final Mailbox mailbox;
 
-  RangePages(WorkflowState state, Function<RecordKind, KeyBuilder> keyPrefix) {
+  RangePages(WorkflowState state, Mailbox mailbox) {
     this.state = state;
-    this.keyPrefix = keyPrefix;
+    this.mailbox = mailbox;
   }
 
   /** Moves each full run of inline ranges to a page. The newest range can still grow, and stays. */
@@ -78,6 +78,6 @@ final class RangePages {
   }
 
   private ByteString createKey(long pageId) {
-    return keyPrefix.apply(RecordKind.RANGE_PAGE).addLong(pageId).build();
+    return mailbox.startKey(RecordKind.RANGE_PAGE).addLong(pageId).build();
   }
 }

@@ -24,8 +24,11 @@ public final class WorkflowState {
   private final Transaction transaction;
   private final Definitions definitions;
   private final WorkBudget budget;
-  private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>();
-  private final Map<Long, Instance> instances = new LinkedHashMap<>();
+  private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>(2);
+  private final Map<Long, Instance> instances = new LinkedHashMap<>(2);
+
+/** The values of {@link #instances}, over which each step iterates several times. */
+ private final List<Instance> loadedInstances = new ArrayList<>(1);
 
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
@@ -63,7 +66,12 @@ public final class WorkflowState {
 
   /** Returns the mailbox of a key in this slot, which is empty if it has no record. */
   public Mailbox getMailbox(String correlationKey) {
-    return mailboxes.computeIfAbsent(correlationKey, key -> new Mailbox(this, key));
+    Mailbox mailbox = mailboxes.get(correlationKey);
+    if (mailbox == null) {
+      mailbox = new Mailbox(this, correlationKey);
+      mailboxes.put(correlationKey, mailbox);
+    }
+    return mailbox;
   }
 
   public Channel getChannel(ChannelRef ref) {
@@ -72,13 +80,15 @@ public final class WorkflowState {
 
   /** Returns a live view of the instances in memory, with those that this transaction ended. */
   public Collection<Instance> getLoadedInstances() {
-    return instances.values();
+    return loadedInstances;
   }
 
   /** Returns the channels that are in memory. */
   public List<Channel> getLoadedChannels() {
     List<Channel> channels = new ArrayList<>();
-    mailboxes.values().forEach(mailbox -> channels.addAll(mailbox.getLoadedChannels()));
+    for (Mailbox mailbox : mailboxes.values()) {
+ channels.addAll(mailbox.getLoadedChannels());
+ }
     return channels;
   }
 
@@ -90,9 +100,7 @@ public final class WorkflowState {
   public Instance createInstance(Definition definition, String placementKey) {
     long key = Instance.generateInstanceKey(transaction);
     Mailbox mailbox = placementKey.isEmpty() ? null : getMailbox(placementKey);
-    Instance instance = Instance.create(this, key, definition, mailbox);
-    instances.put(key, instance);
-    return instance;
+    return addInstance(Instance.create(this, key, definition, mailbox));
   }
 
   /** Returns the instance, which may have ended, or null. */
@@ -133,7 +141,7 @@ public final class WorkflowState {
     if (Keys.getSlot(key) != transaction.getSlot()) {
       return null;
     }
-    for (Instance loaded : instances.values()) {
+    for (Instance loaded : loadedInstances) {
       if (loaded.isInKeyBlock(key) || loaded.findElement(key) != null) {
         return loaded;
       }
@@ -149,7 +157,7 @@ public final class WorkflowState {
 
   /** Writes all changes. No object of this transaction may change afterwards. */
   public void saveChanges() {
-    instances.values().forEach(Instance::saveInstance);
+    loadedInstances.forEach(Instance::saveInstance);
     mailboxes.values().forEach(Mailbox::saveMailbox);
   }
 
@@ -159,10 +167,13 @@ public final class WorkflowState {
     if (record == null) {
       return null;
     }
-    return record.hasRef()
-        ? findInstance(record.getRef())
-        : instances.computeIfAbsent(
-            key, _ -> new Instance(this, key, RecordSection.copyFrom(record.getInstance()), null));
+    if (record.hasRef()) {
+      return findInstance(record.getRef());
+    }
+    Instance loaded = instances.get(key);
+    return loaded == null
+        ? addInstance(new Instance(this, key, RecordSection.copyFrom(record.getInstance()), null))
+        : loaded;
   }
 
   private @Nullable Instance loadEmbedded(long key, Mailbox mailbox) {
@@ -170,8 +181,12 @@ public final class WorkflowState {
       return null;
     }
 
-    Instance instance = new Instance(this, key, mailbox.getInstanceSection(), mailbox);
-    instances.put(key, instance);
+    return addInstance(new Instance(this, key, mailbox.getInstanceSection(), mailbox));
+  }
+
+  private Instance addInstance(Instance instance) {
+    instances.put(instance.getKey(), instance);
+    loadedInstances.add(instance);
     return instance;
   }
 }
