@@ -37,8 +37,6 @@ final class CaseOptions {
       description = "When the timers case's timers are due. Default: 5s plus 1s per 8,000.")
   @Nullable Duration timerDelay;
 
-  
-
   CaseSettings createSettings() {
     return new CaseSettings(names, sizes, concurrency, timerDelay);
   }

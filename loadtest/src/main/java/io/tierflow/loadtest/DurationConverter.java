@@ -23,7 +23,7 @@ public final class DurationConverter implements ITypeConverter<Duration> {
           case "ms" -> ChronoUnit.MILLIS;
           case "m" -> ChronoUnit.MINUTES;
           case "h" -> ChronoUnit.HOURS;
- case "d" -> ChronoUnit.DAYS;
+          case "d" -> ChronoUnit.DAYS;
           default -> ChronoUnit.SECONDS;
         };
     return Duration.of(Long.parseLong(matcher.group(1)), unit);

@@ -1,11 +1,10 @@
 package io.tierflow.loadtest;
-import java.util.stream.Collectors;
-import io.tierflow.loadtest.client.Credentials;
-import io.tierflow.loadtest.load.PublishOptions;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tierflow.loadtest.client.Credentials;
 import io.tierflow.loadtest.client.RetryPolicy;
 import io.tierflow.loadtest.load.LoadSettings;
+import io.tierflow.loadtest.load.PublishOptions;
 import io.tierflow.loadtest.load.RunOptions;
 import io.tierflow.loadtest.load.SlotDirectory;
 import io.tierflow.loadtest.load.StateDirectory;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -181,7 +181,12 @@ public final class LoadOptions {
             .findAny()
             .orElseThrow(() ->
                 new IllegalArgumentException(
-                    "workload must be one of %s, but is '%s'".formatted(Arrays.stream(Workload.values()).map(Workload::getProcessId).collect(Collectors.joining(", ")), workloadName)));
+                    "workload must be one of %s, but is '%s'"
+                        .formatted(
+                            Arrays.stream(Workload.values())
+                                .map(Workload::getProcessId)
+                                .collect(Collectors.joining(", ")),
+                            workloadName)));
     Optional<StateDirectory.Header> saved =
         stateDirectory == null ? Optional.empty() : StateDirectory.readHeader(stateDirectory);
     return new LoadSettings(
@@ -201,7 +206,8 @@ public final class LoadOptions {
         credentials.readCredentials(),
         new RunOptions(
             stateDirectory,
-            creationWindow, createPublishOptions(),
+            creationWindow,
+            createPublishOptions(),
             usesHotKey,
             new RetryPolicy(requestTimeout, retryInterval),
             slotDirectory));

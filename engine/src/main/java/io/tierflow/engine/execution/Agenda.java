@@ -1,6 +1,4 @@
 package io.tierflow.engine.execution;
-import java.util.Deque;
-import java.util.ArrayDeque;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,9 +12,9 @@ import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,10 +81,10 @@ final class Agenda {
   }
 
   Instance getInstance() {
- return instance;
- }
+    return instance;
+  }
 
- /** Returns whether entries remain, other than those of an endless loop. */
+  /** Returns whether entries remain, other than those of an endless loop. */
   boolean hasSteps() {
     return !isEmpty() && !isEndless(attributes.getAgenda());
   }
@@ -97,8 +95,8 @@ final class Agenda {
 
   void addElement(Element element) {
     if (!element.isScheduled() && (!hasPages() || !element.getDetails().getInAgendaPage())) {
- element.setScheduled(true);
- appended.add(element);
+      element.setScheduled(true);
+      appended.add(element);
     }
   }
 
@@ -106,8 +104,8 @@ final class Agenda {
   @Nullable Element removeFirst() {
     if (!hasPages()) {
       Element first = appended.removeFirst();
- first.setScheduled(false);
- return first;
+      first.setScheduled(false);
+      return first;
     }
     AgendaRecord.Builder record = attributes.getAgendaBuilder();
     AgendaPage page = firstPage == null ? readFirstPage() : firstPage;
@@ -129,7 +127,7 @@ final class Agenda {
   /** Removes all entries of an instance that has ended, in constant time. */
   void clearEntries() {
     appended.forEach(element -> element.setScheduled(false));
- appended.clear();
+    appended.clear();
     if (hasPages()) {
       AgendaRecord.Builder record = attributes.getAgendaBuilder();
       execution

@@ -1,5 +1,4 @@
 package io.tierflow.engine.execution;
-import java.util.ArrayList;
 
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.OpenSubscription;
@@ -16,12 +15,11 @@ import io.tierflow.engine.state.Subscriber;
 import io.tierflow.engine.state.SubscriberGroup;
 import io.tierflow.protocol.Keys;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,8 +190,8 @@ public final class Correlator {
   /** Must follow all matching. Only matching ends a message's being live. */
   void resolveLiveMessages() {
     for (Channel channel : matchedChannels) {
- LiveMessages.resolveMessages(execution, channel);
- }
+      LiveMessages.resolveMessages(execution, channel);
+    }
   }
 
   void continueMatching(Channel channel) {
@@ -230,8 +228,8 @@ public final class Correlator {
     Channel channel = request.channel();
     SubscriberGroup group = request.group();
     if (!matchedChannels.contains(channel)) {
- matchedChannels.add(channel);
- }
+      matchedChannels.add(channel);
+    }
     execution.getSuccessions().resumePredecessor(channel.getMailbox(), group.getProcessId());
     boolean isFinished =
         channel.isSignal()

@@ -288,7 +288,9 @@ public final class Events {
   }
 
   public static List<StartEvent> getEventSubProcessStarts(FlowContainer container) {
-    return container.getEventSubProcesses().isEmpty() ? List.of() : container.getEventSubProcesses().stream().map(EventSubProcess::getStartEvent).toList();
+    return container.getEventSubProcesses().isEmpty()
+        ? List.of()
+        : container.getEventSubProcesses().stream().map(EventSubProcess::getStartEvent).toList();
   }
 
   private static @Nullable CatchEvent selectCatcher(

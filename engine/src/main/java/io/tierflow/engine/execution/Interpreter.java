@@ -1,9 +1,7 @@
 package io.tierflow.engine.execution;
-import io.tierflow.bpmn.expression.EvaluationException;
-import java.util.Deque;
-import java.util.ArrayDeque;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.expression.VariableMappings;
@@ -17,12 +15,12 @@ import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Records;
 import io.tierflow.engine.state.VariableScope;
 import io.tierflow.engine.state.WorkBudget;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +34,8 @@ public final class Interpreter {
   private final Execution execution;
   private final Map<Long, Agenda> agendas = new LinkedHashMap<>(2);
 
- /** Most transactions have one instance, and then need no lookup. */
- private @Nullable Agenda lastAgenda;
+  /** Most transactions have one instance, and then need no lookup. */
+  private @Nullable Agenda lastAgenda;
 
   /** The agendas that are not empty and that this transaction is to continue. */
   private final Deque<Agenda> runnableAgendas = new ArrayDeque<>(1);
@@ -173,7 +171,7 @@ public final class Interpreter {
       }
       if (agenda.isEmpty()) {
         agenda.isRunnable = false;
- runnableAgendas.remove(agenda);
+        runnableAgendas.remove(agenda);
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.tierflow.engine.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.ChannelRef;
@@ -53,10 +51,8 @@ public final class Channel {
             this,
             page -> mailbox.startKey(RecordKind.GROUP_PAGE).addString(name).addLong(page).build(),
             reader);
-    this.subscribers =
-        new SpillMap<>(state, mailbox, SUBSCRIBERS, reader);
-    this.log =
-        new MessageLog(state, this, reader);
+    this.subscribers = new SpillMap<>(state, mailbox, SUBSCRIBERS, reader);
+    this.log = new MessageLog(state, this, reader);
     this.storedRetainedPosition = groups.isPaged() ? getRetainedPosition() : 0;
   }
 

@@ -1,7 +1,5 @@
 package io.tierflow.engine.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.InvalidModelException;
@@ -98,8 +96,8 @@ public final class Definitions {
       }
     }
     for (StartSubscription start : starts) {
- getDefinition(start.getDefinitionKey());
- }
+      getDefinition(start.getDefinitionKey());
+    }
   }
 
   public static ByteString createNameKey(RecordKind kind, String name) {

@@ -102,9 +102,9 @@ public final class Element {
 
   public FlowNode getNode() {
     if (node == null) {
- node = getDefinition().getNode(stored.index);
- }
- return node;
+      node = getDefinition().getNode(stored.index);
+    }
+    return node;
   }
 
   public VariableScope getVariables() {

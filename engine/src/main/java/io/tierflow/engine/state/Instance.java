@@ -1,7 +1,5 @@
 package io.tierflow.engine.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
@@ -44,7 +42,8 @@ public final class Instance {
           (_, subscription) -> subscription.getKey(),
           (_, key) -> RecordKind.SUBSCRIPTION.createKey(key),
           (instance, reader) -> Subscription.decode(reader, instance.getMailboxKey()),
-          (instance, subscription, writer) -> subscription.encode(writer, instance.getMailboxKey()));
+          (instance, subscription, writer) ->
+              subscription.encode(writer, instance.getMailboxKey()));
 
   private final WorkflowState state;
   private final long key;

@@ -1,9 +1,8 @@
 package io.tierflow.engine.state;
-import java.util.ArrayList;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -247,10 +246,7 @@ public final class Mailbox {
 
   private SpillMap<Mailbox, Channel> getChannels() {
     if (channels == null) {
-      channels =
-          new SpillMap<>(
-              state, this, CHANNELS,
-              new RecordReader(channelSection));
+      channels = new SpillMap<>(state, this, CHANNELS, new RecordReader(channelSection));
     }
     return channels;
   }

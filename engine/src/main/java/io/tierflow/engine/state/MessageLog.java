@@ -1,5 +1,4 @@
 package io.tierflow.engine.state;
-import java.util.Arrays;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.Transaction;
@@ -7,12 +6,12 @@ import io.tierflow.engine.schema.PageRun;
 import io.tierflow.runtime.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -86,10 +85,7 @@ public final class MessageLog {
    */
   public record ExpiryTask(boolean isRun, long id, long purgeTimeMillis) {}
 
-  MessageLog(
-      WorkflowState state,
-      Channel channel,
-      RecordReader reader) {
+  MessageLog(WorkflowState state, Channel channel, RecordReader reader) {
     this.state = state;
     this.runs = new PageRuns(channel.getAttributes());
     this.channel = channel;

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.SkippedRange;
 import io.tierflow.engine.schema.SkippedRangePage;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * Keeps a cursor's record small while the purge watermark stands still. A run of skipped ranges

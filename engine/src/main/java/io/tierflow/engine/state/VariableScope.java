@@ -130,7 +130,7 @@ public final class VariableScope implements VariableLookup {
     state.getBudget().chargeWork(VARIABLE_COST);
     state.getBudget().chargeBytes(name.length() + value.length);
     byte[] previous = values.putValue(name, value);
- if (previous != null && LargeVariables.isReference(previous)) {
+    if (previous != null && LargeVariables.isReference(previous)) {
       replacedLargeNames.add(name);
     }
     writtenBytes += value.length;
@@ -141,13 +141,13 @@ public final class VariableScope implements VariableLookup {
   public void setLocal(Collection<JsonVariable> variables) {
     checkRoomFor(variables);
     for (JsonVariable variable : variables) {
- setLocal(variable.name(), variable.value());
- }
+      setLocal(variable.name(), variable.value());
+    }
   }
 
   /** Reverts the creation of a variable in this transaction. */
   public void removeLocal(String name) {
- values.putValue(name, null);
+    values.putValue(name, null);
   }
 
   /**
@@ -212,7 +212,7 @@ public final class VariableScope implements VariableLookup {
   /** Returns the known size of the variable's own record, or 0. */
   int getSeparateBytes(String name) {
     byte[] value = values.findValue(name);
- return value != null && LargeVariables.isReference(value)
+    return value != null && LargeVariables.isReference(value)
         ? Math.max(0, LargeVariables.getSize(value))
         : 0;
   }
@@ -245,7 +245,10 @@ public final class VariableScope implements VariableLookup {
         bufferedBytes += values.getName(index).length() + value.length;
       }
     }
-    int volatileBytes = bufferedBytes > 0 && stored.hasColdVariables ? element.getDetails().getVolatileVariableBytes() : 0;
+    int volatileBytes =
+        bufferedBytes > 0 && stored.hasColdVariables
+            ? element.getDetails().getVolatileVariableBytes()
+            : 0;
     if (volatileBytes > 0 && countIdleChange(volatileBytes) > MAX_VOLATILE_IDLE_COUNT) {
       flushColdValues(0);
     } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes) {
@@ -256,8 +259,8 @@ public final class VariableScope implements VariableLookup {
 
   void deleteRecords() {
     for (String name : replacedLargeNames) {
- getLargeVariables().deleteValue(name);
- }
+      getLargeVariables().deleteValue(name);
+    }
     for (int index = 0; index < values.getEndIndex(); index++) {
       byte[] value = values.getValue(index);
       if (value != null && LargeVariables.isReference(value)) {
@@ -282,7 +285,7 @@ public final class VariableScope implements VariableLookup {
   /** Keeps up to {@code maxVolatileBytes} inline of the values that replace a different one. */
   private void flushColdValues(int maxVolatileBytes) {
     VariableTable cold = getColdValues();
- int volatileBytes = 0;
+    int volatileBytes = 0;
     boolean isColdChanged = false;
     for (int index = 0; index < values.getEndIndex(); index++) {
       if (!isBuffered(index)) {
@@ -297,7 +300,7 @@ public final class VariableScope implements VariableLookup {
         volatileBytes += sizeBytes;
       } else {
         values.setValue(index, null);
- cold.putValue(name, value);
+        cold.putValue(name, value);
         isColdChanged |= !isUnchanged;
       }
     }
@@ -311,9 +314,7 @@ public final class VariableScope implements VariableLookup {
 
   private void putColdValues(VariableTable cold) {
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
-    state
-        .getTransaction()
-        .put(key, cold.packVariables().asByteString());
+    state.getTransaction().put(key, cold.packVariables().asByteString());
     stored.hasColdVariables = true;
     if (cold.getVariableCount() > ScopeSize.SAFE_COUNT) {
       element.editDetails().setHasManyColdVariables(true);
@@ -348,8 +349,8 @@ public final class VariableScope implements VariableLookup {
   private void checkRoomFor(Collection<JsonVariable> variables) {
     if (!variables.isEmpty() && mayReachLimit(variables.size())) {
       Map<String, byte[]> all = new HashMap<>();
- getColdValues().copyTo(all);
- values.copyTo(all);
+      getColdValues().copyTo(all);
+      values.copyTo(all);
       ScopeSize before = ScopeSize.measureVariables(all);
       variables.forEach(variable -> all.put(variable.name(), variable.value()));
       state.getBudget().chargeWork((long) VARIABLE_COST * all.size());

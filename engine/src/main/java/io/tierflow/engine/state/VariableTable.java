@@ -108,7 +108,8 @@ final class VariableTable {
     for (int index = 0; index < length; index++) {
       byte[] value = values[index];
       if (value != null) {
-        capacityBytes += FIELD_BYTES + value.length + (isReferenced(index) ? 0 : names[index].length());
+        capacityBytes +=
+            FIELD_BYTES + value.length + (isReferenced(index) ? 0 : names[index].length());
       }
     }
     RecordWriter writer = new RecordWriter(capacityBytes);

@@ -27,8 +27,8 @@ public final class WorkflowState {
   private final Map<String, Mailbox> mailboxes = new LinkedHashMap<>(2);
   private final Map<Long, Instance> instances = new LinkedHashMap<>(2);
 
-/** The values of {@link #instances}, over which each step iterates several times. */
- private final List<Instance> loadedInstances = new ArrayList<>(1);
+  /** The values of {@link #instances}, over which each step iterates several times. */
+  private final List<Instance> loadedInstances = new ArrayList<>(1);
 
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
@@ -87,8 +87,8 @@ public final class WorkflowState {
   public List<Channel> getLoadedChannels() {
     List<Channel> channels = new ArrayList<>();
     for (Mailbox mailbox : mailboxes.values()) {
- channels.addAll(mailbox.getLoadedChannels());
- }
+      channels.addAll(mailbox.getLoadedChannels());
+    }
     return channels;
   }
 

@@ -13,13 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param concurrency calls in flight, or 0 for the case's default
  * @param timerDelay from the first creation until the timers are due, or null for a default that
  *     grows with the size
- 
  */
 public record CaseSettings(
-    List<String> names,
-    List<Integer> sizes,
-    int concurrency,
-    @Nullable Duration timerDelay) {
+    List<String> names, List<Integer> sizes, int concurrency, @Nullable Duration timerDelay) {
   public CaseSettings {
     sizes.forEach(size -> LoadSettings.requireRange("size", size, 0, 20_000_000));
     LoadSettings.requireRange("concurrency", concurrency, 0, 16_384);

@@ -65,10 +65,10 @@ public final class GatewayDirectory implements AutoCloseable {
   }
 
   InetSocketAddress getAddress(int gateway) {
- return addresses.get(gateway);
- }
+    return addresses.get(gateway);
+  }
 
- boolean isUp(int gateway) {
+  boolean isUp(int gateway) {
     return upFlags.get(gateway) == 1 && !isClosed;
   }
 

@@ -55,7 +55,10 @@ final class Lane {
     ProcessModels models = new ProcessModels(settings.workload(), settings.shard());
     RequestFactory requests =
         new RequestFactory(
-            models, plan, settings.options().publishing().messageTtl(), runId,
+            models,
+            plan,
+            settings.options().publishing().messageTtl(),
+            runId,
             state == null ? runId : state.getPopulationId(),
             index,
             random.split());
@@ -70,7 +73,16 @@ final class Lane {
             requests::getInstanceName,
             recorder::recordJobTimeout,
             recorder::recordJobRepetition);
-    context = new LaneContext(loop, settings.workload(), settings.options().publishing(), plan, requests, checker, recorder, random);
+    context =
+        new LaneContext(
+            loop,
+            settings.workload(),
+            settings.options().publishing(),
+            plan,
+            requests,
+            checker,
+            recorder,
+            random);
     publisher = new Publisher(context, directory, index, settings.options());
     int sampleSize =
         settings.verifySample() == 0

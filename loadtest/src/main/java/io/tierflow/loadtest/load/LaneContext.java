@@ -11,7 +11,8 @@ import java.util.SplittableRandom;
 /** What the parts of one lane share. All of it belongs to {@code loop}. */
 record LaneContext(
     EventLoop loop,
-    Workload workload, PublishOptions publishing,
+    Workload workload,
+    PublishOptions publishing,
     MessagePlan plan,
     RequestFactory requests,
     HistoryChecker checker,

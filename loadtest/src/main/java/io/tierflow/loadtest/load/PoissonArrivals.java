@@ -11,16 +11,16 @@ final class PoissonArrivals {
 
   private static final long BURST_PERIOD_NANOS = 1_000_000_000;
 
- private final LaneContext lane;
- private final int burstFactor;
+  private final LaneContext lane;
+  private final int burstFactor;
   private double ratePerSecond;
-  
-/** The time of the next arrival without bursts. */
- private long nextNanos;
+
+  /** The time of the next arrival without bursts. */
+  private long nextNanos;
 
   PoissonArrivals(LaneContext lane) {
     this.lane = lane;
- burstFactor = lane.publishing().burstFactor();
+    burstFactor = lane.publishing().burstFactor();
   }
 
   boolean isRunning() {
@@ -39,7 +39,9 @@ final class PoissonArrivals {
 
   void emitDueArrivals(Consumer<Timing> consumer) {
     long nowNanos = System.nanoTime();
-    for (int i = 0; i < MAX_ARRIVALS_PER_TICK && isRunning() && getScheduledNanos() - nowNanos <= 0; i++) {
+    for (int i = 0;
+        i < MAX_ARRIVALS_PER_TICK && isRunning() && getScheduledNanos() - nowNanos <= 0;
+        i++) {
       Timing timing = lane.recorder().createTiming(getScheduledNanos());
       timing.recordLatency(Measure.SCHEDULING_LAG);
       nextNanos += drawGapNanos();

@@ -21,7 +21,8 @@ public record PublishOptions(Api api, int restPortOffset, Duration messageTtl, i
 
   public PublishOptions {
     // The checker repeats a message after a fault, and relies on its id.
-    LoadSettings.requireRange("message-ttl in minutes", (double) messageTtl.toMinutes(), 5, 525_600);
+    LoadSettings.requireRange(
+        "message-ttl in minutes", (double) messageTtl.toMinutes(), 5, 525_600);
     LoadSettings.requireRange("burst-factor", burstFactor, 1, 1_000);
   }
 }

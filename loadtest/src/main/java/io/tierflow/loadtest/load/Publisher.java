@@ -1,5 +1,4 @@
 package io.tierflow.loadtest.load;
-import io.tierflow.loadtest.client.RestPublisher;
 
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
@@ -10,6 +9,7 @@ import io.tierflow.loadtest.client.FeedStream;
 import io.tierflow.loadtest.client.GatewayConnection;
 import io.tierflow.loadtest.client.GatewayDirectory;
 import io.tierflow.loadtest.client.Reply;
+import io.tierflow.loadtest.client.RestPublisher;
 import io.tierflow.loadtest.client.RetryingCall;
 import io.tierflow.loadtest.history.Answer;
 import io.tierflow.loadtest.history.HistoryEvent.CreationAnswered;
@@ -48,7 +48,7 @@ final class Publisher {
   private final LaneContext lane;
   private final @Nullable SlotDirectory slotDirectory;
   private final List<FeedStream> feeds;
- private final List<RestPublisher> restPublishers;
+  private final List<RestPublisher> restPublishers;
   private final List<FeedStream.Publication> batch = new ArrayList<>();
   private final List<GatewayConnection> connections;
 
@@ -74,7 +74,10 @@ final class Publisher {
             .filter(_ -> publishing.api() == PublishOptions.Api.REST)
             .map(connection -> new RestPublisher(connection, publishing.restPortOffset()))
             .toList();
-    int feedCount = publishing.api() == PublishOptions.Api.FEED ? Math.min(connections.size(), MAX_FEED_COUNT) : 0;
+    int feedCount =
+        publishing.api() == PublishOptions.Api.FEED
+            ? Math.min(connections.size(), MAX_FEED_COUNT)
+            : 0;
     feeds =
         IntStream.range(laneIndex * feedCount, (laneIndex + 1) * feedCount)
             .mapToObj(index -> new FeedStream(connections.get(index % connections.size())))
@@ -138,7 +141,8 @@ final class Publisher {
     switch (timing == null ? PublishOptions.Api.GRPC : lane.publishing().api()) {
       case GRPC -> sendCommand(command, replyHandler);
       case FEED ->
-          batch.add(new FeedStream.Publication(command.request(), trackResult(command, replyHandler)));
+          batch.add(
+              new FeedStream.Publication(command.request(), trackResult(command, replyHandler)));
       case REST ->
           restPublishers
               .get(lane.random().nextInt(restPublishers.size()))
@@ -151,24 +155,24 @@ final class Publisher {
       Command<PublishMessageRequest, R> command, Consumer<Reply<R>> callback) {
     inFlightCount++;
     return status -> {
-              inFlightCount--;
-              if (status.isOk() || status.getCode() == Status.Code.ALREADY_EXISTS) {
-                callback.accept(new Reply<>(new Answer(status, false), null, false, 0, 0, null));
-              } else {
-                sendCommand(
-                    Command.createRetried(command.method(), command.request()),
-                    reply ->
-                        callback.accept(
-                            new Reply<>(
-                                new Answer(reply.answer().status(), true),
-                                null,
-                                true,
-                                reply.refusalCount(),
-                                reply.errorCount() + 1,
-                                status)));
- }
- };
- }
+      inFlightCount--;
+      if (status.isOk() || status.getCode() == Status.Code.ALREADY_EXISTS) {
+        callback.accept(new Reply<>(new Answer(status, false), null, false, 0, 0, null));
+      } else {
+        sendCommand(
+            Command.createRetried(command.method(), command.request()),
+            reply ->
+                callback.accept(
+                    new Reply<>(
+                        new Answer(reply.answer().status(), true),
+                        null,
+                        true,
+                        reply.refusalCount(),
+                        reply.errorCount() + 1,
+                        status)));
+      }
+    };
+  }
 
   /** Sends the messages since the last call as one batch, on the next feed. */
   void flushBatch() {

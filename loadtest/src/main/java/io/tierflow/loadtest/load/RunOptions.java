@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param stateDirectory where the population is kept for later runs, if at all
  * @param creationWindow calls in flight while creating or closing the population, or 0 for a
  *     default that grows with the gateways
- 
  * @param usesHotKey whether all depot messages go to one depot
  * @param slotDirectory if present, the report has each partition's share of the messages
  */

@@ -9,13 +9,13 @@ import java.util.SplittableRandom;
 
 /** Builds the requests of one lane. Not thread-safe. */
 public final class RequestFactory {
-  
+
   private static final String CUSTOMS_PREFIX = "customs-";
   private static final int PADDING_SOURCE_BYTES = 1 << 20;
 
   private final ProcessModels models;
   private final MessagePlan plan;
- private final Duration messageTtl;
+  private final Duration messageTtl;
   private final String shipmentPrefix;
   private final String depotPrefix;
   private final SplittableRandom random;
@@ -26,13 +26,15 @@ public final class RequestFactory {
   /** Depots are named after {@code runId}, and shipments after {@code populationId}. */
   public RequestFactory(
       ProcessModels models,
-      MessagePlan plan, Duration messageTtl, String runId,
+      MessagePlan plan,
+      Duration messageTtl,
+      String runId,
       String populationId,
       int lane,
       SplittableRandom random) {
     this.models = models;
     this.plan = plan;
- this.messageTtl = messageTtl;
+    this.messageTtl = messageTtl;
     this.random = random;
     shipmentPrefix = InstanceName.formatPrefix(populationId, lane);
     depotPrefix = InstanceName.formatPrefix(runId, lane);
@@ -86,7 +88,7 @@ public final class RequestFactory {
   public PublishMessageRequest createPublication(Message message) {
     String name = getInstanceName(message.instance());
     int sizeBytes = models.workload().getMessageVariablesBytes();
- StringBuilder json = new StringBuilder(sizeBytes);
+    StringBuilder json = new StringBuilder(sizeBytes);
     json.append("{\"value\":").append(message.value());
     json.append(",\"action\":").append(message.getAction());
     return PublishMessageRequest.newBuilder()

@@ -15,7 +15,7 @@ public enum Workload {
   ORDER(500, 30_000 / 4.0, 0, 0, 0, 0.10);
 
   public static final double MESSAGE_RATE = 30_000;
-  
+
   private static final double SERVICE_MEDIAN_NANOS = 100e6;
 
   /** Puts the 99th percentile (2.326 standard deviations) at 20 times the median. */
@@ -54,10 +54,10 @@ public enum Workload {
   }
 
   int getMessageVariablesBytes() {
- return this == NESTED ? 600 : 150;
- }
+    return this == NESTED ? 600 : 150;
+  }
 
- public double getShipmentMessageRate() {
+  public double getShipmentMessageRate() {
     return MESSAGE_RATE - depotMessageRate;
   }
 

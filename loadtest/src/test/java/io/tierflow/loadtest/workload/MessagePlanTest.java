@@ -1,10 +1,10 @@
 package io.tierflow.loadtest.workload;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -59,7 +59,13 @@ class MessagePlanTest {
     MessagePlan plan = new MessagePlan(workload, 1, 0);
     RequestFactory requests =
         new RequestFactory(
-            new ProcessModels(workload, ""), plan, Duration.ofMinutes(10), "run", "run", 0, new SplittableRandom(1));
+            new ProcessModels(workload, ""),
+            plan,
+            Duration.ofMinutes(10),
+            "run",
+            "run",
+            0,
+            new SplittableRandom(1));
 
     assertThat(requests.createCreation(7, 0).getVariables()).hasSize(startBytes);
     assertThat(requests.createCreation(7, Message.CLOSE).getVariables()).hasSize(startBytes);
