@@ -1,4 +1,7 @@
 package io.tierflow.bpmn.expression;
+import io.tierflow.bpmn.json.JsonVariable;
+import java.util.ArrayList;
+import java.util.List;
 
 import static io.tierflow.bpmn.expression.RawJson.NOT_LONG;
 
@@ -8,31 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operation evaluated directly on raw JSON. A node gives the same result as feel-engine, or
- * gives none (null or {@link RawJson#NOT_LONG}), and then feel-engine evaluates the whole
+ * gives none (null), and then feel-engine evaluates the whole
  * expression.
  */
 sealed interface DirectNode {
   byte @Nullable [] evaluateJson(VariableLookup lookup);
 
-  default long evaluateLong(VariableLookup lookup) {
-    byte[] json = evaluateJson(lookup);
-    return json == null ? NOT_LONG : RawJson.parseLong(json);
-  }
-
-  /** A literal, with its value as a long parsed once. */
-  record Constant(byte[] json, long number) implements DirectNode {
-    Constant(byte[] json) {
-      this(json, RawJson.parseLong(json));
-    }
-
+  /** A literal. */
+  record Constant(byte[] json) implements DirectNode {
     @Override
     public byte[] evaluateJson(VariableLookup lookup) {
       return json;
-    }
-
-    @Override
-    public long evaluateLong(VariableLookup lookup) {
-      return number;
     }
   }
 
@@ -49,11 +38,24 @@ sealed interface DirectNode {
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
       byte[] json = owner.evaluateJson(lookup);
       if (json == null || RawJson.getType(json) == RawJson.Type.LIST) {
-        return null;
+        return projectItems(DirectContainers.splitList(json, lookup), lookup);
       }
       return RawJson.getType(json) == RawJson.Type.CONTEXT
           ? RawJson.findProperty(json, name, lookup)
           : RawJson.NULL;
+    }
+
+    private byte @Nullable [] projectItems(@Nullable List<byte[]> items, VariableLookup lookup) {
+      if (items == null) {
+        return null;
+      }
+      for (int index = 0; index < items.size(); index++) {
+        if (RawJson.getType(items.get(index)) != RawJson.Type.CONTEXT) {
+          return null;
+        }
+        items.set(index, RawJson.findProperty(items.get(index), name, lookup));
+      }
+      return DirectContainers.joinList(items, lookup);
     }
   }
 
@@ -67,54 +69,26 @@ sealed interface DirectNode {
     }
   }
 
-  enum ArithmeticOperator {
-    ADD,
-    SUBTRACT,
-    MULTIPLY,
-    MODULO
-  }
-
-  /** Integer arithmetic without overflow; {@code ADD} also concatenates short strings. */
-  record Arithmetic(ArithmeticOperator operator, DirectNode left, DirectNode right)
+  /** {@code ADD} also concatenates short strings. */
+  record Arithmetic(DirectNumbers.Operator operator, DirectNode left, DirectNode right)
       implements DirectNode {
     private static final int MAX_CONCATENATED_BYTES = 65_536;
 
     @Override
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
-      long result = evaluateLong(lookup);
-      if (result != NOT_LONG) {
-        return JsonDocuments.encodeLong(result);
+      byte[] first = left.evaluateJson(lookup);
+      byte[] second = first == null ? null : right.evaluateJson(lookup);
+      if (first == null || second == null) {
+        return null;
       }
-      return operator == ArithmeticOperator.ADD
-          ? concatenateStrings(left.evaluateJson(lookup), right.evaluateJson(lookup), lookup)
-          : null;
-    }
-
-    @Override
-    public long evaluateLong(VariableLookup lookup) {
-      long first = left.evaluateLong(lookup);
-      long second = first == NOT_LONG ? NOT_LONG : right.evaluateLong(lookup);
-      if (second == NOT_LONG) {
-        return NOT_LONG;
-      }
-      try {
-        return switch (operator) {
-          case ADD -> Math.addExact(first, second);
-          case SUBTRACT -> Math.subtractExact(first, second);
-          case MULTIPLY -> Math.multiplyExact(first, second);
-          case MODULO -> Math.floorMod(first, second);
-        };
-      } catch (ArithmeticException e) {
-        return NOT_LONG;
-      }
+      return operator == DirectNumbers.Operator.ADD && RawJson.getType(first) == RawJson.Type.STRING
+          ? concatenateStrings(first, second, lookup)
+          : DirectNumbers.applyOperator(operator, first, second, lookup);
     }
 
     private static byte @Nullable [] concatenateStrings(
-        byte @Nullable [] first, byte @Nullable [] second, VariableLookup lookup) {
-      if (first == null
-          || second == null
-          || RawJson.getType(first) != RawJson.Type.STRING
-          || RawJson.getType(second) != RawJson.Type.STRING
+        byte[] first, byte[] second, VariableLookup lookup) {
+ if (RawJson.getType(second) != RawJson.Type.STRING
           || first.length + second.length > MAX_CONCATENATED_BYTES) {
         return null;
       }
@@ -125,15 +99,14 @@ sealed interface DirectNode {
     }
   }
 
-  /** {@code left < right}, or {@code left <= right}, on integers. */
+  /** {@code left < right}, or {@code left <= right}, on numbers. */
   record Ordering(DirectNode left, DirectNode right, boolean orEqual) implements DirectNode {
     @Override
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
-      long first = left.evaluateLong(lookup);
-      long second = first == NOT_LONG ? NOT_LONG : right.evaluateLong(lookup);
-      return second == NOT_LONG
-          ? null
-          : RawJson.encodeBoolean(first < second || (orEqual && first == second));
+      byte[] first = left.evaluateJson(lookup);
+      byte[] second = first == null ? null : right.evaluateJson(lookup);
+      Integer sign = first == null || second == null ? null : DirectNumbers.compareNumbers(first, second);
+      return sign == null ? null : RawJson.encodeBoolean(sign < 0 || (orEqual && sign == 0));
     }
   }
 
@@ -158,16 +131,15 @@ sealed interface DirectNode {
               ? null
               : RawJson.encodeBoolean(Arrays.equals(first, second));
         }
-        case NUMBER -> compareLongs(RawJson.parseLong(first), RawJson.parseLong(second));
+        case NUMBER -> {
+          Integer sign = DirectNumbers.compareNumbers(first, second);
+          yield sign == null ? null : RawJson.encodeBoolean(sign == 0);
+        }
         case LIST, CONTEXT -> null;
       };
     }
 
-    private static byte @Nullable [] compareLongs(long first, long second) {
-      return first == NOT_LONG || second == NOT_LONG
-          ? null
-          : RawJson.encodeBoolean(first == second);
-    }
+    
   }
 
   /** {@code or} if {@code dominantValue} is true, otherwise {@code and}; three-valued. */
@@ -190,6 +162,65 @@ sealed interface DirectNode {
 
     private boolean isDominant(byte[] json) {
       return json[0] == (dominantValue ? 't' : 'f');
+    }
+  }
+
+  /** A function call, or a list or context literal. */
+  record Call(DirectFunction function, List<DirectNode> arguments) implements DirectNode {
+    @Override
+    public byte @Nullable [] evaluateJson(VariableLookup lookup) {
+      lookup.chargeCost(CostMeter.STEP_COST);
+      List<byte[]> values = new ArrayList<>(arguments.size());
+      for (DirectNode argument : arguments) {
+        byte[] value = argument.evaluateJson(lookup);
+        if (value == null || !DirectContainers.isSmall(value)) {
+          return null;
+        }
+        values.add(value);
+      }
+      return function.applyTo(values, lookup);
+    }
+  }
+
+  /** The item at a positive {@code position}, which counts from 1. */
+  record Item(DirectNode list, int position) implements DirectNode {
+    @Override
+    public byte @Nullable [] evaluateJson(VariableLookup lookup) {
+      List<byte[]> items = DirectContainers.splitList(list.evaluateJson(lookup), lookup);
+      return items == null || position > items.size() ? null : DirectContainers.compactValue(items.get(position - 1));
+    }
+  }
+
+  /** The items for which {@code condition} holds. It sees {@code item} and the item's entries. */
+  record Selection(DirectNode list, DirectNode condition, int conditionCost) implements DirectNode {
+    private static final String ITEM_NAME = "item";
+
+    @Override
+    public byte @Nullable [] evaluateJson(VariableLookup lookup) {
+      List<byte[]> items = DirectContainers.splitList(list.evaluateJson(lookup), lookup);
+      if (items == null) {
+        return null;
+      }
+      List<byte[]> selected = new ArrayList<>();
+      for (byte[] item : items) {
+        List<JsonVariable> scope = new ArrayList<>();
+        if (RawJson.getType(item) == RawJson.Type.CONTEXT) {
+          scope.addAll(JsonDocuments.splitValidObject(item));
+        }
+        lookup.chargeCost(conditionCost + (long) CostMeter.ITEM_COST * scope.size());
+        if (VariableLookup.of(scope).getVariable(ITEM_NAME) != null) {
+          return null;
+        }
+        scope.add(new JsonVariable(ITEM_NAME, item));
+        byte[] result = condition.evaluateJson(lookup.withOverlay(scope));
+        if (result == null || RawJson.getType(result) != RawJson.Type.BOOLEAN) {
+          return null;
+        }
+        if (RawJson.isTrue(result)) {
+          selected.add(item);
+        }
+      }
+      return DirectContainers.joinList(selected, lookup);
     }
   }
 
