@@ -85,6 +85,30 @@ class StorageCostTest extends EngineFixture {
   }
 
   @Test
+  void calledProcessAndLoopThatEndInTheirFirstTransactionWriteNoRecord() throws IOException {
+    client.deployResource(Files.readString(ShipmentBenchmark.MODELS.resolve("nested.bpmn")));
+    client.createInstance(
+        "nested",
+        "n",
+        "{'shipmentId':'n','resumed':true,'count':0,'checksum':0,'trackingAction':0}");
+    cluster.statistics.resetCounters();
+    publishSeries("tracking", "n", 1_000);
+    assertCost("message with a call and a loop", 1, 1.35, 1_500);
+  }
+
+  @Test
+  void cleanupTasksOfOneSlotShareTheirScans() {
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+      client.publishMessage("name" + index, "unused", 0, "");
+      cluster.runFor(1_000);
+    }
+    cluster.statistics.resetCounters();
+    cluster.runFor(400_000);
+    assertThat(cluster.statistics.deleteCount).isGreaterThan(MESSAGE_COUNT);
+    assertThat(cluster.statistics.scannedRangeCount).isLessThan(10);
+  }
+
+  @Test
   void completedJobCausesNoScanAtItsDeadline() {
     client.sendDemand(TestClient.GATEWAY, 1, TestClient.createSubscription("notify-customer", 1));
     publishMessage("tracking", SHIPMENT_ID, 1);

@@ -1,28 +1,28 @@
 package io.tierflow.bpmn.expression;
+
 import static java.util.Objects.requireNonNull;
-import org.camunda.feel.syntaxtree.Comparison;
-import org.camunda.feel.syntaxtree.Division;
-import org.camunda.feel.syntaxtree.Filter;
-import org.camunda.feel.syntaxtree.ConstContext;
-import org.camunda.feel.syntaxtree.ConstList;
-import io.tierflow.bpmn.json.JsonVariable;
-import scala.Tuple2;
-import java.util.Set;
-import java.util.ArrayList;
 
 import io.tierflow.bpmn.expression.DirectNumbers.Operator;
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonVariable;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.camunda.feel.syntaxtree.Addition;
 import org.camunda.feel.syntaxtree.ArithmeticNegation;
+import org.camunda.feel.syntaxtree.Comparison;
 import org.camunda.feel.syntaxtree.Conjunction;
 import org.camunda.feel.syntaxtree.ConstBool;
+import org.camunda.feel.syntaxtree.ConstContext;
+import org.camunda.feel.syntaxtree.ConstList;
 import org.camunda.feel.syntaxtree.ConstNull$;
 import org.camunda.feel.syntaxtree.ConstNumber;
 import org.camunda.feel.syntaxtree.ConstString;
 import org.camunda.feel.syntaxtree.Disjunction;
+import org.camunda.feel.syntaxtree.Division;
 import org.camunda.feel.syntaxtree.Equal;
 import org.camunda.feel.syntaxtree.Exp;
+import org.camunda.feel.syntaxtree.Filter;
 import org.camunda.feel.syntaxtree.FunctionInvocation;
 import org.camunda.feel.syntaxtree.GreaterOrEqual;
 import org.camunda.feel.syntaxtree.GreaterThan;
@@ -36,6 +36,7 @@ import org.camunda.feel.syntaxtree.PositionalFunctionParameters;
 import org.camunda.feel.syntaxtree.Ref;
 import org.camunda.feel.syntaxtree.Subtraction;
 import org.jspecify.annotations.Nullable;
+import scala.Tuple2;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Translates syntax trees that use only the common operations to {@link DirectNode} trees. */
@@ -43,7 +44,7 @@ final class DirectCompiler {
   /** Bounds the stack. */
   private static final int MAX_NODE_COUNT = 100;
 
- private static final int MAX_LITERAL_DIGITS = 16;
+  private static final int MAX_LITERAL_DIGITS = 16;
 
   private static final DirectNode NULL = new DirectNode.Constant(RawJson.NULL);
   private static final DirectNode ZERO = new DirectNode.Constant(JsonDocuments.encodeLong(0));
@@ -51,7 +52,7 @@ final class DirectCompiler {
   private boolean supported = true;
   private int propertyCount;
   private int translatedCount;
- private int filterDepth;
+  private int filterDepth;
 
   /** The earlier entries of the enclosing context literals, which would shadow variables. */
   private final List<String> boundNames = new ArrayList<>();
@@ -71,7 +72,7 @@ final class DirectCompiler {
   }
 
   private DirectNode translateExpression(Exp expression) {
- translatedCount++;
+    translatedCount++;
     return switch (expression) {
       case ConstNull$ _ -> NULL;
       case ConstBool bool -> new DirectNode.Constant(RawJson.encodeBoolean(bool.value()));
@@ -97,8 +98,7 @@ final class DirectCompiler {
       case Multiplication product ->
           translateArithmetic(Operator.MULTIPLY, product.x(), product.y());
       case ArithmeticNegation negation ->
-          new DirectNode.Arithmetic(
-              Operator.SUBTRACT, ZERO, translateExpression(negation.x()));
+          new DirectNode.Arithmetic(Operator.SUBTRACT, ZERO, translateExpression(negation.x()));
       case Equal test ->
           new DirectNode.Equality(translateExpression(test.x()), translateExpression(test.y()));
       case LessThan test ->
@@ -132,7 +132,10 @@ final class DirectCompiler {
   }
 
   private DirectNode translateReference(List<String> names) {
-    DirectNode node = boundNames.contains(names.getFirst()) ? markUnsupported() : new DirectNode.Variable(names.getFirst());
+    DirectNode node =
+        boundNames.contains(names.getFirst())
+            ? markUnsupported()
+            : new DirectNode.Variable(names.getFirst());
     for (String name : names.subList(1, names.size())) {
       node = new DirectNode.Property(node, name);
       propertyCount++;
@@ -170,26 +173,30 @@ final class DirectCompiler {
 
   /** feel-engine evaluates any other filter without an item first, to see if it is an index. */
   private DirectNode translateFilter(DirectNode list, Exp filter) {
-    if (filter instanceof ConstNumber index && index.value().isValidInt() && index.value().intValue() > 0) {
+    if (filter instanceof ConstNumber index
+        && index.value().isValidInt()
+        && index.value().intValue() > 0) {
       return new DirectNode.Item(list, index.value().intValue());
     }
     int startCount = translatedCount;
- filterDepth++;
-    DirectNode condition = filter instanceof Comparison ? translateExpression(filter) : markUnsupported();
+    filterDepth++;
+    DirectNode condition =
+        filter instanceof Comparison ? translateExpression(filter) : markUnsupported();
     filterDepth--;
- return new DirectNode.Selection(list, condition, CostMeter.STEP_COST + translatedCount - startCount);
+    return new DirectNode.Selection(
+        list, condition, CostMeter.STEP_COST + translatedCount - startCount);
   }
 
   private DirectNode translateCall(DirectFunction function, List<Exp> arguments) {
-    return new DirectNode.Call(function, arguments.stream().map(this::translateExpression).toList());
+    return new DirectNode.Call(
+        function, arguments.stream().map(this::translateExpression).toList());
   }
 
   private DirectNode translateCall(String function, List<Exp> arguments) {
     String signature = function + "/" + arguments.size();
     DirectFunction builtIn = DirectFunction.BY_SIGNATURE.get(signature);
     return switch (signature) {
-      case "modulo/2" ->
-          translateArithmetic(Operator.MODULO, arguments.get(0), arguments.get(1));
+      case "modulo/2" -> translateArithmetic(Operator.MODULO, arguments.get(0), arguments.get(1));
       // It shows a number's trailing zeros, which direct arithmetic does not keep.
       case "string/1" ->
           filterDepth == 0 && arguments.getFirst() instanceof Ref
@@ -200,7 +207,7 @@ final class DirectCompiler {
       case "is defined/1" ->
           new DirectNode.Negation(
               new DirectNode.Equality(translateExpression(arguments.getFirst()), NULL));
- default -> builtIn == null ? markUnsupported() : translateCall(builtIn, arguments);
+      default -> builtIn == null ? markUnsupported() : translateCall(builtIn, arguments);
     };
   }
 

@@ -1,4 +1,5 @@
 package io.tierflow.bpmn.expression;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierflow.bpmn.json.JsonDocuments;
@@ -43,9 +44,9 @@ final class DirectContainers {
       }
     }
     return compactValue(container);
- }
+  }
 
- static byte[] compactValue(byte[] json) {
- return JsonScanner.decodeCompactly(json, 0, json.length).getBytes(UTF_8);
- }
+  static byte[] compactValue(byte[] json) {
+    return JsonScanner.decodeCompactly(json, 0, json.length).getBytes(UTF_8);
+  }
 }

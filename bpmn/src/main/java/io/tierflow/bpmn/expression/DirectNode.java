@@ -1,18 +1,15 @@
 package io.tierflow.bpmn.expression;
-import io.tierflow.bpmn.json.JsonVariable;
-import java.util.ArrayList;
-import java.util.List;
-
-import static io.tierflow.bpmn.expression.RawJson.NOT_LONG;
 
 import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonVariable;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operation evaluated directly on raw JSON. A node gives the same result as feel-engine, or
- * gives none (null), and then feel-engine evaluates the whole
- * expression.
+ * gives none (null), and then feel-engine evaluates the whole expression.
  */
 sealed interface DirectNode {
   byte @Nullable [] evaluateJson(VariableLookup lookup);
@@ -88,7 +85,7 @@ sealed interface DirectNode {
 
     private static byte @Nullable [] concatenateStrings(
         byte[] first, byte[] second, VariableLookup lookup) {
- if (RawJson.getType(second) != RawJson.Type.STRING
+      if (RawJson.getType(second) != RawJson.Type.STRING
           || first.length + second.length > MAX_CONCATENATED_BYTES) {
         return null;
       }
@@ -105,7 +102,8 @@ sealed interface DirectNode {
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
       byte[] first = left.evaluateJson(lookup);
       byte[] second = first == null ? null : right.evaluateJson(lookup);
-      Integer sign = first == null || second == null ? null : DirectNumbers.compareNumbers(first, second);
+      Integer sign =
+          first == null || second == null ? null : DirectNumbers.compareNumbers(first, second);
       return sign == null ? null : RawJson.encodeBoolean(sign < 0 || (orEqual && sign == 0));
     }
   }
@@ -138,8 +136,6 @@ sealed interface DirectNode {
         case LIST, CONTEXT -> null;
       };
     }
-
-    
   }
 
   /** {@code or} if {@code dominantValue} is true, otherwise {@code and}; three-valued. */
@@ -187,7 +183,9 @@ sealed interface DirectNode {
     @Override
     public byte @Nullable [] evaluateJson(VariableLookup lookup) {
       List<byte[]> items = DirectContainers.splitList(list.evaluateJson(lookup), lookup);
-      return items == null || position > items.size() ? null : DirectContainers.compactValue(items.get(position - 1));
+      return items == null || position > items.size()
+          ? null
+          : DirectContainers.compactValue(items.get(position - 1));
     }
   }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares direct evaluation with feel-engine on seeded random expressions and variables. */
 class DirectEvaluationTest {
   private static final int EXPRESSION_COUNT = Integer.getInteger("expressionCount", 12_000);
- private static final List<String> NAMES = List.of("a", "b", "c", "d");
+  private static final List<String> NAMES = List.of("a", "b", "c", "d");
   private static final List<String> LITERALS =
       List.of(
           "0",
@@ -27,7 +27,12 @@ class DirectEvaluationTest {
           "1000000007",
           "9223372036854775807",
           "3037000500",
-          "2.0", "0.19", "40.50", "3", "\"Ab c\"", "true",
+          "2.0",
+          "0.19",
+          "40.50",
+          "3",
+          "\"Ab c\"",
+          "true",
           "false",
           "null",
           "\"x\"",
@@ -64,8 +69,18 @@ class DirectEvaluationTest {
           "{\"p\":2,\"q\":{\"p\":true}}",
           "{\"p\":1,\"p\":\"x\"}",
           "{\"p\": null}",
- "0.125", "-2.50", "100.00", "99999999.99999999", "0.000000000000001", "\"abC\"", "\"b\"", "[1, 2.50, -3]", "[0.1,0.2,31]", "[\"x\",null,[2]]",
- "[{\"p\":2,\"a\":1},{\"p\":0.5},{\"b\":3}]", "[{\"item\":1}]");
+          "0.125",
+          "-2.50",
+          "100.00",
+          "99999999.99999999",
+          "0.000000000000001",
+          "\"abC\"",
+          "\"b\"",
+          "[1, 2.50, -3]",
+          "[0.1,0.2,31]",
+          "[\"x\",null,[2]]",
+          "[{\"p\":2,\"a\":1},{\"p\":0.5},{\"b\":3}]",
+          "[{\"item\":1}]");
   private static final List<String> FORMS =
       List.of(
           "(# + #)",
@@ -87,8 +102,29 @@ class DirectEvaluationTest {
           "(if # then # else #)",
           "(#).p",
           "((#) between # and #)",
- "(# / #)", "[#, #]", "[]", "{x: #, p: #}", "(#)[1]", "(#)[2]", "(#)[item > #]", "(#)[p <= #]", "(#)[item.p = #]", "(#)[a = #]", "append(#, #)", "sublist(#, #)", "sum(#)", "decimal(#, #)", "string(a)", "string(b.p)", "substring(#, #, #)",
- "string length(#)", "upper case(#)", "lower case(#)", "contains(#, #)", "starts with(#, #)", "ends with(#, #)");
+          "(# / #)",
+          "[#, #]",
+          "[]",
+          "{x: #, p: #}",
+          "(#)[1]",
+          "(#)[2]",
+          "(#)[item > #]",
+          "(#)[p <= #]",
+          "(#)[item.p = #]",
+          "(#)[a = #]",
+          "append(#, #)",
+          "sublist(#, #)",
+          "sum(#)",
+          "decimal(#, #)",
+          "string(a)",
+          "string(b.p)",
+          "substring(#, #, #)",
+          "string length(#)",
+          "upper case(#)",
+          "lower case(#)",
+          "contains(#, #)",
+          "starts with(#, #)",
+          "ends with(#, #)");
 
   @Test
   void agreesWithFeelEngine() throws Exception {
@@ -99,9 +135,9 @@ class DirectEvaluationTest {
       FeelSyntax syntax = FeelSyntax.parse(source);
       DirectNode node = DirectCompiler.compileExpression(syntax);
       if (node == null) {
- assertThat(source).as("string() within a filter").containsPattern("\\)\\[.*string\\(");
- continue;
- }
+        assertThat(source).as("string() within a filter").containsPattern("\\)\\[.*string\\(");
+        continue;
+      }
       for (int trial = 0; trial < 25; trial++) {
         List<JsonVariable> variables = generateVariables(random);
         byte[] actual = node.evaluateJson(VariableLookup.of(variables));
@@ -129,7 +165,9 @@ class DirectEvaluationTest {
         "modulo(checksum * 31 + count, 1000000007)",
         "kind = \"NOTIFY\"",
         "count < checksum",
-        "a and count >= 1", "decimal(count * 0.19, 2) > 0.5", "{id: upper case(shipmentId), codes: append([1], count)[item > 1]}",
+        "a and count >= 1",
+        "decimal(count * 0.19, 2) > 0.5",
+        "{id: upper case(shipmentId), codes: append([1], count)[item > 1]}",
         "\"job-\" + kind"
       })
   void evaluatesCommonExpressionsWithoutFeelEngine(String source) throws Exception {
@@ -145,7 +183,8 @@ class DirectEvaluationTest {
 
   @Test
   void contextEntryShadowsAVariableForTheLaterEntries() throws Exception {
-    VariableLookup variables = VariableLookup.of(JsonDocuments.splitObject("{\"a\":1}".getBytes(UTF_8)));
+    VariableLookup variables =
+        VariableLookup.of(JsonDocuments.splitObject("{\"a\":1}".getBytes(UTF_8)));
 
     assertThat(Expression.parse("={b: a, a: 2, c: [a]}").evaluateJson(variables, 0))
         .asString(UTF_8)

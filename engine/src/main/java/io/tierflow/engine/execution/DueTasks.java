@@ -15,6 +15,7 @@ import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.KeyValue;
 import java.util.function.Consumer;
 
@@ -28,6 +29,7 @@ public final class DueTasks {
   private static final int UNOWNED = -3;
   private static final int AGENDA = -4;
   private static final int REMOVAL = -5;
+  private static final long DELETION_PERIOD_MILLIS = 120_000;
 
   private final Execution execution;
 
@@ -60,6 +62,15 @@ public final class DueTasks {
         createKey(execution.getTimeMillis(), execution.getTransaction().generateKey(), UNOWNED);
     putTask(key, DueTask.newBuilder().setDeferredStarts(messageKey).setIndex(startIndex));
     runSoon(key);
+  }
+
+  /**
+   * Returns the slot's first time for deletions at or after {@code dueMillis}. One scan then finds
+   * all of a period's tasks, each of which would cost a seek. The slots' times are spread evenly.
+   */
+  long alignDeletion(long dueMillis) {
+    long phaseMillis = execution.getTransaction().getSlot() * DELETION_PERIOD_MILLIS / Slots.COUNT;
+    return dueMillis + Math.floorMod(phaseMillis - dueMillis, DELETION_PERIOD_MILLIS);
   }
 
   /** Writes a record that is deleted after {@code retentionMillis}. */

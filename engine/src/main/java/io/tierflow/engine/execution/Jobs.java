@@ -70,6 +70,11 @@ public final class Jobs {
         StepFailure.evaluateOrFail(
             () -> definition.retries().evaluateInteger(element.getVariables(), nowMillis));
     element.indexKey();
+    if (element.getInstance().needsKeyBlock()) {
+      // A retry of a completion may no longer find the instance.
+      execution.getServices().requestRecords().moveCompletions(execution, element.getInstance());
+      element.getInstance().startKeyBlock();
+    }
     element
         .editDetails()
         .getJobBuilder()

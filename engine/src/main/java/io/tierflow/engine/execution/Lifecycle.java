@@ -3,7 +3,6 @@ package io.tierflow.engine.execution;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.background.ResultWaiters;
-import io.tierflow.engine.schema.CompletionRecord;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
@@ -65,14 +64,9 @@ public final class Lifecycle {
     if (instance.getAttributes().getHoldsStartLock()) {
       execution.getSuccessions().releaseLock(instance, root.getDefinition().getProcessId());
     }
-    for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
-      execution
-          .getServices()
-          .requestRecords()
-          .putCompletion(execution.getTransaction(), completion);
-    }
+    execution.getServices().requestRecords().moveCompletions(execution, instance);
     boolean storesResult = instance.getAttributes().getStoreResult();
-    instance.getAttributes().clearHoldsStartLock().clearCompletions().clearStoreResult();
+    instance.getAttributes().clearHoldsStartLock().clearStoreResult();
     if (!storesResult) {
       return;
     }

@@ -6,6 +6,7 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.schema.CompletionRecord;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
@@ -64,11 +65,15 @@ public final class RequestRecords {
     }
   }
 
-  /** Stores the record of a completion whose instance ends. */
-  void putCompletion(Transaction transaction, CompletionRecord completion) {
-    KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());
-    key.addBytes(completion.getRequestId().toByteArray());
-    index.putEntry(transaction, key.build(), Response.getDefaultInstance());
+  /** Gives each completion that {@code instance} holds a record of its own. */
+  void moveCompletions(Execution execution, Instance instance) {
+    Transaction transaction = execution.getTransaction();
+    for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
+      KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());
+      key.addBytes(completion.getRequestId().toByteArray());
+      index.putEntry(transaction, key.build(), Response.getDefaultInstance());
+    }
+    instance.getAttributes().clearCompletions();
   }
 
   /**

@@ -124,7 +124,8 @@ final class Retention {
   /** While the watermark stands still, each attempt doubles the time since the purge was due. */
   private long computeDueMillis(long purgeTimeMillis) {
     long nowMillis = execution.getTimeMillis();
-    return Math.max(purgeTimeMillis, 2 * nowMillis - purgeTimeMillis) + TASK_DELAY_MILLIS;
+    long dueMillis = Math.max(purgeTimeMillis, 2 * nowMillis - purgeTimeMillis) + TASK_DELAY_MILLIS;
+    return execution.getDueTasks().alignDeletion(dueMillis);
   }
 
   /**

@@ -98,6 +98,11 @@ final class BacklogWindow {
   private final NavigableSet<Age> cursorBounds = new TreeSet<>();
   private boolean isScanning;
 
+  /** At least this many entries are no newer than {@link #countedBound}. */
+  private long countedEntryCount;
+
+  private Age countedBound = OLDEST_KNOWN;
+
   BacklogWindow(EngineHost host, String type, Runnable onScanFinished) {
     this.host = host;
     this.type = type;
@@ -132,6 +137,7 @@ final class BacklogWindow {
   }
 
   KeyValue takeNextEntry() {
+    countedEntryCount--;
     return entries.pollFirstEntry().getValue();
   }
 
@@ -152,6 +158,7 @@ final class BacklogWindow {
   }
 
   void releaseSlots(SlotRange slots) {
+    countedEntryCount = 0;
     entries.keySet().removeIf(age -> Slots.containsSlot(slots, age.slot()));
     cursorsBySlot.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
     cursorBounds.removeIf(bound -> Slots.containsSlot(slots, bound.slot()));
@@ -183,9 +190,14 @@ final class BacklogWindow {
 
   private boolean hasEntriesBefore(Age bound) {
     int requiredCount = MAX_SIZE / 8;
-    return entries.size() >= requiredCount
-        && entries.headMap(bound, true).keySet().stream().limit(requiredCount).count()
-            == requiredCount;
+    if (entries.size() >= requiredCount
+        && (countedEntryCount < requiredCount || bound.compareTo(countedBound) < 0)) {
+      // Counting ahead spares the next jobs a count each. An eviction leaves the oldest entries.
+      countedEntryCount =
+          entries.headMap(bound, true).keySet().stream().limit(2L * requiredCount).count();
+      countedBound = bound;
+    }
+    return countedEntryCount >= requiredCount;
   }
 
   /** {@code nextBound} belongs to the oldest slot that the scan left out. */

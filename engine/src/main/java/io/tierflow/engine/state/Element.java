@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Element {
   private final Instance instance;
   private final StoredElement stored;
+  private final boolean isNew;
   private @Nullable ElementDetailsOrBuilder details;
   private @Nullable Element parent;
   private @Nullable Definition definition;
@@ -21,7 +22,11 @@ public final class Element {
   private boolean isRemoved;
   private boolean isScheduled;
 
-  Element(Instance instance, StoredElement stored) {
+  /** The key record is written with the element, so one that ends first costs no mutation. */
+  private boolean isKeyRecordPending;
+
+  Element(Instance instance, StoredElement stored, boolean isNew) {
+    this.isNew = isNew;
     this.instance = instance;
     this.stored = stored;
   }
@@ -247,7 +252,7 @@ public final class Element {
   public void indexKey() {
     if (!stored.isIndexed && !instance.isInKeyBlock(getKey())) {
       stored.isIndexed = true;
-      instance.indexKey(getKey());
+      isKeyRecordPending = true;
     }
   }
 
@@ -259,7 +264,10 @@ public final class Element {
     if (!stored.variables.isEmpty() || stored.hasColdVariables) {
       getVariables().deleteRecords();
     }
-    if (stored.isIndexed) {
+    if (stored.isIndexed && !(isNew && isKeyRecordPending)) {
+      if (isKeyRecordPending) {
+        instance.indexKey(getKey());
+      }
       instance.getAttributes().addRetiredKeys(getKey());
     }
     isRemoved = true;
@@ -277,7 +285,15 @@ public final class Element {
     editDetails().setStartTimeMillis(instance.getState().getTransaction().getCalendarMillis());
   }
 
+  /** Returns whether this transaction created the element. */
+  boolean isNew() {
+    return isNew;
+  }
+
   void saveElement(RecordWriter writer) {
+    if (isKeyRecordPending) {
+      instance.indexKey(getKey());
+    }
     if (variables != null) {
       variables.saveVariables();
     }

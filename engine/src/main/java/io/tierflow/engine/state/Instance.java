@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Instance {
   /**
    * An instance's key starts an aligned block of this many keys. A job with a key from the block
-   * resolves through the instance's key record, and needs none of its own.
+   * resolves through the instance's key record, and needs none of its own. Later jobs get their
+   * keys from further blocks, which have one key record each.
    */
   private static final int KEY_BLOCK_SIZE = 64;
 
@@ -34,7 +35,7 @@ public final class Instance {
           MAX_INLINE_ELEMENTS,
           (_, element) -> element.getKey(),
           (_, key) -> RecordKind.ELEMENT.createKey(key),
-          (instance, reader) -> new Element(instance, StoredElement.decode(reader)),
+          (instance, reader) -> new Element(instance, StoredElement.decode(reader), false),
           (_, element, writer) -> element.saveElement(writer));
   private static final SpillMap.Layout<Instance, Subscription> SUBSCRIPTIONS =
       new SpillMap.Layout<>(
@@ -53,11 +54,14 @@ public final class Instance {
   private final SpillMap<Instance, Element> elements;
   private final SpillMap<Instance, Subscription> subscriptions;
 
-  /** How many of the keys that follow the instance's own have been given to jobs. */
+  /** How many of the keys that follow the current block's first have been given to jobs. */
   private int usedBlockKeyCount;
 
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
+
+  /** A key of the previous block may belong to a removal that no client may see yet. */
+  private boolean mayHideRemoval;
 
   /** The aligned block of keys that was prefetched last. */
   private long prefetchedBlockStart;
@@ -81,6 +85,7 @@ public final class Instance {
         attributes.removeCompletions(index);
       }
     }
+    mayHideRemoval = attributes.getUndrainedSubscriptionCount() > 0 || attributes.hasAgenda();
     this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
     this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
   }
@@ -137,7 +142,38 @@ public final class Instance {
   }
 
   public boolean isInKeyBlock(long publicKey) {
-    return getBlockStart(publicKey) == key;
+    long blockStart = getBlockStart(publicKey);
+    return blockStart == key
+        || (blockStart != 0
+            && (blockStart == attributes.getJobKeyBlock()
+                || blockStart == attributes.getPreviousJobKeyBlock()));
+  }
+
+  /** Returns whether the job keys are used up, and {@link #startKeyBlock} is possible. */
+  public boolean needsKeyBlock() {
+    return usedBlockKeyCount == KEY_BLOCK_SIZE - 1
+        && elements.getSize() == elements.getLoadedEntries().size()
+        && (attributes.getPreviousJobKeyBlock() == 0 || !mayHideRemoval);
+  }
+
+  /** The keys of the previous block no longer resolve, except for those of its stored elements. */
+  public void startKeyBlock() {
+    long releasedBlock = attributes.getPreviousJobKeyBlock();
+    attributes
+        .setPreviousJobKeyBlock(attributes.getJobKeyBlock())
+        .setJobKeyBlock(generateInstanceKey(state.getTransaction()));
+    usedBlockKeyCount = 0;
+    // The block that is now the previous one may have lost a job in this transaction.
+    mayHideRemoval = true;
+    indexKey(attributes.getJobKeyBlock());
+    if (releasedBlock != 0) {
+      state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(releasedBlock));
+      for (Element element : elements.getLoadedEntries()) {
+        if (getBlockStart(element.getKey()) == releasedBlock) {
+          element.indexKey();
+        }
+      }
+    }
   }
 
   public Element getRoot() {
@@ -237,7 +273,7 @@ public final class Instance {
     int offset = usedBlockKeyCount + 1;
     if (node instanceof JobTask && offset < KEY_BLOCK_SIZE) {
       usedBlockKeyCount = offset;
-      return key + offset;
+      return (attributes.getJobKeyBlock() == 0 ? key : attributes.getJobKeyBlock()) + offset;
     }
     return state.getTransaction().generateKey();
   }
@@ -246,7 +282,7 @@ public final class Instance {
     StoredElement element = new StoredElement();
     element.key = elementKey;
     element.index = index;
-    Element added = new Element(this, element);
+    Element added = new Element(this, element, true);
     elements.addEntry(elementKey, added);
     return added;
   }
@@ -254,9 +290,16 @@ public final class Instance {
   void removeElement(long elementKey) {
     elements.removeEntry(elementKey);
     if (elementKey != key) {
+      mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
       return;
     }
     hasEnded = true;
+    if (attributes.getJobKeyBlock() != 0) {
+      attributes.addRetiredKeys(attributes.getJobKeyBlock());
+    }
+    if (attributes.getPreviousJobKeyBlock() != 0) {
+      attributes.addRetiredKeys(attributes.getPreviousJobKeyBlock());
+    }
     state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
     if (embeddingMailbox != null) {
       embeddingMailbox.embedInstance(0, RecordSection.EMPTY);

@@ -18,12 +18,16 @@ public final class LoopCollection {
   private final int itemCount;
   private final long outputBytes;
 
+  /** A small loop may end in its first transaction, which then writes no chunk. */
+  private final boolean isBuffered;
+
   public LoopCollection(Element body, RecordKind kind) {
     this.state = body.getInstance().getState();
     this.kind = kind;
     this.bodyKey = body.getKey();
     this.itemCount = body.getDetails().getLoop().getItemCount();
     this.outputBytes = body.getDetails().getLoop().getOutputBytes();
+    this.isBuffered = body.isNew() && itemCount <= CHUNK_ITEM_COUNT;
   }
 
   public void writeAll(List<byte[]> items) {
@@ -44,7 +48,9 @@ public final class LoopCollection {
   /** Returns all items as a JSON array. */
   public byte[] readJson() {
     state.getTransaction().reserveMemory(outputBytes);
-    forEachChunkKey(state.getTransaction()::prefetchKey);
+    if (!isBuffered) {
+      forEachChunkKey(state.getTransaction()::prefetchKey);
+    }
     state.getBudget().chargeWork(itemCount);
     List<byte[]> items = new ArrayList<>(itemCount);
     while (items.size() < itemCount) {
@@ -66,7 +72,7 @@ public final class LoopCollection {
   }
 
   public void deleteAll() {
-    forEachChunkKey(state.getTransaction()::delete);
+    forEachChunkKey(isBuffered ? state.getNewRecords()::remove : state.getTransaction()::delete);
   }
 
   private void forEachChunkKey(Consumer<ByteString> action) {
@@ -84,7 +90,9 @@ public final class LoopCollection {
   }
 
   private LoopChunk readChunk(int index) {
-    ByteString bytes = state.getTransaction().get(createChunkKey(index));
+    ByteString key = createChunkKey(index);
+    ByteString bytes =
+        isBuffered ? state.getNewRecords().get(key) : state.getTransaction().get(key);
     if (bytes == null) {
       return LoopChunk.getDefaultInstance();
     }
@@ -96,7 +104,11 @@ public final class LoopCollection {
     ByteString bytes = chunk.build().toByteString();
     state.getBudget().chargeStep();
     state.getBudget().chargeBytes(bytes.size());
-    state.getTransaction().put(createChunkKey(index), bytes);
+    if (isBuffered) {
+      state.getNewRecords().put(createChunkKey(index), bytes);
+    } else {
+      state.getTransaction().put(createChunkKey(index), bytes);
+    }
   }
 
   private ByteString createChunkKey(int index) {

@@ -30,6 +30,8 @@ public final class WorkflowState {
   /** The values of {@link #instances}, over which each step iterates several times. */
   private final List<Instance> loadedInstances = new ArrayList<>(1);
 
+  private @Nullable Map<ByteString, ByteString> newRecords;
+
   public WorkflowState(Transaction transaction, DefinitionCache cache) {
     this.transaction = transaction;
     this.budget =
@@ -159,6 +161,17 @@ public final class WorkflowState {
   public void saveChanges() {
     loadedInstances.forEach(Instance::saveInstance);
     mailboxes.values().forEach(Mailbox::saveMailbox);
+    if (newRecords != null) {
+      newRecords.forEach(transaction::put);
+    }
+  }
+
+  /** Returns the records that {@link #saveChanges} puts, under keys that have never been used. */
+  Map<ByteString, ByteString> getNewRecords() {
+    if (newRecords == null) {
+      newRecords = new LinkedHashMap<>();
+    }
+    return newRecords;
   }
 
   private @Nullable Instance readKeyRecord(long key) {

@@ -99,9 +99,13 @@ public final class RestPublisher {
         .set(HttpHeaderNames.HOST, address.getHostString() + ":" + address.getPort())
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, request.content().readableBytes());
-    Future<?> timeout = loop.schedule(() -> {
- var _ = channel.close();
- }, timeoutMs, TimeUnit.MILLISECONDS);
+    Future<?> timeout =
+        loop.schedule(
+            () -> {
+              var _ = channel.close();
+            },
+            timeoutMs,
+            TimeUnit.MILLISECONDS);
     channel
         .attr(CALLBACK)
         .set(status -> {
