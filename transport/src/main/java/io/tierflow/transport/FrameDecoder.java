@@ -1,4 +1,8 @@
 package io.tierflow.transport;
+import io.netty.buffer.ByteBufUtil;
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.CodedInputStream;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -47,17 +51,30 @@ final class FrameDecoder extends ByteToMessageDecoder {
       }
       case IDENTITY -> output.add(ProcessIdentity.decodePayload(payload));
       case REFUSAL -> output.add(Refusal.decodePayload(payload));
-      case ENVELOPE -> output.add(Envelope.parseFrom(payload.nioBuffer()));
+      case ENVELOPE -> output.add(parseEnvelope(ByteBufUtil.getBytes(payload)));
       case FIRST_FRAGMENT -> fragments = ByteString.copyFrom(payload.nioBuffer());
       case FRAGMENT -> fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
       case LAST_FRAGMENT -> {
-        output.add(Envelope.parseFrom(fragments.concat(ByteString.copyFrom(payload.nioBuffer()))));
+        fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
+output.add(parseEnvelope(fragments.toByteArray()));
         fragments = ByteString.EMPTY;
       }
     }
   }
 
-  private void validateHeader(FrameType type, int payloadBytes) {
+  /**
+* The entries of a Raft message stay views of {@code bytes} on their way to the log and the store.
+* Other payloads are copied, because one that is kept for long would retain its whole batch.
+*/
+private static Envelope parseEnvelope(byte[] bytes) throws InvalidProtocolBufferException {
+CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+input.enableAliasing(bytes.length > 0 && WireFormat.getTagFieldNumber(bytes[0]) == Envelope.RAFT_FIELD_NUMBER);
+Envelope envelope = Envelope.parser().parseFrom(input);
+input.checkLastTagWas(0);
+return envelope;
+}
+
+private void validateHeader(FrameType type, int payloadBytes) {
     if (!handshakeReceived && type != FrameType.HANDSHAKE) {
       throw new CorruptedFrameException("a frame of type " + type + " precedes the handshake");
     }
