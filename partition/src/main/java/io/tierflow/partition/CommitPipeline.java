@@ -1,4 +1,6 @@
 package io.tierflow.partition;
+import org.jspecify.annotations.Nullable;
+import io.tierflow.runtime.EventLoop;
 
 import io.tierflow.partition.compression.BatchCompressor;
 import io.tierflow.protocol.CreditGrants;
@@ -20,7 +22,12 @@ import java.util.function.IntSupplier;
  * and a later quorum round has confirmed the term. No other path leads out of a partition's engine.
  */
 final class CommitPipeline {
-  private record ApplyWaiter(long index, Runnable action) {}
+  /** Bounds the latency that a slow commit, as over a long link, adds to the next batch. */
+private static final long MAX_HOLD_NANOS = 10_000_000;
+
+private static final boolean NO_HOLD = Boolean.getBoolean("x.nohold");
+
+private record ApplyWaiter(long index, Runnable action) {}
 
   private final PartitionEnvironment environment;
   private final LeaderSession session;
@@ -37,6 +44,9 @@ final class CommitPipeline {
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
   private boolean headerWriteRequested;
   private long lastProposedIndex;
+private int unreleasedBatchCount;
+private long lastProposalNanos;
+private EventLoop.@Nullable Timer holdTimer;
 
   CommitPipeline(
       PartitionEnvironment environment,
@@ -101,7 +111,7 @@ final class CommitPipeline {
   /** Proposes a full entry at once. Returns whether further mutations may be added now. */
   boolean ensureCapacity() {
     if (entry.getSizeBytes() >= Limits.BATCH_BYTES) {
-      proposeBatch();
+proposeWithoutDelay();
     }
     return session.isAcceptingProposals();
   }
@@ -110,7 +120,26 @@ final class CommitPipeline {
     return !entry.isEmpty() || !effects.isEmpty() || headerWriteRequested;
   }
 
-  void proposeBatch() {
+  /**
+* Proposes the pending batch, or lets it grow until the previous one has committed. An entry has a
+* fixed cost on three nodes, and this batches by the commit latency: not at all on an idle
+* partition. See journal/movable-loops.md.
+*/
+void proposeBatch() {
+if (unreleasedBatchCount == 0 || NO_HOLD) {
+proposeWithoutDelay();
+} else if (holdTimer == null && hasPendingBatch()) {
+EventLoop loop = environment.context.loop();
+long delayNanos = lastProposalNanos + MAX_HOLD_NANOS - loop.getMonotonicNanos();
+holdTimer = loop.schedule(Math.max(0, delayNanos), this::proposeWithoutDelay);
+}
+}
+
+private void proposeWithoutDelay() {
+if (holdTimer != null) {
+holdTimer.cancel();
+holdTimer = null;
+}
     if (!hasPendingBatch() || !session.isAcceptingProposals()) {
       return;
     }
@@ -118,7 +147,9 @@ final class CommitPipeline {
     EffectBatch batchEffects = effects;
     effects = new EffectBatch();
     long proposalNanos = environment.context.loop().getMonotonicNanos();
-    session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
+    lastProposalNanos = proposalNanos;
+unreleasedBatchCount++;
+session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
   }
 
   void runAppliedActions() {
@@ -153,6 +184,9 @@ final class CommitPipeline {
   }
 
   private void releaseBatch(MutationBatch mutations, EffectBatch batchEffects, long proposalNanos) {
+if (--unreleasedBatchCount == 0 && hasPendingBatch()) {
+environment.proposalTrigger.requestRun();
+}
     for (Consumer<MutationBatch> listener : List.copyOf(commitListeners)) {
       listener.accept(mutations);
     }

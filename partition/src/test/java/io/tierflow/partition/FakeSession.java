@@ -41,7 +41,11 @@ final class FakeSession implements LeaderSession {
     listener = host.onSessionStarted(this);
   }
 
-  void setHeld(boolean held) {
+  long getLastIndex() {
+return lastIndex;
+}
+
+void setHeld(boolean held) {
     this.held = held;
     loop.execute(this::commitSteps);
   }

@@ -1,0 +1,48 @@
+package io.tierflow.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ProposalBatchingTest {
+  private final PartitionFixture fixture = new PartitionFixture(1);
+  private final FakeSession session = fixture.sessions.get(1);
+
+  @Test
+  void collectsTheCommandsThatRunDuringACommitInOneEntry() {
+    long firstIndex = holdCommits();
+    long lastCallId = sendMessages(4);
+    assertThat(session.getLastIndex()).isEqualTo(firstIndex + 1);
+
+    session.setHeld(false);
+    fixture.scheduler.runFor(Duration.ofMillis(2));
+
+    assertThat(fixture.responses).containsKey(lastCallId);
+    assertThat(session.getLastIndex()).isEqualTo(firstIndex + 2);
+  }
+
+  @Test
+  void pipelinesEntriesBehindASlowCommit() {
+    long firstIndex = holdCommits();
+    sendMessages(2);
+
+    fixture.scheduler.runFor(Duration.ofMillis(10));
+
+    assertThat(session.getLastIndex()).isEqualTo(firstIndex + 2);
+  }
+
+  private long holdCommits() {
+    session.setHeld(true);
+    return session.getLastIndex();
+  }
+
+  private long sendMessages(int messageCount) {
+    long callId = 0;
+    for (int index = 0; index < messageCount; index++) {
+      callId = fixture.sendMessage(1, 7, "add", "key" + index);
+      fixture.scheduler.runFor(Duration.ofNanos(1_500_000));
+    }
+    return callId;
+  }
+}
