@@ -1,6 +1,4 @@
 package io.tierflow.partition;
-import org.jspecify.annotations.Nullable;
-import io.tierflow.runtime.EventLoop;
 
 import io.tierflow.partition.compression.BatchCompressor;
 import io.tierflow.protocol.CreditGrants;
@@ -10,12 +8,14 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects mutations and effects into batches, and holds each effect until its batch has committed
@@ -23,11 +23,9 @@ import java.util.function.IntSupplier;
  */
 final class CommitPipeline {
   /** Bounds the latency that a slow commit, as over a long link, adds to the next batch. */
-private static final long MAX_HOLD_NANOS = 10_000_000;
+  private static final long MAX_HOLD_NANOS = 10_000_000;
 
-private static final boolean NO_HOLD = Boolean.getBoolean("x.nohold");
-
-private record ApplyWaiter(long index, Runnable action) {}
+  private record ApplyWaiter(long index, Runnable action) {}
 
   private final PartitionEnvironment environment;
   private final LeaderSession session;
@@ -44,9 +42,9 @@ private record ApplyWaiter(long index, Runnable action) {}
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
   private boolean headerWriteRequested;
   private long lastProposedIndex;
-private int unreleasedBatchCount;
-private long lastProposalNanos;
-private EventLoop.@Nullable Timer holdTimer;
+  private int unreleasedBatchCount;
+  private long lastProposalNanos;
+  private EventLoop.@Nullable Timer holdTimer;
 
   CommitPipeline(
       PartitionEnvironment environment,
@@ -111,7 +109,7 @@ private EventLoop.@Nullable Timer holdTimer;
   /** Proposes a full entry at once. Returns whether further mutations may be added now. */
   boolean ensureCapacity() {
     if (entry.getSizeBytes() >= Limits.BATCH_BYTES) {
-proposeWithoutDelay();
+      proposeWithoutDelay();
     }
     return session.isAcceptingProposals();
   }
@@ -121,25 +119,25 @@ proposeWithoutDelay();
   }
 
   /**
-* Proposes the pending batch, or lets it grow until the previous one has committed. An entry has a
-* fixed cost on three nodes, and this batches by the commit latency: not at all on an idle
-* partition. See journal/movable-loops.md.
-*/
-void proposeBatch() {
-if (unreleasedBatchCount == 0 || NO_HOLD) {
-proposeWithoutDelay();
-} else if (holdTimer == null && hasPendingBatch()) {
-EventLoop loop = environment.context.loop();
-long delayNanos = lastProposalNanos + MAX_HOLD_NANOS - loop.getMonotonicNanos();
-holdTimer = loop.schedule(Math.max(0, delayNanos), this::proposeWithoutDelay);
-}
-}
+   * Proposes the pending batch, or lets it grow until the previous one has committed. An entry has
+   * a fixed cost on three nodes, and this batches by the commit latency: not at all on an idle
+   * partition. See journal/movable-loops.md.
+   */
+  void proposeBatch() {
+    if (unreleasedBatchCount == 0) {
+      proposeWithoutDelay();
+    } else if (holdTimer == null && hasPendingBatch()) {
+      EventLoop loop = environment.context.loop();
+      long delayNanos = lastProposalNanos + MAX_HOLD_NANOS - loop.getMonotonicNanos();
+      holdTimer = loop.schedule(Math.max(0, delayNanos), this::proposeWithoutDelay);
+    }
+  }
 
-private void proposeWithoutDelay() {
-if (holdTimer != null) {
-holdTimer.cancel();
-holdTimer = null;
-}
+  private void proposeWithoutDelay() {
+    if (holdTimer != null) {
+      holdTimer.cancel();
+      holdTimer = null;
+    }
     if (!hasPendingBatch() || !session.isAcceptingProposals()) {
       return;
     }
@@ -148,8 +146,8 @@ holdTimer = null;
     effects = new EffectBatch();
     long proposalNanos = environment.context.loop().getMonotonicNanos();
     lastProposalNanos = proposalNanos;
-unreleasedBatchCount++;
-session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
+    unreleasedBatchCount++;
+    session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNanos));
   }
 
   void runAppliedActions() {
@@ -184,9 +182,9 @@ session.confirmLeadership(() -> releaseBatch(mutations, batchEffects, proposalNa
   }
 
   private void releaseBatch(MutationBatch mutations, EffectBatch batchEffects, long proposalNanos) {
-if (--unreleasedBatchCount == 0 && hasPendingBatch()) {
-environment.proposalTrigger.requestRun();
-}
+    if (--unreleasedBatchCount == 0 && hasPendingBatch()) {
+      environment.proposalTrigger.requestRun();
+    }
     for (Consumer<MutationBatch> listener : List.copyOf(commitListeners)) {
       listener.accept(mutations);
     }

@@ -42,10 +42,10 @@ final class FakeSession implements LeaderSession {
   }
 
   long getLastIndex() {
-return lastIndex;
-}
+    return lastIndex;
+  }
 
-void setHeld(boolean held) {
+  void setHeld(boolean held) {
     this.held = held;
     loop.execute(this::commitSteps);
   }

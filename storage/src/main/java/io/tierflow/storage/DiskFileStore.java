@@ -75,8 +75,7 @@ public final class DiskFileStore implements FileStore {
   public File openForBlockWrites(String name, int blockBytes) {
     Path path = directory.resolve(name);
     try {
-      if (blockBytes % Files.getFileStore(path).getBlockSize() == 0
-          && !Boolean.getBoolean("x.buffered")) {
+      if (blockBytes % Files.getFileStore(path).getBlockSize() == 0) {
         FileChannel channel = FileChannel.open(path, WRITE, getDirectOption());
         return new DiskFile(path, channel, createAlignedWriter(channel, blockBytes));
       }

@@ -1,12 +1,12 @@
 package io.tierflow.transport;
-import io.netty.buffer.ByteBufUtil;
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.CodedInputStream;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -56,25 +56,27 @@ final class FrameDecoder extends ByteToMessageDecoder {
       case FRAGMENT -> fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
       case LAST_FRAGMENT -> {
         fragments = fragments.concat(ByteString.copyFrom(payload.nioBuffer()));
-output.add(parseEnvelope(fragments.toByteArray()));
+        output.add(parseEnvelope(fragments.toByteArray()));
         fragments = ByteString.EMPTY;
       }
     }
   }
 
   /**
-* The entries of a Raft message stay views of {@code bytes} on their way to the log and the store.
-* Other payloads are copied, because one that is kept for long would retain its whole batch.
-*/
-private static Envelope parseEnvelope(byte[] bytes) throws InvalidProtocolBufferException {
-CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-input.enableAliasing(bytes.length > 0 && WireFormat.getTagFieldNumber(bytes[0]) == Envelope.RAFT_FIELD_NUMBER);
-Envelope envelope = Envelope.parser().parseFrom(input);
-input.checkLastTagWas(0);
-return envelope;
-}
+   * The entries of a Raft message stay views of {@code bytes} on their way to the log and the
+   * store. Other payloads are copied, because one that is kept for long would retain its whole
+   * batch.
+   */
+  private static Envelope parseEnvelope(byte[] bytes) throws InvalidProtocolBufferException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(
+        bytes.length > 0 && WireFormat.getTagFieldNumber(bytes[0]) == Envelope.RAFT_FIELD_NUMBER);
+    Envelope envelope = Envelope.parser().parseFrom(input);
+    input.checkLastTagWas(0);
+    return envelope;
+  }
 
-private void validateHeader(FrameType type, int payloadBytes) {
+  private void validateHeader(FrameType type, int payloadBytes) {
     if (!handshakeReceived && type != FrameType.HANDSHAKE) {
       throw new CorruptedFrameException("a frame of type " + type + " precedes the handshake");
     }

@@ -7,9 +7,8 @@ package io.tierflow.transport.loop;
  * #TARGET_UTILIZATION} of one core, and otherwise the shortest that holds them there.
  */
 final class LoopPacer {
-  static final double TARGET_UTILIZATION =
-      Double.parseDouble(System.getProperty("x.target", "0.6"));
-  static final long MAX_PERIOD_NANOS = Long.getLong("x.period", 1_000_000);
+  static final double TARGET_UTILIZATION = 0.8;
+  static final long MAX_PERIOD_NANOS = 2_000_000;
 
   /** The change of the period per sample, for an error of one whole core. */
   private static final long GAIN_NANOS = 100_000;

@@ -6,10 +6,10 @@ package io.tierflow.transport.loop;
  */
 final class LoopPlacement {
   /** A thread with several loops gives some up above this utilization. */
-  static final double FULL_UTILIZATION = Double.parseDouble(System.getProperty("x.full", "0.85"));
+  static final double FULL_UTILIZATION = 0.95;
 
   /** What a new placement puts on one thread. The gap to the above prevents oscillation. */
-  static final double PLANNED_UTILIZATION = Double.parseDouble(System.getProperty("x.plan", "0.7"));
+  static final double PLANNED_UTILIZATION = 0.88;
 
   /** The weight of a new sample in the utilization that adds threads. */
   private static final double RECENT_WEIGHT = 0.25;

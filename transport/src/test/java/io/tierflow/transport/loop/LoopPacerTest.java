@@ -17,7 +17,7 @@ class LoopPacerTest {
 
   @Test
   void findsThePeriodThatHoldsTheTarget() {
-    double utilization = runLoad(0.3, 0.7);
+    double utilization = runLoad(0.5, 0.7);
 
     assertThat(utilization).isCloseTo(LoopPacer.TARGET_UTILIZATION, within(0.01));
     assertThat(pacer.getPeriodNanos()).isStrictlyBetween(0L, LoopPacer.MAX_PERIOD_NANOS);

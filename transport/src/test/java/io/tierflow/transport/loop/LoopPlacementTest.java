@@ -21,8 +21,8 @@ class LoopPlacementTest {
   }
 
   @Test
-  void splitsASaturatedThreadEvenlyWithinTenSamples() {
-    addSamples(10, 0.15, 0.15, 0.2, 0.25, 0.25);
+  void splitsASaturatedThreadEvenlyWithinTwelveSamples() {
+    addSamples(12, 0.15, 0.15, 0.2, 0.25, 0.25);
 
     assertThat(getThreadIndexes()).containsExactly(0, 0, 0, 1, 1);
   }
@@ -37,7 +37,7 @@ class LoopPlacementTest {
 
   @Test
   void givesASaturatedLoopAThreadOfItsOwn() {
-    addSamples(100, 0.02, 0.02, 0.03, 0.92, 0.01);
+    addSamples(100, 0.01, 0.01, 0.01, 0.96, 0.01);
 
     assertThat(getThreadIndexes()).containsOnlyOnce(placement.getThreadIndex(3));
   }
@@ -51,7 +51,7 @@ class LoopPlacementTest {
 
   @Test
   void mergesThreadsAfterALastingDropOfTheLoadOnly() {
-    addSamples(200, 0.3, 0.3, 0.3, 0.6, 0.6);
+    addSamples(200, 0.4, 0.4, 0.5, 0.7, 0.7);
     int busyThreadCount = placement.getThreadCount();
 
     addSamples(2, 0, 0, 0, 0, 0);
