@@ -266,3 +266,12 @@ The first run lost a paused node to SIGHUP, which the kernel sends to an orphane
 Three runs of 8 minutes on `c69b959` and three of 10 minutes on `a507c97` found no wrong answer, so the late message with TTL 0 is gone. A restart while another node is down passed in the five runs that had it.
 Three of the six missed the 15 s limit on progress (16.5, 15.0 and 18.5 s), each after `ROLL_BACK_AND_KILL_ALL` during a resize from 2 to 11 partitions. Probes could not connect
 for 5 s, and then timed out or were refused as overload. Cold JVMs that share 8 vCPUs with the recorder are the likely cause; it was not profiled.
+
+### How strict the timer bound can be
+
+Counting from the sending of the call alone accepted a timer that fired directly after a read had shown the previous stage. The first bound, the last call
+of any kind in the order, is unsound: a step commits, and starts its timers, before other slots register its waits. Until then those slots answer
+publications, correlations and empty searches as before the step, and so may a rejection of a stale key. Those calls precede the step in the order but follow its commit.
+
+A read, a job, a search by instance, a confirmed hit and every earlier step are served by the settled instance, so the next commit follows them. The bound
+is now the latest of those, the sending of the call, and the sending of a buffered message that began the stage.

@@ -29,4 +29,4 @@ events. They are now hash lookups for the published message.
 
 An instance that a message with a key started releases its lock when it ends. That decodes and rewrites the mailbox, with
 one group and one lock per process. Each such transaction is short, but for one key their sum is quadratic in the
-number of processes. Removing it needs groups and locks that spill into their own records.
+number of processes. Groups and locks [now spill](successions.md#many-processes-on-one-key) into their own records.

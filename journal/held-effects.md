@@ -130,9 +130,5 @@ acknowledged after three commits instead of one.
 
 ## Not done
 
-- If the work budget defers a successor's start to the channel's matching task, a search by the main key can find neither instance until
-  that task has run, and a live message that lost its last subscriber is answered before it starts the successor.
-- No simulator case checks successions, so they have no removal patch. `SuccessorTest` covers them.
-- `CorrelationPropertyTest` does not repeat a publication whose hold expires after 60 s. Its 25 seeds pass, but at least 8 of the first 150 fail for
-  that reason, and any additional read changes which.
+- Searches and lists had gaps, and no simulator case checked successions. [A later change](successions.md) closed those.
 - Rule 7 also ignores `ended` unless a buffered delivery is pending. No patch removes that part.

@@ -36,8 +36,10 @@ A name can still move to a second process while the first runs. The peer then ma
 A refused process exits if another one answered at its address and no node has ever dialled it. Exiting on every refusal would also
 end a node whose name resolves late.
 
-Left open: all nodes that know of the replacement restart before the old process reaches any of them, and their resolvers
-disagree about the name. Closing it needs the list on disk before the first answer to the new process.
+The list was first kept in memory only, on the assumption that forgetting it needs a joint restart and resolvers that disagree. It needs neither.
+P is cut off, its peers restart one after the other, and Q takes the name: nobody has seen both. When the name returns to P, the peers supersede Q,
+and P votes with a stale log and without admission. So each node now stores its peers' last processes as well as the list. The write is asynchronous,
+because a synchronous one would put an fsync into every reconnection; losing it takes a crash of all peers within that write.
 
 The JVM caches a name for 30 s, which would have delayed a node with a new IP address by that long. The cache is now 1 s.
 

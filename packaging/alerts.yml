@@ -75,11 +75,16 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} has lacked a deployment for 5 minutes"
       - alert: TierflowBackgroundWorkFailing
-        expr: increase(tierflow_engine_failures_total[1m]) > 0
+        expr: tierflow_engine_work_failing > 0 or increase(tierflow_engine_failures_total[1m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Work on {{ $labels.instance }} keeps failing without an incident. Run 'tierflow status'"
+      - alert: TierflowOutboxStuck
+        expr: tierflow_engine_outbox_wait_seconds > 120
+        labels: {severity: warning}
+        annotations:
+          summary: "Partition {{ $labels.partition }} has waited 2 minutes for an answer from another slot"
       - alert: TierflowPurgeWatermarkStuck
         expr: time() - max by (job) (tierflow_purge_watermark_timestamp_seconds > 0) > 120
         for: 5m

@@ -19,6 +19,8 @@ tests:
       - {series: 'tierflow_leader_record_lag_seconds{job="tierflow"}', values: 0+0x40}
       - {series: 'tierflow_deployment_lag{job="tierflow", partition="1"}', values: 0 1 0+0x38}
       - {series: 'tierflow_engine_failures_total{job="tierflow"}', values: 0 1+0x39}
+      - {series: 'tierflow_engine_work_failing{job="tierflow", partition="1"}', values: 0 1 1 0+0x37}
+      - {series: 'tierflow_engine_outbox_wait_seconds{job="tierflow", partition="1"}', values: 1+0x40}
       - {series: 'tierflow_purge_watermark_timestamp_seconds{job="tierflow"}', values: 0+15x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 100+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
@@ -60,6 +62,7 @@ tests:
       - {series: 'tierflow_leader_record_lag_seconds{job="tierflow"}', values: 11+0x40}
       - {series: 'tierflow_deployment_lag{job="tierflow", partition="1"}', values: 1+0x40}
       - {series: 'tierflow_engine_failures_total{job="tierflow"}', values: 0+1x40}
+      - {series: 'tierflow_engine_outbox_wait_seconds{job="tierflow", partition="1"}', values: 0+15x40}
       - {series: 'tierflow_purge_watermark_timestamp_seconds{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_client_connections{job="tierflow"}', values: 500+0x40}
       - {series: 'tierflow_client_connections_limit{job="tierflow"}', values: 512+0x40}
@@ -67,4 +70,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 15}]
+        exp_samples: [{labels: '{}', value: 16}]

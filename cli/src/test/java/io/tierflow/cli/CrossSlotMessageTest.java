@@ -293,6 +293,8 @@ class CrossSlotMessageTest {
     }
     assertThat(metrics.toString().lines())
         .filteredOn(line -> line.startsWith("tierflow_messages_expired") && !line.endsWith(" 0.0"))
+        // An earlier test drops start messages on purpose.
+        .filteredOn(line -> !line.contains("name=\"next\""))
         .containsExactlyInAnyOrder(
             "tierflow_messages_expired_total{name=\"late \\\"scan\\\"\"} 1.0",
             "tierflow_messages_expired_total{name=\"stop\"} 1.0");

@@ -4,6 +4,8 @@ import static io.tierflow.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
+import io.camunda.zeebe.model.bpmn.Bpmn;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.camunda.client.CamundaClient;
 import io.camunda.client.api.command.ClientStatusException;
@@ -58,6 +60,28 @@ class MonitoringTest {
     assertThat(List.of("commit_seconds_count", "fsync_seconds_sum", "elections_total"))
         .allSatisfy(name -> assertThat(readMetric(leaderId, "tierflow_" + name)).isPositive());
     assertThat(fetchPage(leaderId, "/metrics").body()).contains("jvm_memory_used_bytes");
+  }
+
+  @Test
+  void invalidStartTimerShowsInAMetric() throws Exception {
+    // The check at deployment evaluates the expression for the year 1970.
+    BpmnModelInstance model =
+        Bpmn.createExecutableProcess("timed")
+            .startEvent()
+            .timerWithCycleExpression("if now().year = 1970 then \"R1/PT1S\" else null")
+            .done();
+    try (CamundaClient client = cluster.openClient(0)) {
+      client.newDeployResourceCommand().addProcessModel(model, "timed.bpmn").execute();
+
+      waitUntil(
+          "the leader reports the failure",
+          () -> readMetric(getLeaderId(), "tierflow_engine_work_failing{partition=\"1\"}") == 1);
+
+      assertThat(fetchPage(getLeaderId(), "/metrics").body())
+          .contains("tierflow_engine_outbox_wait_seconds{partition=\"1\"}");
+      BpmnModelInstance repaired = Bpmn.createExecutableProcess("timed").startEvent().done();
+      client.newDeployResourceCommand().addProcessModel(repaired, "timed.bpmn").execute();
+    }
   }
 
   @Test

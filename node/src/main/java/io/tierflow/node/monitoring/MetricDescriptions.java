@@ -25,6 +25,8 @@ final class MetricDescriptions implements MeterFilter {
           entry(
               "engine.run.work",
               "Counted work of an engine between two yields, in units of about 25 ns"),
+          entry("engine.work.failing", "1 if background work has failed within the last 30 s"),
+          entry("engine.outbox.wait.seconds", "Age of the oldest unanswered command to a slot"),
           entry("engine.failures", "Commands and tasks that failed without raising an incident"),
           entry(
               "purge.watermark.timestamp.seconds",

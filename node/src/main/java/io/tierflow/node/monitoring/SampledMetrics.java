@@ -53,6 +53,8 @@ final class SampledMetrics {
     addEngineGauge("engine.term", engine -> (double) engine.term());
     addEngineGauge("engine.slots", EngineStatus::slotCount);
     addEngineGauge("engine.queued.commands", EngineStatus::queuedCommandCount);
+    addEngineGauge("engine.work.failing", engine -> engine.recentFailure().isEmpty() ? 0 : 1);
+    addEngineGauge("engine.outbox.wait.seconds", engine -> engine.longestOutboxWaitMillis() / 1e3);
     addEngineGauge("job.backlog", engine -> (double) engine.jobBacklogCount());
     addEngineGauge(
         "leader.record.lag.seconds",
