@@ -8,6 +8,7 @@ import io.camunda.client.CamundaClient;
 import io.camunda.zeebe.model.bpmn.Bpmn;
 import io.camunda.zeebe.model.bpmn.BpmnModelInstance;
 import io.camunda.zeebe.model.bpmn.builder.AbstractActivityBuilder;
+import io.camunda.zeebe.model.bpmn.builder.AbstractFlowNodeBuilder;
 import io.camunda.zeebe.model.bpmn.builder.StartEventBuilder;
 import io.tierflow.cli.TestCluster.CommandResult;
 import java.net.URI;
@@ -46,6 +47,7 @@ class CrossSlotMessageTest {
   private static final int NODE_COUNT = 3;
   private static final int SLOW_NODE_ID = 2;
   private static final int CASE_COUNT = 40;
+  private static final int LONG_STEP_CASE_COUNT = 3;
   private static final int SUCCESSOR_COUNT = 3;
   private static final String BIND_HOST = "127.0.0.2";
   private static final Duration LINK_DELAY = Duration.ofMillis(100);
@@ -91,7 +93,13 @@ class CrossSlotMessageTest {
               createModel("pack", start -> start.serviceTask("task").zeebeJobType("pack")),
               "pack.bpmn")
           .addProcessModel(createQueueModel(), "queue.bpmn")
-          .addProcessModel(createApprovalModel(), "approve.bpmn")
+          .addProcessModel(
+              appendLongStep(Bpmn.createExecutableProcess("begin").startEvent().message("begin")),
+              "begin.bpmn")
+          .addProcessModel(
+              appendLongStep(
+                  Bpmn.createExecutableProcess("approve").startEvent().userTask().zeebeUserTask()),
+              "approve.bpmn")
           .execute();
     }
   }
@@ -160,7 +168,7 @@ class CrossSlotMessageTest {
         () -> {
           String key = "queue-" + index;
           for (int count = 0; count <= SUCCESSOR_COUNT; count++) {
-            sendJson(0, "/messages/publication", formatStart(key, 3_600_000));
+            sendJson(0, "/messages/publication", formatStart(key));
           }
           for (int count = 0; count < SUCCESSOR_COUNT; count++) {
             CompletableFuture<HttpResponse<String>> end =
@@ -178,34 +186,36 @@ class CrossSlotMessageTest {
   @Test
   @Order(4)
   void eitherAnswerToTwoStartMessagesShowsAWaitingInstance() throws Exception {
-    slowLink.setDelay(LINK_DELAY);
-    runCases(index ->
-        () -> {
-          String key = "twice-" + index;
-          CompletableFuture.anyOf(
-                  startRequest(0, "POST", "/messages/publication", formatStart(key, 0)),
-                  startRequest(1, "POST", "/messages/publication", formatStart(key, 0)))
-              .join();
-          return sendJson(SLOW_NODE_ID, "/messages/correlation", formatCorrelation(key));
-        });
+    for (int index = 0; index < LONG_STEP_CASE_COUNT; index++) {
+      String key = "twice-" + index;
+      String start = "{'name':'begin','correlationKey':'main-%s','variables':{'other':'%s'}}";
+      CompletableFuture.anyOf(
+              startRequest(0, "POST", "/messages/publication", start.formatted(key, key)),
+              startRequest(1, "POST", "/messages/publication", start.formatted(key, key)))
+          .join();
+      sendJson(0, "/messages/correlation", formatCorrelation(key));
+    }
   }
 
   @Test
   @Order(5)
   void listOmitsATaskOnlyOnceItsCompletionHasTakenEffect() throws Exception {
-    slowLink.setDelay(LINK_DELAY);
-    runCases(index ->
-        () -> {
-          String key = "listed-" + index;
-          String instanceKey = createInstance("approve", key);
-          String taskKey = findFirstTask(instanceKey);
-          CompletableFuture<HttpResponse<String>> completion =
-              startRequest(0, "POST", "/user-tasks/" + taskKey + "/completion", "{}");
-          TestCluster.waitUntil(
-              "the list omits the task", () -> !findFirstTask(instanceKey).equals(taskKey));
-          assertCorrelation(key, instanceKey);
-          return completion.join();
-        });
+    for (int index = 0; index < LONG_STEP_CASE_COUNT; index++) {
+      String key = "listed-" + index;
+      String instanceKey = createInstance("approve", key);
+      // The list ends at this instance's task, in the same slot, and is then faster than the step.
+      createInstance("approve", key);
+      String taskKey = findFirstTask(instanceKey);
+      CompletableFuture<HttpResponse<String>> completion =
+          startRequest(0, "POST", "/user-tasks/" + taskKey + "/completion", "{}");
+      boolean isListed;
+      do {
+        boolean isCompleted = completion.isDone();
+        isListed = findFirstTask(instanceKey).equals(taskKey);
+        assertThat(isCompleted && isListed).as("a completed task is listed").isFalse();
+      } while (isListed);
+      assertCorrelation(key, instanceKey);
+    }
   }
 
   @Test
@@ -294,7 +304,7 @@ class CrossSlotMessageTest {
     assertThat(metrics.toString().lines())
         .filteredOn(line -> line.startsWith("tierflow_messages_expired") && !line.endsWith(" 0.0"))
         // An earlier test drops start messages on purpose.
-        .filteredOn(line -> !line.contains("name=\"next\""))
+        .filteredOn(line -> !line.contains("name=\"begin\""))
         .containsExactlyInAnyOrder(
             "tierflow_messages_expired_total{name=\"late \\\"scan\\\"\"} 1.0",
             "tierflow_messages_expired_total{name=\"stop\"} 1.0");
@@ -328,12 +338,12 @@ class CrossSlotMessageTest {
         .done();
   }
 
-  private static BpmnModelInstance createApprovalModel() {
-    return Bpmn.createExecutableProcess("approve")
-        .zeebeProperty("tierflow:mainCorrelationKey", "=main")
-        .startEvent()
-        .userTask()
-        .zeebeUserTask()
+  /** Runs a step of many transactions, and then waits for the message "stop". */
+  private static BpmnModelInstance appendLongStep(AbstractFlowNodeBuilder<?, ?> builder) {
+    return builder
+        .manualTask()
+        .multiInstance(
+            loop -> loop.sequential().zeebeInputCollectionExpression("for i in 1..20000 return i"))
         .receiveTask()
         .message(message -> message.name("stop").zeebeCorrelationKeyExpression("other"))
         .endEvent()
@@ -379,9 +389,9 @@ class CrossSlotMessageTest {
     return "{'name':'stop','correlationKey':'" + key + "'}";
   }
 
-  private static String formatStart(String otherKey, long ttlMillis) {
+  private static String formatStart(String otherKey) {
     return "{'name':'next','correlationKey':'main-%s','timeToLive':%d,'variables':{'other':'%s'}}"
-        .formatted(otherKey, ttlMillis, otherKey);
+        .formatted(otherKey, 3_600_000, otherKey);
   }
 
   private static String formatMessage(String key, long ttlMillis) {
