@@ -59,7 +59,8 @@ final class CommitPipeline {
         new BatchCompressor(
             session.getStore(),
             context.bindExecutor(context.readPool()),
-            context.bindExecutor(context.backgroundPool()));
+            context.bindExecutor(context.backgroundPool()),
+            environment.trainingPacer);
     this.counters = counters;
     this.leader = leader;
     this.queuedCommandCount = queuedCommandCount;

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchCompressor {
   private final BlockingExecutor backgroundPool;
+  private final TrainingPacer pacer;
   private ValueEncoder encoder = ValueEncoder.createWithoutDictionary();
 
   /** Null until the latest dictionary has been read. */
@@ -28,7 +29,11 @@ public final class BatchCompressor {
 
   /** {@code store} must hold all entries of earlier terms. */
   public BatchCompressor(
-      KeyValueReader store, BlockingExecutor readPool, BlockingExecutor backgroundPool) {
+      KeyValueReader store,
+      BlockingExecutor readPool,
+      BlockingExecutor backgroundPool,
+      TrainingPacer pacer) {
+    this.pacer = pacer;
     this.backgroundPool = backgroundPool;
     readPool.submit(
         () -> readLatestEncoder(store),
@@ -69,7 +74,7 @@ public final class BatchCompressor {
   }
 
   private void startDueTraining() {
-    if (trainer == null || training || !trainer.isRoundComplete()) {
+    if (trainer == null || training || !trainer.isRoundComplete() || !pacer.tryStartTraining()) {
       return;
     }
     training = true;

@@ -33,6 +33,7 @@ class ValueCompressionTest {
   private final List<Integer> missingDictionaryIds = new ArrayList<>();
   private final DecompressingReader reader =
       new DecompressingReader(store, missingDictionaryIds::add);
+  private final DirectLoop loop = new DirectLoop();
   private BatchCompressor compressor = startTerm();
   private int keyCount;
 
@@ -124,6 +125,15 @@ class ValueCompressionTest {
   }
 
   @Test
+  void pacerAdmitsOneTrainingPerInterval() {
+    TrainingPacer pacer = new TrainingPacer(loop);
+    assertThat(pacer.tryStartTraining()).isTrue();
+    assertThat(pacer.tryStartTraining()).isFalse();
+    loop.nowNanos += 1_000_000_000;
+    assertThat(pacer.tryStartTraining()).isTrue();
+  }
+
+  @Test
   void missingDictionaryIsReported() {
     writeValues(1_000, () -> createDocument(1));
     Mutation.Builder deletion = Mutation.newBuilder().setKey(ValueFormat.createDictionaryKey(1));
@@ -156,6 +166,7 @@ class ValueCompressionTest {
       MutationBatch entry = compressor.compressBatch(batch);
       expected.write(List.of(batch));
       store.write(List.of(entry));
+      loop.nowNanos += 1_000_000;
       entryBytes += entry.getSerializedSize();
     }
     return entryBytes;
@@ -182,11 +193,13 @@ class ValueCompressionTest {
   }
 
   private BatchCompressor startTerm() {
-    BlockingExecutor executor = new BlockingExecutor(Runnable::run, new DirectLoop());
-    return new BatchCompressor(store, executor, executor);
+    BlockingExecutor executor = new BlockingExecutor(Runnable::run, loop);
+    return new BatchCompressor(store, executor, executor, new TrainingPacer(loop));
   }
 
   private static final class DirectLoop implements EventLoop {
+    long nowNanos;
+
     @Override
     public void execute(Runnable task) {
       task.run();
@@ -199,7 +212,7 @@ class ValueCompressionTest {
 
     @Override
     public long getMonotonicNanos() {
-      throw new UnsupportedOperationException();
+      return nowNanos;
     }
 
     @Override
