@@ -30,7 +30,11 @@ public final class AdmissionGates {
       }
     }
 
-    /** Returns the calls that this gate has refused since the last call of this method. */
+    boolean isCongested() {
+return admission.isCongested;
+}
+
+/** Returns the calls that this gate has refused since the last call of this method. */
     int takeRefusalCount() {
       return recentRefusalCount.get() == 0 ? 0 : recentRefusalCount.getAndSet(0);
     }

@@ -31,6 +31,7 @@ final class CallQueue {
   final CallBudget pending = new CallBudget();
 
   private final CoreContext context;
+private final Runnable onCallAdded;
   private final DeadlineTimer backoffTimer;
   private final NavigableSet<Call> queued = new TreeSet<>(Call.SEND_ORDER);
   private final Set<Call> inFlight = new LinkedHashSet<>();
@@ -44,7 +45,9 @@ final class CallQueue {
 
   private int credit = CreditGrants.MIN_CREDIT;
 
-  CallQueue(CoreContext context) {
+  /** {@code onCallAdded} must request a flush. */
+CallQueue(CoreContext context, Runnable onCallAdded) {
+this.onCallAdded = onCallAdded;
     this.context = context;
     backoffTimer = new DeadlineTimer(context, context::requestFlush);
   }
@@ -94,7 +97,7 @@ final class CallQueue {
       pending.addCall(call);
     }
     queued.add(call);
-    context.requestFlush();
+    onCallAdded.run();
   }
 
   void removeCall(Call call) {

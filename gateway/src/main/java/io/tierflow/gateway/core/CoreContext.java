@@ -14,6 +14,10 @@ final class CoreContext {
   final GatewaySettings settings;
   final long incarnation;
   final AdmissionGates gates = new AdmissionGates();
+
+/** The channels that a flush visits. With many partitions, most are idle at any time. */
+final List<PartitionChannel> activeChannels = new ArrayList<>();
+
   long submittedCallCount;
   long refusedCallCount;
   long resentCallCount;

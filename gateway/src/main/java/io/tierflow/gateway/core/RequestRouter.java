@@ -163,13 +163,14 @@ final class RequestRouter {
         latestClock.hasSample()
             ? latestClock.getMillis(nowNanos)
             : context.node.loop().getWallClockMillis();
-    for (PartitionChannel channel : channels.values()) {
-      channel.flushRequests(nowNanos, fallbackMillis, lateCallHandler);
-      channel.updateGate(pending, nowNanos);
-      if (channel.link.isAwaitingAnswer()) {
-        tickTimer.runWithin(TICK_NANOS);
-      }
-    }
+    for (PartitionChannel channel : List.copyOf(context.activeChannels)) {
+channel.flushRequests(nowNanos, fallbackMillis, lateCallHandler);
+channel.updateGate(pending, nowNanos);
+if (channel.link.isAwaitingAnswer()) {
+tickTimer.runWithin(TICK_NANOS);
+}
+}
+context.activeChannels.removeIf(PartitionChannel::deactivateIfIdle);
   }
 
   void mergeMetadata(Metadata metadata) {
@@ -377,7 +378,7 @@ final class RequestRouter {
 
   private void notifyLinkChange(PartitionChannel channel) {
     linkListener.accept(channel);
-    context.requestFlush();
+channel.requestFlush();
   }
 
   private void rerouteCalls() {
