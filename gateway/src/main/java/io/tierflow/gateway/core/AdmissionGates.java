@@ -31,10 +31,10 @@ public final class AdmissionGates {
     }
 
     boolean isCongested() {
-return admission.isCongested;
-}
+      return admission.isCongested;
+    }
 
-/** Returns the calls that this gate has refused since the last call of this method. */
+    /** Returns the calls that this gate has refused since the last call of this method. */
     int takeRefusalCount() {
       return recentRefusalCount.get() == 0 ? 0 : recentRefusalCount.getAndSet(0);
     }

@@ -31,7 +31,7 @@ final class CallQueue {
   final CallBudget pending = new CallBudget();
 
   private final CoreContext context;
-private final Runnable onCallAdded;
+  private final Runnable onCallAdded;
   private final DeadlineTimer backoffTimer;
   private final NavigableSet<Call> queued = new TreeSet<>(Call.SEND_ORDER);
   private final Set<Call> inFlight = new LinkedHashSet<>();
@@ -46,8 +46,8 @@ private final Runnable onCallAdded;
   private int credit = CreditGrants.MIN_CREDIT;
 
   /** {@code onCallAdded} must request a flush. */
-CallQueue(CoreContext context, Runnable onCallAdded) {
-this.onCallAdded = onCallAdded;
+  CallQueue(CoreContext context, Runnable onCallAdded) {
+    this.onCallAdded = onCallAdded;
     this.context = context;
     backoffTimer = new DeadlineTimer(context, context::requestFlush);
   }

@@ -15,8 +15,8 @@ final class CoreContext {
   final long incarnation;
   final AdmissionGates gates = new AdmissionGates();
 
-/** The channels that a flush visits. With many partitions, most are idle at any time. */
-final List<PartitionChannel> activeChannels = new ArrayList<>();
+  /** The channels that a flush visits. With many partitions, most are idle at any time. */
+  final List<PartitionChannel> activeChannels = new ArrayList<>();
 
   long submittedCallCount;
   long refusedCallCount;

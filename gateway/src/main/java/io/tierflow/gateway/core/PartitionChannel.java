@@ -34,7 +34,7 @@ final class PartitionChannel {
   private final List<Long> queriedCallIds = new ArrayList<>();
   private final List<Long> cancelledCallIds = new ArrayList<>();
   private @Nullable JobDemand demand;
-private boolean isActive;
+  private boolean isActive;
 
   PartitionChannel(CoreContext context, int partitionId) {
     this.context = context;
@@ -43,27 +43,34 @@ private boolean isActive;
     calls = new CallQueue(context, this::requestFlush);
     gate = context.gates.new Gate();
     overload = new OverloadDetector(context.getNanos());
-activateChannel();
-}
+    activateChannel();
+  }
 
-/** Includes this channel in the next flush, and in all that follow until it is idle. */
-void requestFlush() {
-activateChannel();
-context.requestFlush();
-}
+  /** Includes this channel in the next flush, and in all that follow until it is idle. */
+  void requestFlush() {
+    activateChannel();
+    context.requestFlush();
+  }
 
-/** Call after a flush. Returns true if later flushes can skip this channel until it asks again. */
-boolean deactivateIfIdle() {
-isActive = !(link.isServing() || link.isRetired()) || link.isAwaitingAnswer() || calls.pending.callCount > 0 || !calls.isEmpty() || gate.isCongested();
-return !isActive;
-}
+  /**
+   * Call after a flush. Returns true if later flushes can skip this channel until it asks again.
+   */
+  boolean deactivateIfIdle() {
+    isActive =
+        !(link.isServing() || link.isRetired())
+            || link.isAwaitingAnswer()
+            || calls.pending.callCount > 0
+            || !calls.isEmpty()
+            || gate.isCongested();
+    return !isActive;
+  }
 
-private void activateChannel() {
-if (!isActive) {
-isActive = true;
-context.activeChannels.add(this);
-}
-}
+  private void activateChannel() {
+    if (!isActive) {
+      isActive = true;
+      context.activeChannels.add(this);
+    }
+  }
 
   /** Job demand alone does not probe a new partition, whose first leader the metadata will name. */
   private boolean hasWork() {
@@ -159,7 +166,7 @@ context.activeChannels.add(this);
   /** The demand leaves with the next flush. */
   void setDemand(JobDemand newDemand) {
     demand = newDemand;
-activateChannel();
+    activateChannel();
   }
 
   /**

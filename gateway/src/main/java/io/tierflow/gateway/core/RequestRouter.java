@@ -164,13 +164,13 @@ final class RequestRouter {
             ? latestClock.getMillis(nowNanos)
             : context.node.loop().getWallClockMillis();
     for (PartitionChannel channel : List.copyOf(context.activeChannels)) {
-channel.flushRequests(nowNanos, fallbackMillis, lateCallHandler);
-channel.updateGate(pending, nowNanos);
-if (channel.link.isAwaitingAnswer()) {
-tickTimer.runWithin(TICK_NANOS);
-}
-}
-context.activeChannels.removeIf(PartitionChannel::deactivateIfIdle);
+      channel.flushRequests(nowNanos, fallbackMillis, lateCallHandler);
+      channel.updateGate(pending, nowNanos);
+      if (channel.link.isAwaitingAnswer()) {
+        tickTimer.runWithin(TICK_NANOS);
+      }
+    }
+    context.activeChannels.removeIf(PartitionChannel::deactivateIfIdle);
   }
 
   void mergeMetadata(Metadata metadata) {
@@ -378,7 +378,7 @@ context.activeChannels.removeIf(PartitionChannel::deactivateIfIdle);
 
   private void notifyLinkChange(PartitionChannel channel) {
     linkListener.accept(channel);
-channel.requestFlush();
+    channel.requestFlush();
   }
 
   private void rerouteCalls() {
