@@ -84,7 +84,32 @@ They are 5% of the writes, so these were not built:
 - At 90,000/s, one gateway sends one leader 40 requests a second, which no acceptable delay can batch. Routing through a 7 x 7 grid
   with 4 ms per hop would halve these writes only at 300,000/s (derived), and add a node that can fail to each request.
 
+## Each mechanism without itself
+
+Measured later with the same test at 30,000 messages/s, after pushes began to wait for a sign of life ([job-delivery.md](job-delivery.md#withdrawing-pushes)).
+The window of 1.6 s contains no refresh, which adds 0.02 to both columns. All traffic was 7.3 socket writes per message.
+
+| Envelopes per client message | Demand alone | Job events alone | Verdict |
+| --- | --- | --- | --- |
+| Before, with a refresh every 800 ms included | 0.181 | 0.183 | |
+| Now | 0.120 | 0.126 | |
+| Contact valid for 20 ms; for ever | 0.128; 0.135 | 0.139; 0.145 | Pings cost nothing measurable, so 10 ms |
+| No preference for gateways that were just heard | 0.253 | 0.267 | Kept |
+| Credit is revoked at once, not after 10 ms | 0.184 | 0.135 | Kept |
+| Credit is topped up at once, not at half | 0.466 | 0.132 | Kept |
+| No cap of 256 per partition | 0.120 | 0.126 | Deleted; also identical on 3 nodes |
+| An excess job is returned at once, not after 25 ms | 0.120 | 0.126 | Kept for lone pollers: with four workers, 1 return in 241 jobs instead of none |
+
+Not built: letting a top-up wait for the next request to its partition, which would save at most 1.4% of the writes. The lookup of a job that is
+older than 1 s adds one read for every ten jobs of `shipment`; doing it only after a lost registration would save about 1% of all requests.
+
+A stock worker pauses 100 ms after an empty poll, which revoked and restored its credit at every partition. Credit now outlasts an empty long poll by 500 ms,
+so an idle poll sends nothing.
+
 ## Refreshing idle demand
+
+Since leaders ping before they push, a refresh only repairs a message that was lost without a reset. All sessions now refresh every 5 s, or every 12.5 ms times
+the partition count: 13 refreshes per node and second on 64 partitions instead of 80. That replaced the following design.
 
 A refresh every 800 ms costs nodes times partitions. It drops the demand of a failed gateway and reveals a lost last event, and both
 matter only after an event. So a session without events refreshes every 12.5 ms times the partition count, and asks the

@@ -48,11 +48,24 @@ Preferring whichever gateway was heard last would give all jobs to the publisher
 free workers, and a silent gateway is passed over only until it is one job per worker behind. A lease task picks its gateway at submission:
 picked at execution, a queue delay above 20 ms would make every gateway look silent for ever.
 
-Not built: taking back pushes that still wait for their commit when the connection resets. That is about 3 ms of jobs, and needs the
-commit pipeline to withdraw effects.
-
 `failed-node-lease` shortens the stored deadlines after half of its time. A timer per leader was simpler, but would start again with
 every change of leader, and a node's failure causes two. It is off because the worker may still be running the job.
+
+### Withdrawing pushes
+
+That check came at the wrong time. A lease's push leaves a commit later, and a gateway that failed in between still got it. The slower the commit,
+the more jobs were stranded. The check now comes when the push leaves.
+
+| Option | Cost |
+| --- | --- |
+| Remove effects from the commit pipeline on a reset | Covers kills only, and leaves a gap in the event sequence, so a live gateway registers again and its leases are scanned |
+| Withdraw a push whose gateway is silent at the commit | With slow commits, an idle gateway would never get a job |
+| **Queue events per registration, and number them when they leave** | A push for a silent gateway waits for one round trip |
+
+A ping describes no state, so it needs no commit. An idle gateway's job therefore takes one commit and a round trip; it took three commits
+(backlog entry, ping, lease). A withdrawn push refunds its credit, and the gateway never learns of it.
+
+What remains is inherent: pushes in flight, and the leases that a killed leader had replicated for its own gateway.
 
 ## SIGTERM
 
@@ -81,7 +94,27 @@ rarer. Gateways now report how many pushes they have settled, and the poll waits
 Streams that do not read held 64 jobs of 3 MB each. With a budget of 64 MiB, of which one type may take what it leaves free, 300 and 3,000
 such streams left the node at 65 and 80 MB of direct memory, with no election.
 
-## Results
+### Bursts of large jobs
+
+Memory was bounded, but latency was not. Whenever stalled streams were reset, every partition with a backlog pushed a 3 MB job at once. All credit of a
+subscription now covers 4 MiB of recent jobs, so large jobs arrive one after another. The estimate halves its distance with each job; one that
+rose at once and fell by 1/8, as for responses, would slow 30 small jobs after each large one. Opening 3,000 streams was also quadratic.
+
+| Publish p99 beside it, one run each | 300 streams, 2,400 jobs | 3,000 streams, 24,000 jobs |
+| --- | --- | --- |
+| Before | 108 ms | 142 ms |
+| Credit by bytes, variables sent without decoding, linear opening | 60 ms | 86 ms |
+| Also `-XX:G1HeapRegionSize=8m`, so that 3 MB arrays are ordinary objects | 50 ms | 75 ms |
+
+The last two rows ran the stalled client under `nice`, since starting its JVM took all cores of the VM for seconds. Without `nice` and the linear opening,
+the smaller case had 66 ms. Most of what remains is the parsing of the 3 MB creations.
+
+### A poll that does not wait
+
+Such a poll returned after 50 ms with the jobs of the fast partitions. Workers do not mind, but a script that asks for 100 jobs and gets 9 of 12 takes that for
+the backlog. It now waits for every partition, for at most 700 ms, because the stock client gives up after 1 s. A long poll keeps the 50 ms: its worker polls again.
+
+## First results
 
 `bin/worker-faults`, 200 stock workers at 60 jobs/s, handlers that repeat their completions, one run each:
 
@@ -97,7 +130,9 @@ delivers nothing for 200 ms after a stall. That run was not repeated.
 
 The first 20 SIGTERMs stranded no job, but 11 ran twice, which the design had not foreseen. Workers sent results for other nodes' jobs on idle
 HTTP connections just as the node closed them. Idle connections now get a 503 first, which the client retries. In the next 20, one job ran
-twice: the client read that 503 between taking the connection and sending. No server can close an idle HTTP/1.1 connection without such a race.
+twice: the client read that 503 between taking the connection and sending. The conclusion that no server can avoid this
+was wrong: it can let the client close. Responses now announce `Keep-Alive: timeout=5`, which Apache's client honours, and a stopping node waits
+until each connection has got `Connection: close` or has expired in its client's pool. That makes a stop take 3.5 to 6.5 s instead of about 2 s.
 
 1,000,000 jobs on four partitions drained once each. The oldest 200 were among the first 2,935, and no job was more than 158,000 positions
 from its rank, which the tolerance of 1/8 of the age between partitions explains.

@@ -78,8 +78,7 @@ class LoadTrafficTest implements ClusterObserver {
         jobCount,
         (double) writeCount / messageCount);
     assertThat(jobCount).isGreaterThan(messageCount / 10);
-    // One refresh per gateway, partition and 800 ms, and fewer than one update per job.
-    assertThat(envelopeCounts.get("demand only")).isLessThan(2 * 48 * 64 + jobCount);
+    assertThat(envelopeCounts.get("demand only")).isLessThan(jobCount);
   }
 
   @Override
