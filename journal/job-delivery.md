@@ -114,6 +114,10 @@ the smaller case had 66 ms. Most of what remains is the parsing of the 3 MB crea
 Such a poll returned after 50 ms with the jobs of the fast partitions. Workers do not mind, but a script that asks for 100 jobs and gets 9 of 12 takes that for
 the backlog. It now waits for every partition, for at most 700 ms, because the stock client gives up after 1 s. A long poll keeps the 50 ms: its worker polls again.
 
+An empty answer also waited until no other gateway had any job in flight, at all partitions at once. Under load that never happens: 600 such polls beside
+1,000 instances a second took the whole 700 ms in the simulator, as did the first polls of reconnecting workers. Each partition now waits only for the jobs
+that were in flight when the poll found no backlog, and starts again if one of them comes back.
+
 ## First results
 
 `bin/worker-faults`, 200 stock workers at 60 jobs/s, handlers that repeat their completions, one run each:

@@ -88,14 +88,7 @@ class JobDispatchTest extends EngineFixture {
   @Test
   void returnedJobKeepsItsAgeAndAnExpiredOneQueuesAgain() {
     IntStream.range(0, 3).forEach(_ -> createJobs(WORK, 1, ""));
-    Lease lease = leaseJobs(1).getFirst().getLease();
-    client.sendAndExpectOk(
-        client
-            .startRequestForKey(lease.getJobKey())
-            .setReturnJob(
-                ReturnJob.newBuilder()
-                    .setJobKey(lease.getJobKey())
-                    .setLeaseId(lease.getLeaseId())));
+    returnJob(leaseJobs(1).getFirst().getLease());
     assertThat(leaseJobs(2)).extracting(JobDispatchTest::getIndex).containsExactly(0);
 
     cluster.advanceTime(TestClient.JOB_TIMEOUT_MILLIS);
@@ -274,8 +267,31 @@ class JobDispatchTest extends EngineFixture {
 
     assertThat(eventsByGateway.get(GATEWAY))
         .filteredOn(JobEvent::hasBacklog)
-        .extracting(event -> event.getBacklog().getHasReturnableJobs())
+        .extracting(event -> event.getBacklog().getUnsettledSequence() > 0)
         .containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shortPollWaitsForALaterLeaseOnlyIfItsJobWasReturned(boolean isReturned) {
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 2));
+    Lease lease = client.takePushedJobs().getFirst().getLease();
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 0).setHasShortPoll(true));
+
+    if (isReturned) {
+      returnJob(lease);
+    } else {
+      createJobs(WORK, 1, "");
+    }
+    cluster.runPending();
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 2).setSettledCount(1));
+
+    assertThat(countLeases(OTHER)).isEqualTo(2);
+    assertThat(eventsByGateway.get(GATEWAY))
+        .filteredOn(JobEvent::hasBacklog)
+        .last()
+        .returns(isReturned, event -> event.getBacklog().getUnsettledSequence() > 0);
   }
 
   @ParameterizedTest
@@ -319,6 +335,12 @@ class JobDispatchTest extends EngineFixture {
         "{'type':'%s','index':%d,'payload':'%s','items':%s}"
             .formatted(type, createdCount, payload, formatRange(count));
     client.createInstance(PROCESS, "key" + createdCount++, variables);
+  }
+
+  private void returnJob(Lease lease) {
+    ReturnJob.Builder command =
+        ReturnJob.newBuilder().setJobKey(lease.getJobKey()).setLeaseId(lease.getLeaseId());
+    client.sendAndExpectOk(client.startRequestForKey(lease.getJobKey()).setReturnJob(command));
   }
 
   private List<LeasedJob> leaseJobs(long totalCredit) {

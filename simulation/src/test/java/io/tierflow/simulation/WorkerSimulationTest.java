@@ -172,6 +172,36 @@ class WorkerSimulationTest {
     }
   }
 
+  @Test
+  void pollsThatDoNotWaitEndWhileOtherGatewaysKeepGettingJobs() {
+    scenario = new Scenario(1, 3, 16);
+    for (int index = 0; index < 600; index++) {
+      Machine gateway = getMachine(index % 2);
+      addWorker(gateway.getNodeId(), DEFAULT_TIMEOUT).openStream(() -> gateway);
+    }
+    scenario.runForMillis(4_000);
+    scenario.network.addFilter((_, _, _) -> Duration.ofMillis(4).toNanos());
+    IntStream.range(0, 10).forEach(_ -> runLoadForTenMillis());
+
+    List<List<LeasedJob>> answers = new ArrayList<>();
+    RunningNode node = getMachine(2).getNode();
+    JobSelection selection = new JobSelection("work", 60_000, List.of());
+    for (int index = 0; index < 600; index++) {
+      node.loop().execute(() -> node.core().getGateway().pollJobs(selection, 9, -1, answers::add));
+    }
+    int elapsedMillis = 0;
+    for (; answers.size() < 600; elapsedMillis += 10) {
+      runLoadForTenMillis();
+    }
+
+    assertThat(elapsedMillis).isLessThan(150);
+  }
+
+  private void runLoadForTenMillis() {
+    IntStream.range(0, 10).forEach(index -> startInstance(index % 2));
+    scenario.runForMillis(10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void returningNodeGetsItsShareOfStreamsIfTheyCanMove(boolean hasBalancer) {

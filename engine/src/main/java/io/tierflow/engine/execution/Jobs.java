@@ -101,6 +101,8 @@ public final class Jobs {
   public void revokeLease(long jobKey, long leaseId) {
     Element element = findJob(jobKey);
     if (element != null && isInState(element, JobRecord.State.LEASED, leaseId)) {
+      String type = element.getDetails().getJob().getType();
+      execution.getServices().jobDispatcher().recordReturn(execution.getTransaction(), type);
       revokeLease(element);
     }
   }

@@ -24,6 +24,7 @@ final class GatewayRegistration {
   final JobEventQueue events;
 
   long demandSequence;
+  long syncRequestSequence;
   long refreshedAtMillis;
   private long refreshIntervalMillis;
 
@@ -46,7 +47,10 @@ final class GatewayRegistration {
 
   void recordDemand(JobDemand demand) {
     demandSequence = demand.getSequence();
-    isSyncRequested |= demand.getRequestSync();
+    if (demand.getRequestSync()) {
+      isSyncRequested = true;
+      syncRequestSequence = demandSequence;
+    }
     receivedBytes = demand.getReceivedBytes();
     refreshedAtMillis = host.getMonotonicMillis();
     refreshIntervalMillis = demand.getRefreshIntervalMillis();

@@ -13,6 +13,7 @@ public final class JobConsumer {
   private static final long MIN_AGE_CHANGE_MILLIS = 100;
 
   final GatewayRegistration registration;
+  final ReturnWait returnWait = new ReturnWait();
   JobSubscription subscription;
 
   /** Whether its queue may lease jobs to it. */
@@ -26,7 +27,7 @@ public final class JobConsumer {
 
   private long issuedCount;
   private boolean hasReportedBacklog;
-  private boolean hasReportedReturnableJobs;
+  private long reportedUnsettledSequence;
   private long reportedOldestMillis;
   private WorkerMix reportedMix = WorkerMix.getDefaultInstance();
 
@@ -54,9 +55,15 @@ public final class JobConsumer {
     return isAttached && subscription.getIssueLimit() > issuedCount && registration.hasByteCredit();
   }
 
-  /** Returns whether the gateway has jobs that it has neither delivered nor returned. */
-  boolean hasUnsettledJobs() {
-    return subscription.getSettledCount() < issuedCount;
+  long getIssuedCount() {
+    return issuedCount;
+  }
+
+  /** Returns whether a live gateway has not settled all of its first {@code jobCount} jobs. */
+  boolean mayReturnJob(long jobCount, long nowMillis) {
+    return subscription.getSettledCount() < Math.min(jobCount, issuedCount)
+        && isAttached
+        && !registration.liveness.isSuspect(nowMillis);
   }
 
   int getWorkerCount() {
@@ -84,19 +91,19 @@ public final class JobConsumer {
   }
 
   void reportBacklog(
-      boolean hasBacklog, boolean hasReturnableJobs, long oldestMillis, long nowMillis) {
+      boolean hasBacklog, long unsettledSequence, long oldestMillis, long nowMillis) {
     long toleranceMillis = MIN_AGE_CHANGE_MILLIS + (nowMillis - oldestMillis) / 16;
     if (hasBacklog != hasReportedBacklog
-        || hasReturnableJobs != hasReportedReturnableJobs
+        || unsettledSequence != reportedUnsettledSequence
         || (hasBacklog && Math.abs(oldestMillis - reportedOldestMillis) > toleranceMillis)) {
       hasReportedBacklog = hasBacklog;
-      hasReportedReturnableJobs = hasReturnableJobs;
+      reportedUnsettledSequence = unsettledSequence;
       reportedOldestMillis = oldestMillis;
       JobBacklog.Builder backlog =
           JobBacklog.newBuilder()
               .setSubscriptionId(subscription.getSubscriptionId())
               .setHasBacklog(hasBacklog)
-              .setHasReturnableJobs(hasReturnableJobs)
+              .setUnsettledSequence(unsettledSequence)
               .setOldestMillis(hasBacklog ? oldestMillis : 0);
       registration.sendEvent(JobEvent.newBuilder().setBacklog(backlog));
     }

@@ -108,6 +108,16 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     transaction.runAfterSuccess(() -> pushedJobs.endLease(jobKey));
   }
 
+  /** Call when a job of {@code type} has come back without having reached a worker. */
+  public void recordReturn(Transaction transaction, String type) {
+    transaction.runAfterSuccess(() -> {
+      JobQueue queue = queues.findQueue(type);
+      if (queue != null) {
+        queue.recordReturn();
+      }
+    });
+  }
+
   /** Adds a job to the backlog of its type. {@code sequence} is a public key of the slot. */
   public void addToBacklog(Transaction transaction, String type, long sequence, BacklogEntry job) {
     int slot = transaction.getSlot();

@@ -76,6 +76,10 @@ final class JobQueue {
     hasMixChanged = true;
   }
 
+  void recordReturn() {
+    consumers.forEach(consumer -> consumer.returnWait.abortRound());
+  }
+
   void markMixChanged() {
     hasMixChanged = true;
   }
@@ -165,24 +169,22 @@ final class JobQueue {
           hasShortPoll || consumer.hasReportedBacklog() || consumer.registration.isSyncRequested;
       consumer.reportBacklog(
           isExact ? hasBacklog : needsCredit,
-          hasShortPoll && !hasBacklog && checkUnsettledJobs(consumer, nowMillis),
+          hasShortPoll ? findUnsettledSequence(consumer, nowMillis) : 0,
           oldestMillis,
           timeMillis);
     }
   }
 
-  /** Returns whether another consumer may still return a job, and asks it for its counts. */
-  private boolean checkUnsettledJobs(JobConsumer asking, long nowMillis) {
-    boolean hasUnsettledJobs = false;
-    for (JobConsumer consumer : consumers) {
-      if (!consumer.equals(asking)
-          && consumer.hasUnsettledJobs()
-          && !consumer.registration.liveness.isSuspect(nowMillis)) {
-        pingGateway(consumer);
-        hasUnsettledJobs = true;
-      }
+  /** Asks the consumers that may still return a job for their counts. See {@link ReturnWait}. */
+  private long findUnsettledSequence(JobConsumer asking, long nowMillis) {
+    long sequence = asking.registration.syncRequestSequence;
+    if (!hasBacklog()) {
+      asking
+          .returnWait
+          .advanceRounds(asking, sequence, consumers, nowMillis)
+          .forEach(this::pingGateway);
     }
-    return hasUnsettledJobs;
+    return asking.returnWait.getUnsettledSequence(sequence);
   }
 
   private void pingGateway(JobConsumer consumer) {

@@ -238,10 +238,10 @@ public final class JobBroker {
   }
 
   /** Returns whether a job that another subscription holds may come back to a partition. */
-  boolean hasReturnableJobs(Subscription subscription) {
+  boolean hasReturnableJobs(Subscription subscription, long sequence) {
     return sessions.values().stream()
-        .anyMatch(
-            session -> session.isServing() && session.getCredit(subscription).hasReturnableJobs);
+        .anyMatch(session ->
+            session.isServing() && session.getCredit(subscription).hasReturnableJobs(sequence));
   }
 
   public void handleLinkChange(PartitionLink link) {
@@ -271,7 +271,7 @@ public final class JobBroker {
           if (subscription != null) {
             JobSession.Credit credit = session.getCredit(subscription);
             credit.hasBacklog = event.getBacklog().getHasBacklog();
-            credit.hasReturnableJobs = event.getBacklog().getHasReturnableJobs();
+            credit.unsettledSequence = event.getBacklog().getUnsettledSequence();
             credit.oldestJobMillis = event.getBacklog().getOldestMillis();
             markChanged(subscription);
             affected.add(subscription);

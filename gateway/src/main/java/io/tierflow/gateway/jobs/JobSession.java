@@ -31,7 +31,7 @@ final class JobSession {
     long receivedCount;
     long settledCount;
     boolean hasBacklog;
-    boolean hasReturnableJobs;
+    long unsettledSequence;
     long oldestJobMillis;
     WorkerMix otherWorkers = WorkerMix.getDefaultInstance();
 
@@ -56,6 +56,11 @@ final class JobSession {
         settledCount++;
         onReturned.run();
       };
+    }
+
+    /** Returns whether the poll of demand {@code sequence} may still get a returned job. */
+    boolean hasReturnableJobs(long sequence) {
+      return unsettledSequence != 0 && unsettledSequence <= sequence;
     }
 
     /** Requires a backlog. */

@@ -243,7 +243,7 @@ final class Subscription {
     }
     while (!shortPolls.isEmpty()
         && broker.isBacklogEmpty(this, shortPolls.getFirst().requiredSequence)
-        && !broker.hasReturnableJobs(this)) {
+        && !broker.hasReturnableJobs(this, shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
   }
