@@ -14,19 +14,22 @@ import java.util.Map;
  */
 public final class CreditGrants {
   /** Also a gateway's credit until its first response. */
-  public static final int MIN_CREDIT = 32;
+  public static final int MIN_CREDIT = 8;
 
   public static final long TARGET_DELAY_NANOS = 100_000_000;
 
-  private static final double MAX_GROWTH_FACTOR = 4;
+  /** While the queue is short, credit covers this much more than one commit. */
+  private static final long MAX_DELAY_NANOS = 4 * TARGET_DELAY_NANOS;
 
-  /** Approximates the number of events within the last target delay. */
+  private static final long BASE_PERIOD_NANOS = 3_000_000_000L;
+
+  /** Approximates the number of events within a recent period. */
   private static final class DecayingCount {
     private double count;
     private long updateNanos;
 
-    double addEvents(int eventCount, long nowNanos) {
-      count = count * Math.exp((double) (updateNanos - nowNanos) / TARGET_DELAY_NANOS) + eventCount;
+    double addEvents(int eventCount, long periodNanos, long nowNanos) {
+      count = count * Math.exp((double) (updateNanos - nowNanos) / periodNanos) + eventCount;
       updateNanos = nowNanos;
       return count;
     }
@@ -34,6 +37,9 @@ public final class CreditGrants {
 
   private final Map<Integer, DecayingCount> responsesByNodeId = new HashMap<>();
   private final DecayingCount allResponses = new DecayingCount();
+  private long basePeriodStartNanos;
+  private long minCommitNanos = Long.MAX_VALUE;
+  private long previousMinCommitNanos = Long.MAX_VALUE;
 
   /**
    * Counts the responses of a batch, and returns the credit to send with it.
@@ -42,14 +48,30 @@ public final class CreditGrants {
    */
   public int grantCredit(
       int gatewayNodeId, int responseCount, int queuedCount, long commitNanos, long nowNanos) {
+    long baseNanos = updateBaseCommitNanos(commitNanos, nowNanos);
+    long excessNanos = commitNanos - baseNanos;
+    // Slow commits answer in few, large batches, whose rate a shorter period would overstate.
+    long periodNanos = TARGET_DELAY_NANOS + baseNanos + Math.min(excessNanos, TARGET_DELAY_NANOS);
     double gatewayCount =
         responsesByNodeId
             .computeIfAbsent(gatewayNodeId, _ -> new DecayingCount())
-            .addEvents(responseCount, nowNanos);
-    // By Little's law, this is the target delay divided by the queue delay.
-    double delayRatio = allResponses.addEvents(responseCount, nowNanos) / Math.max(1, queuedCount);
-    double commitFactor = 1 + (double) commitNanos / TARGET_DELAY_NANOS;
-    return MIN_CREDIT
-        + (int) (gatewayCount * commitFactor * Math.clamp(delayRatio, 1, MAX_GROWTH_FACTOR));
+            .addEvents(responseCount, periodNanos, nowNanos);
+    double totalCount = allResponses.addEvents(responseCount, periodNanos, nowNanos);
+    // By Little's law. Without spare CPU time, work also queues in the stages of a commit.
+    double delayNanos = periodNanos * (queuedCount / Math.max(1, totalCount)) + (double) excessNanos;
+    double maxGrowthFactor = (double) (MAX_DELAY_NANOS + baseNanos) / periodNanos;
+    double growthFactor = Math.clamp(TARGET_DELAY_NANOS / Math.max(1, delayNanos), 1, maxGrowthFactor);
+    return MIN_CREDIT + (int) (gatewayCount * growthFactor);
+  }
+
+  /** Returns the shortest commit time of this period and the last: that of the disks and links. */
+  private long updateBaseCommitNanos(long commitNanos, long nowNanos) {
+    if (nowNanos - basePeriodStartNanos > BASE_PERIOD_NANOS) {
+      basePeriodStartNanos = nowNanos;
+      previousMinCommitNanos = minCommitNanos;
+      minCommitNanos = commitNanos;
+    }
+    minCommitNanos = Math.min(minCommitNanos, commitNanos);
+    return Math.min(minCommitNanos, previousMinCommitNanos);
   }
 }

@@ -19,15 +19,37 @@ public final class AdmissionGates {
 
   /** The state of one partition. */
   final class Gate {
-    private final AtomicInteger recentRefusalCount = new AtomicInteger();
+    private final AtomicInteger refusalCount = new AtomicInteger();
+
+    /** Counted down by the admitted calls, so that one read cannot admit thousands. */
+    private final AtomicInteger permitCount = new AtomicInteger();
+
     private volatile Admission admission = Admission.OPEN;
 
+    /** The admitted calls that have not reached the core. */
+    private int transitCount;
+
+    private int grantedCount;
+
+    /** Publishes {@code newAdmission}, less the calls that are still on their way to the core. */
     void setAdmission(Admission newAdmission) {
-      if (!newAdmission.equals(admission)) {
-        congestedCount.addAndGet(
-            (newAdmission.isCongested ? 1 : 0) - (admission.isCongested ? 1 : 0));
-        admission = newAdmission;
+      if (!newAdmission.isCongested && !admission.isCongested) {
+        return;
       }
+      congestedCount.addAndGet((newAdmission.isCongested ? 1 : 0) - (admission.isCongested ? 1 : 0));
+      transitCount = Math.max(0, transitCount + grantedCount - permitCount.get());
+      grantedCount = newAdmission.messageCount - transitCount;
+      permitCount.set(grantedCount);
+      admission = newAdmission;
+    }
+
+    void recordArrival() {
+      transitCount -= admission.isCongested ? 1 : 0;
+    }
+
+    /** Call periodically, because an invalid or cancelled call never arrives. */
+    void decayTransitCount() {
+      transitCount -= Math.ceilDiv(Math.max(0, transitCount), 4);
     }
 
     boolean isCongested() {
@@ -36,15 +58,22 @@ public final class AdmissionGates {
 
     /** Returns the calls that this gate has refused since the last call of this method. */
     int takeRefusalCount() {
-      return recentRefusalCount.get() == 0 ? 0 : recentRefusalCount.getAndSet(0);
+      return refusalCount.get() == 0 ? 0 : refusalCount.getAndSet(0);
     }
 
-    private boolean countDecision(boolean isAdmitted) {
-      if (!isAdmitted) {
-        recentRefusalCount.incrementAndGet();
-        countRefusal();
+    private boolean tryAdmit(int slot, boolean isCreation, long timeoutMillis) {
+      Admission current = admission;
+      if (!current.isCongested) {
+        return true;
       }
-      return isAdmitted;
+      int reservedCount = isCreation ? current.messageCount - current.creationCount : 0;
+      if (permitCount.get() > reservedCount && slot != current.refusedSlot && current.waitMillis <= timeoutMillis) {
+        permitCount.decrementAndGet();
+        return true;
+      }
+      refusalCount.incrementAndGet();
+      countRefusal();
+      return false;
     }
   }
 
@@ -52,11 +81,12 @@ public final class AdmissionGates {
    * What a partition accepts now.
    *
    * @param isCongested calls wait at the gateway, or did so recently. If false, all is accepted
+   * @param messageCount the further calls that it accepts if the last one is a message
+   * @param refusedSlot a slot that has more calls than it can serve, or -1
    * @param waitMillis the least time until a new call is answered
    */
-  record Admission(
-      boolean isCongested, boolean acceptsMessages, boolean acceptsCreations, long waitMillis) {
-    static final Admission OPEN = new Admission(false, true, true, 0);
+  record Admission(boolean isCongested, int messageCount, int creationCount, int refusedSlot, long waitMillis) {
+    static final Admission OPEN = new Admission(false, 0, 0, -1, 0);
   }
 
   private final LongAdder refusalCount = new LongAdder();
@@ -98,12 +128,7 @@ public final class AdmissionGates {
   /** Returns false, and counts a refusal, if the core would refuse this message. */
   public boolean tryAdmitMessage(int slot, long timeoutMillis) {
     Gate[] gates = gateBySlot;
-    if (slot >= gates.length) {
-      return true;
-    }
-    Admission admission = gates[slot].admission;
-    return gates[slot].countDecision(
-        admission.acceptsMessages && admission.waitMillis <= timeoutMillis);
+    return slot >= gates.length || gates[slot].tryAdmit(slot, false, timeoutMillis);
   }
 
   /**
@@ -112,12 +137,7 @@ public final class AdmissionGates {
    */
   public boolean tryAdmitCreation(int sampleSlot, long timeoutMillis) {
     Gate[] gates = gateBySlot;
-    if (sampleSlot >= gates.length || 2 * congestedCount.get() <= routedCount) {
-      return true;
-    }
-    Admission admission = gates[sampleSlot].admission;
-    return gates[sampleSlot].countDecision(
-        admission.acceptsCreations && admission.waitMillis <= timeoutMillis);
+    return sampleSlot >= gates.length || 2 * congestedCount.get() <= routedCount || gates[sampleSlot].tryAdmit(sampleSlot, true, timeoutMillis);
   }
 
   /** Counts a call that was refused before it reached the core. */

@@ -43,6 +43,7 @@ final class CallQueue {
   /** The calls that wait for their slot's concurrency limit. */
   private int slotBacklogCount;
 
+  private int lastLimitedSlot;
   private int credit = CreditGrants.MIN_CREDIT;
 
   /** {@code onCallAdded} must request a flush. */
@@ -89,6 +90,12 @@ final class CallQueue {
   boolean isAtConcurrencyLimit(Call call) {
     ConcurrencyLimit limit = concurrencyLimits.get(getLimitKey(call));
     return limit != null && limit.hasWaiting();
+  }
+
+  /** Returns one slot whose calls wait for its concurrency limit, or -1. */
+  int findLimitedSlot() {
+    ConcurrencyLimit limit = slotBacklogCount == 0 ? null : concurrencyLimits.get(lastLimitedSlot);
+    return limit != null && limit.hasWaiting() ? lastLimitedSlot : -1;
   }
 
   void addCall(Call call) {
@@ -191,6 +198,7 @@ final class CallQueue {
       window.addCall(call);
     } else {
       slotBacklogCount++;
+      lastLimitedSlot = call.getSlot();
     }
     return call.isInWindow;
   }

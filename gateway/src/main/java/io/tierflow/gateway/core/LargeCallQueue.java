@@ -19,8 +19,13 @@ final class LargeCallQueue {
   private static final long MAX_ACTIVE_BYTES = Limits.MAX_PAYLOAD_BYTES;
   static final long MAX_WAITING_BYTES = 48 << 20;
 
-  /** A call that takes longer waits for a leader or for another slot, and lets the next start. */
+  /** Includes the pause. A call that waits for a leader must not hold back other partitions' calls. */
   private static final long MAX_ACTIVE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Beside small calls, a large one is followed by a pause of this multiple of its duration. */
+  private static final int PAUSE_FACTOR = 4;
+
+  private static final long SMALL_CALL_MEMORY_NANOS = MILLISECONDS.toNanos(1_000);
 
   /** Submits a call whose turn has come. */
   interface Starter {
@@ -34,6 +39,7 @@ final class LargeCallQueue {
   private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
   private long waitingBytes;
   private long activeBytes;
+  private long smallCallsEndNanos;
 
   LargeCallQueue(CoreContext context, Starter starter) {
     this.context = context;
@@ -42,6 +48,10 @@ final class LargeCallQueue {
 
   int getWaitingCount() {
     return waitingCalls.size();
+  }
+
+  void recordSmallCall(long nowNanos) {
+    smallCallsEndNanos = nowNanos + SMALL_CALL_MEMORY_NANOS;
   }
 
   void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
@@ -79,7 +89,7 @@ final class LargeCallQueue {
             call.request,
             timeoutMillis,
             callback.deriveCallback(result -> {
-              active.releaseBytes();
+              active.finishCall();
               callback.accept(result);
             }));
       }
@@ -93,6 +103,7 @@ final class LargeCallQueue {
   }
 
   private final class ActiveCall {
+    private final long startNanos = context.getNanos();
     private final EventLoop.Timer timer;
     private int sizeBytes;
 
@@ -102,7 +113,16 @@ final class LargeCallQueue {
       timer = context.scheduleTask(MAX_ACTIVE_NANOS, this::releaseBytes);
     }
 
-    void releaseBytes() {
+    void finishCall() {
+      long nowNanos = context.getNanos();
+      if (nowNanos < smallCallsEndNanos) {
+        context.scheduleTask(PAUSE_FACTOR * (nowNanos - startNanos), this::releaseBytes);
+      } else {
+        releaseBytes();
+      }
+    }
+
+    private void releaseBytes() {
       timer.cancel();
       activeBytes -= sizeBytes;
       sizeBytes = 0;

@@ -90,9 +90,10 @@ final class LeaderLink {
 
   void suspendSending() {
     if (isServing) {
+      nextProbeNanos = context.getNanos();
+      // Silence is part of the outage. Frequent probes would add to the load of a slow leader.
+      suspendedNanos = isSilent() ? waitingSinceNanos : nextProbeNanos;
       isServing = false;
-      suspendedNanos = context.getNanos();
-      nextProbeNanos = suspendedNanos;
     }
   }
 

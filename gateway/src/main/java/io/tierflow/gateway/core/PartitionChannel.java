@@ -88,8 +88,9 @@ final class PartitionChannel {
     if (call.priority == Priority.COMPLETION) {
       return true;
     }
+    gate.recordArrival();
     if (overload.isOverloaded(call.submittedNanos)
-        && (exceedsCredit(call.priority, MAX_OVERLOAD_BACKLOG)
+        && (countFreePositions(call.priority, MAX_OVERLOAD_BACKLOG) == 0
             || calls.isAtConcurrencyLimit(call))) {
       overload.extendOverload(call.submittedNanos);
       return false;
@@ -109,20 +110,26 @@ final class PartitionChannel {
         isOverloaded || (link.isServing() ? calls.getBacklogCount() > 0 : calls.hasQueuedCalls())
             ? new Admission(
                 true,
-                isGateOpen(Priority.NORMAL, isOverloaded, pending),
-                isGateOpen(Priority.CREATION, isOverloaded, pending),
+                countGatePermits(Priority.NORMAL, isOverloaded, pending),
+                countGatePermits(Priority.CREATION, isOverloaded, pending),
+                isOverloaded ? calls.findLimitedSlot() : -1,
                 NANOSECONDS.toMillis(estimateWaitNanos()))
             : Admission.OPEN);
   }
 
-  /** The gate closes early, so that the calls that have already passed it are accepted. */
-  private boolean isGateOpen(Priority priority, boolean isOverloaded, CallBudget pending) {
-    return !(isOverloaded && exceedsCredit(priority, MAX_OVERLOAD_BACKLOG / 2))
-        && pending.hasCapacity(calls.pending, priority, context.settings);
+  /** The gate closes early, so that a call that has passed it is rarely refused. */
+  private int countGatePermits(Priority priority, boolean isOverloaded, CallBudget pending) {
+    if (!pending.hasCapacity(calls.pending, priority, context.settings)) {
+      return 0;
+    }
+    return isOverloaded
+        ? countFreePositions(priority, MAX_OVERLOAD_BACKLOG / 2)
+        : context.settings.maxPendingCalls();
   }
 
-  private boolean exceedsCredit(Priority priority, double backlogPerCredit) {
-    return calls.getLoadCount() >= calls.getCredit() * (1 + backlogPerCredit * priority.share);
+  private int countFreePositions(Priority priority, double backlogPerCredit) {
+    int maxCount = (int) Math.ceil(calls.getCredit() * (1 + backlogPerCredit * priority.share));
+    return Math.max(0, maxCount - calls.getLoadCount());
   }
 
   private long estimateWaitNanos() {

@@ -82,6 +82,9 @@ final class RequestRouter {
   private void admitCall(Request request, long timeoutMillis, ResultCallback callback) {
     context.submittedCallCount++;
     Call call = createCall(request, timeoutMillis, callback);
+    if (call.sizeBytes < LargeCallQueue.MIN_CALL_BYTES) {
+      largeCalls.recordSmallCall(call.submittedNanos);
+    }
     if (call.channel.partitionId == RoutingTable.UNKNOWN_PARTITION
         && call.submittedNanos - startNanos > JOIN_TIMEOUT_NANOS) {
       context.deferCallback(() -> callback.accept(NOT_JOINED));
@@ -424,6 +427,7 @@ final class RequestRouter {
         suspendLink(channel);
       }
       isAwaitingAnswer |= channel.link.isAwaitingAnswer();
+      channel.gate.decayTransitCount();
       channel.updateGate(pending, nowNanos);
     }
     if (isAwaitingAnswer || !calls.isEmpty() || context.gates.hasCongestion()) {

@@ -19,22 +19,26 @@ final class ConnectionDelay {
   private static final long PING_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   /** Proxies close a connection with too many unanswered PINGs. */
-  private static final int MAX_OPEN_PINGS = 8;
+  private static final int MAX_OPEN_PINGS = 16;
 
-  /** A burst that takes longer than this to read is an overload, whatever its timeouts. */
-  private static final long MAX_BURST_DELAY_NANOS = SECONDS.toNanos(2);
+  private static final long TARGET_DELAY_NANOS = 3 * PING_INTERVAL_NANOS;
 
-  private static final long MAX_OVERLOAD_DELAY_NANOS = 4 * PING_INTERVAL_NANOS;
+  /** Twice the capacity reaches this delay within the first second. */
+  private static final long MIN_OVERLOAD_DELAY_NANOS = MILLISECONDS.toNanos(400);
+
   private static final long OVERLOAD_DURATION_NANOS = SECONDS.toNanos(1);
 
   private final Queue<Long> openPingNanos = new ArrayDeque<>(0);
   private long lastPingNanos;
   private int callsSincePing;
   private long minRoundTripNanos = Long.MAX_VALUE;
+  private long lastPromptCallNanos;
+  private long peakDelayNanos;
   private long overloadEndNanos;
 
   ConnectionDelay(long nowNanos) {
     lastPingNanos = nowNanos;
+    lastPromptCallNanos = nowNanos;
     overloadEndNanos = nowNanos;
   }
 
@@ -43,7 +47,7 @@ final class ConnectionDelay {
     // The interval grows with the open PINGs, so that they cover a long delay.
     if (++callsSincePing < MIN_CALLS_PER_PING
         || openPingNanos.size() == MAX_OPEN_PINGS
-        || nowNanos - lastPingNanos < PING_INTERVAL_NANOS << (openPingNanos.size() / 2)) {
+        || nowNanos - lastPingNanos < PING_INTERVAL_NANOS << (openPingNanos.size() / 4)) {
       return false;
     }
     callsSincePing = 0;
@@ -70,19 +74,29 @@ final class ConnectionDelay {
   }
 
   /**
-   * Returns whether to refuse a call that has waited for {@code delayNanos}. After one such call
-   * the limit is low, because a queue that stayed just below the limit would delay every call.
+   * Returns whether to refuse a call that has waited for {@code delayNanos}. After one such call the
+   * limit is low, because a queue that stayed just below the limit would delay every call.
    */
   boolean isTooLate(long delayNanos, long timeoutNanos, long nowNanos) {
-    boolean isOverloaded = nowNanos - overloadEndNanos < 0;
-    long maxDelayNanos =
-        isOverloaded
-            ? MAX_OVERLOAD_DELAY_NANOS
-            : Math.clamp(timeoutNanos / 2, MAX_BURST_DELAY_NANOS / 4, MAX_BURST_DELAY_NANOS);
-    if (delayNanos <= maxDelayNanos) {
+    long sentNanos = nowNanos - delayNanos;
+    if (delayNanos <= TARGET_DELAY_NANOS) {
+      lastPromptCallNanos = sentNanos;
+      peakDelayNanos = 0;
       return false;
     }
-    overloadEndNanos = nowNanos + OVERLOAD_DURATION_NANOS;
-    return true;
+    peakDelayNanos = Math.max(peakDelayNanos, delayNanos);
+    // The calls of a burst were sent together, and those behind a burst or a stall wait ever less.
+    boolean isGrowing =
+        delayNanos == peakDelayNanos
+            && delayNanos > MIN_OVERLOAD_DELAY_NANOS
+            && sentNanos - lastPromptCallNanos > MIN_OVERLOAD_DELAY_NANOS - TARGET_DELAY_NANOS;
+    boolean isTooLate =
+        isGrowing
+            || nowNanos - overloadEndNanos < 0
+            || delayNanos > Math.max(timeoutNanos / 2, MIN_OVERLOAD_DELAY_NANOS);
+    if (isTooLate) {
+      overloadEndNanos = nowNanos + OVERLOAD_DURATION_NANOS;
+    }
+    return isTooLate;
   }
 }

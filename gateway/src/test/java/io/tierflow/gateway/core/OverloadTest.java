@@ -260,6 +260,40 @@ class OverloadTest {
   }
 
   @Test
+  void theGatesAdmitAboutWhatTheCoreAcceptsAtTenTimesTheCapacity() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    offerLoad(10, 2_000);
+    counts.clear();
+    for (int step = 0; step < 200; step++) {
+      // One read of a busy connection, during which the core does not run.
+      int[] admittedSlots =
+          fixture.scheduler.getRandom().ints(1_000, 0, 1_000)
+              .filter(slot -> core.getAdmissionGates().tryAdmitMessage(slot, 10_000))
+              .toArray();
+      for (int slot : admittedSlots) {
+        core.submitRequest(
+            CoreFixture.createPublication(slot, "m"), 10_000, null, result -> counts.merge(result.outcome(), 1, Integer::sum));
+      }
+      fixture.runMillis(20);
+    }
+
+    assertThat(counts.get(Outcome.OK)).isGreaterThan(4 * 5_000 * 95 / 100);
+    assertThat(counts.getOrDefault(Outcome.OVERLOADED, 0)).isLessThan(1_000);
+  }
+
+  @Test
+  void theGateRefusesAnOverloadedSlotAndAdmitsItsNeighbors() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    offerLoad(10, 2_000);
+    offerLoad(200, 1);
+
+    assertThat(core.getAdmissionGates().tryAdmitMessage(0, 10_000)).isFalse();
+    assertThat(core.getAdmissionGates().tryAdmitMessage(1, 10_000)).isTrue();
+  }
+
+  @Test
   void aCallForAnyPartitionAvoidsOneWithoutALeader() {
     fixture.cluster.deposeLeader(1);
     offerLoad(1, 100);
@@ -287,6 +321,8 @@ class OverloadTest {
     }
     assertThat(core.getAdmissionGates().tryAdmitSize(1 << 20)).isFalse();
     offerLoad(1, 1);
+    fixture.runMillis(900);
+    assertThat(Collections.frequency(outcomes, Outcome.OK)).as("with pauses").isLessThan(12);
     fixture.runMillis(1_000);
 
     assertThat(counts).containsOnlyKeys(Outcome.OK);

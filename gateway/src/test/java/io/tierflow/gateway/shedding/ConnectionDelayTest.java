@@ -27,15 +27,23 @@ class ConnectionDelayTest {
 
   @Test
   void aBurstWithinHalfOfItsTimeoutIsServed() {
-    runConnection(3_000, now -> now == 500 ? 15_000 : 5);
+    runConnection(3_000, now -> now == 500 ? 18_000 : 5);
 
     assertThat(refusalCount).isZero();
-    assertThat(servedDelayMillis).hasSize(15_000 + 5 * 2_999);
+    assertThat(servedDelayMillis).hasSize(18_000 + 5 * 2_999);
+  }
+
+  @Test
+  void callsThatHaveUsedHalfOfTheirTimeoutAreRefused() {
+    runConnection(3_000, now -> now == 500 ? 100_000 : 5);
+
+    assertThat(refusalCount).isBetween(70_000, 90_000);
   }
 
   @Test
   void aLastingExcessIsRefusedSoThatTheOtherCallsAreFresh() {
-    runConnection(4_000, _ -> 40);
+    runConnection(1_000, _ -> 40);
+    assertThat(refusalCount).isPositive();
     servedDelayMillis.clear();
     runConnection(5_000, _ -> 40);
 

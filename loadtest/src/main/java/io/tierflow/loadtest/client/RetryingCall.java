@@ -16,6 +16,7 @@ public final class RetryingCall<Q, R> {
   private final Command<Q, R> command;
   private final Supplier<GatewayConnection> connections;
   private final EventLoop loop;
+  private final @Nullable AttemptPacer pacer;
   private final Consumer<Reply<R>> callback;
   private volatile @Nullable R response;
   private boolean lostGateway;
@@ -30,7 +31,9 @@ public final class RetryingCall<Q, R> {
       Command<Q, R> command,
       Supplier<GatewayConnection> connections,
       EventLoop loop,
+      @Nullable AttemptPacer pacer,
       Consumer<Reply<R>> callback) {
+    this.pacer = pacer;
     this.command = command;
     this.connections = connections;
     this.loop = loop;
@@ -47,7 +50,22 @@ public final class RetryingCall<Q, R> {
       Supplier<GatewayConnection> connections,
       EventLoop loop,
       Consumer<Reply<R>> callback) {
-    new RetryingCall<>(command, connections, loop, callback).sendAttempt();
+    new RetryingCall<>(command, connections, loop, null, callback).sendAttempt();
+  }
+
+  /** As {@link #sendCommand}, with attempts that {@code pacer} starts. It belongs to {@code loop}. */
+  public static <Q, R> void sendPacedCommand(
+      Command<Q, R> command,
+      Supplier<GatewayConnection> connections,
+      EventLoop loop,
+      AttemptPacer pacer,
+      Consumer<Reply<R>> callback) {
+    RetryingCall<Q, R> call = new RetryingCall<>(command, connections, loop, pacer, callback);
+    if (pacer.hasCapacity()) {
+      call.sendAttempt();
+    } else {
+      pacer.scheduleAttempt(0, call::sendAttempt);
+    }
   }
 
   private void sendAttempt() {
@@ -62,6 +80,9 @@ public final class RetryingCall<Q, R> {
     if (command.idempotencyKey() != null) {
       headers.put(IDEMPOTENCY_KEY, command.idempotencyKey());
     }
+    if (pacer != null) {
+      pacer.countOpenAttempts(1);
+    }
     attemptStartNanos = System.nanoTime();
     link.startCall(
         command.method(),
@@ -75,6 +96,9 @@ public final class RetryingCall<Q, R> {
 
   private void handleClose(
       GatewayConnection connection, Link link, Status status, Link.Outcome outcome) {
+    if (pacer != null) {
+      pacer.countOpenAttempts(-1);
+    }
     RetryPolicy policy = connection.directory.retryPolicy;
     boolean isFinal =
         switch (outcome) {
@@ -112,9 +136,14 @@ public final class RetryingCall<Q, R> {
   }
 
   private void scheduleRetry(GatewayConnection connection, double minDelayMs) {
-    if (!connection.directory.isClosed()) {
-      Loops.runLater(
-          loop, Math.max(minDelayMs, Loops.drawBackoffMs(retryCount++)), this::sendAttempt);
+    double delayMs = Math.max(minDelayMs, Loops.drawBackoffMs(retryCount++));
+    if (connection.directory.isClosed()) {
+      return;
+    }
+    if (pacer == null) {
+      Loops.runLater(loop, delayMs, this::sendAttempt);
+    } else {
+      pacer.scheduleAttempt(delayMs, this::sendAttempt);
     }
   }
 }

@@ -117,6 +117,7 @@ final class Lane {
   }
 
   private void runTick() {
+    publisher.startDueRetries();
     switch (phase) {
       case POPULATING -> hasSentAll = shipments.createPopulation(bulkWindow);
       case LOADING -> {

@@ -4,6 +4,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
 import io.grpc.Status;
+import io.tierflow.loadtest.client.AttemptPacer;
 import io.tierflow.loadtest.client.Command;
 import io.tierflow.loadtest.client.FeedStream;
 import io.tierflow.loadtest.client.GatewayConnection;
@@ -44,7 +45,7 @@ final class Publisher {
   /** Clients that repeat refused calls stand for independent callers, which nothing throttles. */
   private static final int MAX_RETRYING_IN_FLIGHT = 8 * MAX_IN_FLIGHT;
 
-  private final int maxInFlightCount;
+  private final @Nullable AttemptPacer pacer;
   private final LaneContext lane;
   private final @Nullable SlotDirectory slotDirectory;
   private final List<FeedStream> feeds;
@@ -61,8 +62,7 @@ final class Publisher {
 
   Publisher(LaneContext lane, GatewayDirectory directory, int laneIndex, RunOptions options) {
     this.lane = lane;
-    maxInFlightCount =
-        options.retryPolicy().repeatsRefusedCalls() ? MAX_RETRYING_IN_FLIGHT : MAX_IN_FLIGHT;
+    pacer = options.retryPolicy().repeatsRefusedCalls() ? new AttemptPacer() : null;
     connections =
         IntStream.range(0, directory.getGatewayCount())
             .mapToObj(gateway -> new GatewayConnection(directory, gateway, lane.loop()))
@@ -89,7 +89,7 @@ final class Publisher {
   }
 
   boolean hasCapacity() {
-    return inFlightCount < maxInFlightCount;
+    return inFlightCount < (pacer == null ? MAX_IN_FLIGHT : MAX_RETRYING_IN_FLIGHT);
   }
 
   int getAwaitedJobCount() {
@@ -216,14 +216,24 @@ final class Publisher {
 
   <Q, R> void sendCommand(Command<Q, R> command, Consumer<Reply<R>> callback) {
     inFlightCount++;
-    RetryingCall.sendCommand(
-        command,
-        this::selectConnection,
-        lane.loop(),
+    Consumer<Reply<R>> onReply =
         reply -> {
           inFlightCount--;
           callback.accept(reply);
-        });
+        };
+    // A command without a timing can be sent before the lane's ticks begin.
+    if (pacer != null && command.isDroppable()) {
+      RetryingCall.sendPacedCommand(command, this::selectConnection, lane.loop(), pacer, onReply);
+    } else {
+      RetryingCall.sendCommand(command, this::selectConnection, lane.loop(), onReply);
+    }
+  }
+
+  /** Call once per tick. */
+  void startDueRetries() {
+    if (pacer != null) {
+      pacer.startDueAttempts();
+    }
   }
 
   private GatewayConnection selectConnection() {
