@@ -58,9 +58,11 @@ public final class CreditGrants {
             .addEvents(responseCount, periodNanos, nowNanos);
     double totalCount = allResponses.addEvents(responseCount, periodNanos, nowNanos);
     // By Little's law. Without spare CPU time, work also queues in the stages of a commit.
-    double delayNanos = periodNanos * (queuedCount / Math.max(1, totalCount)) + (double) excessNanos;
+    double delayNanos =
+        periodNanos * (queuedCount / Math.max(1, totalCount)) + (double) excessNanos;
     double maxGrowthFactor = (double) (MAX_DELAY_NANOS + baseNanos) / periodNanos;
-    double growthFactor = Math.clamp(TARGET_DELAY_NANOS / Math.max(1, delayNanos), 1, maxGrowthFactor);
+    double growthFactor =
+        Math.clamp(TARGET_DELAY_NANOS / Math.max(1, delayNanos), 1, maxGrowthFactor);
     return MIN_CREDIT + (int) (gatewayCount * growthFactor);
   }
 

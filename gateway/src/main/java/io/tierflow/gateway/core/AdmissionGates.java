@@ -36,7 +36,8 @@ public final class AdmissionGates {
       if (!newAdmission.isCongested && !admission.isCongested) {
         return;
       }
-      congestedCount.addAndGet((newAdmission.isCongested ? 1 : 0) - (admission.isCongested ? 1 : 0));
+      congestedCount.addAndGet(
+          (newAdmission.isCongested ? 1 : 0) - (admission.isCongested ? 1 : 0));
       transitCount = Math.max(0, transitCount + grantedCount - permitCount.get());
       grantedCount = newAdmission.messageCount - transitCount;
       permitCount.set(grantedCount);
@@ -67,7 +68,9 @@ public final class AdmissionGates {
         return true;
       }
       int reservedCount = isCreation ? current.messageCount - current.creationCount : 0;
-      if (permitCount.get() > reservedCount && slot != current.refusedSlot && current.waitMillis <= timeoutMillis) {
+      if (permitCount.get() > reservedCount
+          && slot != current.refusedSlot
+          && current.waitMillis <= timeoutMillis) {
         permitCount.decrementAndGet();
         return true;
       }
@@ -85,7 +88,8 @@ public final class AdmissionGates {
    * @param refusedSlot a slot that has more calls than it can serve, or -1
    * @param waitMillis the least time until a new call is answered
    */
-  record Admission(boolean isCongested, int messageCount, int creationCount, int refusedSlot, long waitMillis) {
+  record Admission(
+      boolean isCongested, int messageCount, int creationCount, int refusedSlot, long waitMillis) {
     static final Admission OPEN = new Admission(false, 0, 0, -1, 0);
   }
 
@@ -137,7 +141,9 @@ public final class AdmissionGates {
    */
   public boolean tryAdmitCreation(int sampleSlot, long timeoutMillis) {
     Gate[] gates = gateBySlot;
-    return sampleSlot >= gates.length || 2 * congestedCount.get() <= routedCount || gates[sampleSlot].tryAdmit(sampleSlot, true, timeoutMillis);
+    return sampleSlot >= gates.length
+        || 2 * congestedCount.get() <= routedCount
+        || gates[sampleSlot].tryAdmit(sampleSlot, true, timeoutMillis);
   }
 
   /** Counts a call that was refused before it reached the core. */

@@ -19,7 +19,9 @@ final class LargeCallQueue {
   private static final long MAX_ACTIVE_BYTES = Limits.MAX_PAYLOAD_BYTES;
   static final long MAX_WAITING_BYTES = 48 << 20;
 
-  /** Includes the pause. A call that waits for a leader must not hold back other partitions' calls. */
+  /**
+   * Includes the pause. A call that waits for a leader must not hold back other partitions' calls.
+   */
   private static final long MAX_ACTIVE_NANOS = MILLISECONDS.toNanos(500);
 
   /** Beside small calls, a large one is followed by a pause of this multiple of its duration. */

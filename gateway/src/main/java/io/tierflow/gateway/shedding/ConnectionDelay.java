@@ -74,8 +74,8 @@ final class ConnectionDelay {
   }
 
   /**
-   * Returns whether to refuse a call that has waited for {@code delayNanos}. After one such call the
-   * limit is low, because a queue that stayed just below the limit would delay every call.
+   * Returns whether to refuse a call that has waited for {@code delayNanos}. After one such call
+   * the limit is low, because a queue that stayed just below the limit would delay every call.
    */
   boolean isTooLate(long delayNanos, long timeoutNanos, long nowNanos) {
     long sentNanos = nowNanos - delayNanos;

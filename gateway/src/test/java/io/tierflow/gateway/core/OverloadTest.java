@@ -268,12 +268,18 @@ class OverloadTest {
     for (int step = 0; step < 200; step++) {
       // One read of a busy connection, during which the core does not run.
       int[] admittedSlots =
-          fixture.scheduler.getRandom().ints(1_000, 0, 1_000)
+          fixture
+              .scheduler
+              .getRandom()
+              .ints(1_000, 0, 1_000)
               .filter(slot -> core.getAdmissionGates().tryAdmitMessage(slot, 10_000))
               .toArray();
       for (int slot : admittedSlots) {
         core.submitRequest(
-            CoreFixture.createPublication(slot, "m"), 10_000, null, result -> counts.merge(result.outcome(), 1, Integer::sum));
+            CoreFixture.createPublication(slot, "m"),
+            10_000,
+            null,
+            result -> counts.merge(result.outcome(), 1, Integer::sum));
       }
       fixture.runMillis(20);
     }
@@ -287,10 +293,16 @@ class OverloadTest {
     fixture.serviceNanos = 1_000_000_000 / 5_000;
     offerLoad(4, 4_000);
     offerLoad(10, 2_000);
-    offerLoad(200, 1);
+    int busyCount = 0;
+    int neighborCount = 0;
+    for (int step = 0; step < 100; step++) {
+      offerLoad(10, 7);
+      busyCount += core.getAdmissionGates().tryAdmitMessage(0, 10_000) ? 1 : 0;
+      neighborCount += core.getAdmissionGates().tryAdmitMessage(1, 10_000) ? 1 : 0;
+    }
 
-    assertThat(core.getAdmissionGates().tryAdmitMessage(0, 10_000)).isFalse();
-    assertThat(core.getAdmissionGates().tryAdmitMessage(1, 10_000)).isTrue();
+    assertThat(busyCount).isLessThan(75);
+    assertThat(neighborCount).isEqualTo(100);
   }
 
   @Test

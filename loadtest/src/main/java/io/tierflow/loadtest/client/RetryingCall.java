@@ -53,7 +53,9 @@ public final class RetryingCall<Q, R> {
     new RetryingCall<>(command, connections, loop, null, callback).sendAttempt();
   }
 
-  /** As {@link #sendCommand}, with attempts that {@code pacer} starts. It belongs to {@code loop}. */
+  /**
+   * As {@link #sendCommand}, with attempts that {@code pacer} starts. It belongs to {@code loop}.
+   */
   public static <Q, R> void sendPacedCommand(
       Command<Q, R> command,
       Supplier<GatewayConnection> connections,
