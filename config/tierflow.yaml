@@ -56,6 +56,9 @@
 # The silence after which followers replace their leader. (TIME)
 #election-timeout: 450ms
 
+# A node hands over its leaderships if its average delay is above this and four times that of its peers. 1h turns that off. (TIME)
+#degraded-delay: 50ms
+
 # The event loops for partitions. With 0, the main loop runs them. Default: one per 2 cores, at most 8. (N)
 #partition-loops:
 

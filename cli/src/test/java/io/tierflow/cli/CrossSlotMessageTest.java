@@ -75,6 +75,7 @@ class CrossSlotMessageTest {
             "advertised-host", "127.0.0.1",
             "insecure", "true",
             "warm-up", "0s",
+            "degraded-delay", "1h",
             "state-memory", "128MiB",
             "min-free-disk", "1MiB");
     cluster = LocalCluster.create(directory, NODE_COUNT, basePort, settings);

@@ -13,7 +13,8 @@ class DegradedNodeTest {
 
   @Test
   void slowNodeLeadsNothingAndIsNotReadyUntilItHasRecovered() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3, Map.of("partitions", "3"))) {
+    try (TestCluster cluster =
+        new TestCluster(directory, 3, Map.of("partitions", "3", "degraded-delay", "50ms"))) {
       NodeEndpoints slowNode = NodeEndpoints.forNode(cluster, 0);
       NodeEndpoints peer = NodeEndpoints.forNode(cluster, 1);
       slowNode.waitUntilReady();

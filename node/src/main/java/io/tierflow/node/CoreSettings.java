@@ -2,6 +2,7 @@ package io.tierflow.node;
 
 import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.core.GatewaySettings;
+import io.tierflow.node.health.HealthSettings;
 import io.tierflow.partition.PartitionSettings;
 import io.tierflow.raft.api.RaftSettings;
 
@@ -16,6 +17,7 @@ public record CoreSettings(
     ControlSettings control,
     PartitionSettings partition,
     GatewaySettings gateway,
+    HealthSettings health,
     long failedGatewayLeaseMillis) {
 
   /** Creates settings with which every lease lasts until its deadline. */
@@ -24,6 +26,12 @@ public record CoreSettings(
       ControlSettings control,
       PartitionSettings partition,
       GatewaySettings gateway) {
-    this(raft, control, partition, gateway, 0);
+    this(
+        raft,
+        control,
+        partition,
+        gateway,
+        HealthSettings.create(raft, HealthSettings.DEFAULT_SLOW_DELAY),
+        0);
   }
 }

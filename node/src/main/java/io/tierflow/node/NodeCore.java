@@ -6,7 +6,6 @@ import io.tierflow.control.state.Groups;
 import io.tierflow.engine.WorkflowEngine;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.node.health.HealthMonitor;
-import io.tierflow.node.health.HealthSettings;
 import io.tierflow.partition.PartitionObserver;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
@@ -92,8 +91,7 @@ public final class NodeCore implements Network.Listener {
     replicaLoops =
         new ReplicaLoops(context.nodeId(), List.copyOf(loops), disk.log().getRecoveredGroupIds());
     clusterHealth = new ClusterHealthTracker(context);
-    healthMonitor =
-        new HealthMonitor(context, HealthSettings.create(settings.raft()), replicaLoops);
+    healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
     diskId = disk.log().getDiskId();
     statusCollector = new StatusCollector(context, control);
   }

@@ -5,6 +5,7 @@ import io.tierflow.control.StoredMetadata;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
+import io.tierflow.node.health.HealthSettings;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.partition.PartitionSettings;
 import io.tierflow.raft.api.RaftSettings;
@@ -53,6 +54,8 @@ record NodeSettings(
             createControlSettings(config),
             PartitionSettings.createDefault(),
             GatewaySettings.createDefault(),
+            HealthSettings.create(
+                createRaftSettings(config), config.getDuration(Setting.DEGRADED_DELAY, 1)),
             config.isSet(Setting.FAILED_NODE_LEASE)
                 ? config.getDuration(Setting.FAILED_NODE_LEASE, 4_000).toMillis()
                 : 0),

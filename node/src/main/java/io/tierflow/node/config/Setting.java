@@ -35,7 +35,10 @@ public enum Setting {
   MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
   VERIFY_RATE("SIZE", "8MiB", "Bytes per second that the background check of checksums reads."),
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
-
+  DEGRADED_DELAY(
+      "TIME",
+      "50ms",
+      "A node hands over its leaderships if its average delay is above this and four times that of its peers. 1h turns that off."),
   PARTITION_LOOPS(
       "N",
       "",

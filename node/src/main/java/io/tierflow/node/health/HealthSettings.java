@@ -3,10 +3,10 @@ package io.tierflow.node.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.raft.api.RaftSettings;
+import java.time.Duration;
 
 /**
- * The times of the health monitor. All follow from those of Raft, so a longer election timeout also
- * tolerates slower nodes.
+ * The times of the health monitor.
  *
  * @param averagingNanos the time constant of the averages
  * @param slowNanos the average delay below which no node is slow
@@ -20,15 +20,16 @@ public record HealthSettings(
     long maxSampleNanos,
     long minBackoffNanos) {
 
-  /**
-   * With these ratios, a single stall makes a node slow if it is as long as the election timeout.
-   */
-  public static HealthSettings create(RaftSettings raft) {
+  /** A single stall raises the average to this if it is as long as the default election timeout. */
+  public static final Duration DEFAULT_SLOW_DELAY = Duration.ofMillis(50);
+
+  /** Derives all other times from those of Raft. */
+  public static HealthSettings create(RaftSettings raft, Duration slowDelay) {
     long heartbeatNanos = MILLISECONDS.toNanos(raft.heartbeatIntervalMillis());
     return new HealthSettings(
         2 * heartbeatNanos,
         40 * heartbeatNanos,
-        heartbeatNanos,
+        slowDelay.toNanos(),
         2 * MILLISECONDS.toNanos(raft.electionTimeoutMillis()),
         2 * MILLISECONDS.toNanos(raft.preferredLeaderDelayMillis()));
   }
