@@ -11,6 +11,8 @@ import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.StoreImport;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,10 @@ public final class SnapshotReceiver {
     /** Consecutive failed reservations while no other one could release space. */
     private int reservationFailureCount;
 
+    /** Received in order, and not yet in the store queue. */
+    private final List<SnapshotChunk> waitingChunks = new ArrayList<>();
+
+    private boolean writing;
     private long receivedChunkCount;
     private long writtenChunkCount;
     private long idleTicks;
@@ -147,7 +153,9 @@ public final class SnapshotReceiver {
     } else if (current.space == null) {
       acceptOffer(current);
     } else {
-      writeChunk(current, current.space, chunk);
+      current.receivedChunkCount++;
+      current.waitingChunks.add(chunk);
+      writeChunks(current, current.space);
     }
   }
 
@@ -201,27 +209,28 @@ public final class SnapshotReceiver {
     return null;
   }
 
-  private void writeChunk(Transfer current, StagingSpace space, SnapshotChunk chunk) {
-    current.receivedChunkCount++;
-    if (chunk.getLast()) {
-      // It is not acknowledged, so that the leader repeats it and learns of any failure.
-      runImportStep(
-          current,
-          storeImport -> StoreRecords.readAppliedState(storeImport.completeImport()),
-          state -> {
-            installing = true;
-            // The term must be durable before the store holds entries that were committed in it.
-            replica.suspendWrites(() -> promoteStagingStore(current.storeImport, state, space));
-          });
+  /** Writes all chunks that have arrived during the previous write. */
+  private void writeChunks(Transfer current, StagingSpace space) {
+    if (current.writing || current.waitingChunks.isEmpty()) {
       return;
     }
+    current.writing = true;
+    if (current.waitingChunks.getFirst().getLast()) {
+      completeImport(current, space);
+      return;
+    }
+    List<SnapshotChunk> chunks =
+        current.waitingChunks.stream().takeWhile(chunk -> !chunk.getLast()).toList();
+    current.waitingChunks.subList(0, chunks.size()).clear();
     runImportStep(
         current,
-        storeImport -> chunk.hasPart() ? storeImport.writePart(chunk.getPart()) : 0,
+        storeImport -> writeParts(storeImport, chunks),
         sizeBytes -> {
           if (space.recordStoreSize(sizeBytes)) {
-            current.writtenChunkCount++;
+            current.writing = false;
+            current.writtenChunkCount += chunks.size();
             acknowledgeChunks(current);
+            writeChunks(current, space);
           } else {
             LOG.warn(
                 "{} has no disk space for a snapshot of over {} bytes",
@@ -230,6 +239,32 @@ public final class SnapshotReceiver {
             minReservationBytes = space.getRequiredBytes();
             cancelTransfer();
           }
+        });
+  }
+
+  /** Returns the size of the import, or 0 if no chunk has a part. */
+  private static long writeParts(StoreImport storeImport, List<SnapshotChunk> chunks)
+      throws IOException {
+    long sizeBytes = 0;
+    for (SnapshotChunk chunk : chunks) {
+      if (chunk.hasPart()) {
+        sizeBytes = storeImport.writePart(chunk.getPart());
+      }
+    }
+    return sizeBytes;
+  }
+
+  /**
+   * The last chunk is not acknowledged, so that the leader repeats it and learns of any failure.
+   */
+  private void completeImport(Transfer current, StagingSpace space) {
+    runImportStep(
+        current,
+        storeImport -> StoreRecords.readAppliedState(storeImport.completeImport()),
+        state -> {
+          installing = true;
+          // The term must be durable before the store holds entries that were committed in it.
+          replica.suspendWrites(() -> promoteStagingStore(current.storeImport, state, space));
         });
   }
 

@@ -10,6 +10,7 @@ import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Sends a {@link SnapshotSource} to one peer. A window bounds the chunks in memory. */
 public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
-  private static final int WINDOW_CHUNKS = 16;
+  private static final int WINDOW_CHUNKS = 32;
   private static final long RETRANSMISSION_MILLIS = 500;
 
   /** A store of at most this size, such as the control group's, waits for no other transfer. */
@@ -110,7 +111,7 @@ public final class SnapshotSender {
       // timeout.
       addChunk(header.clone());
     }
-    readNextPart();
+    readNextParts();
     return !failed && ++ticksSinceAck < settings.toTicks(TIMEOUT_MILLIS);
   }
 
@@ -122,10 +123,10 @@ public final class SnapshotSender {
       ticksWithoutProgress = 0;
       offerAccepted = true;
     }
-    readNextPart();
+    readNextParts();
   }
 
-  private void readNextPart() {
+  private void readNextParts() {
     if (closed
         || failed
         || complete
@@ -142,16 +143,16 @@ public final class SnapshotSender {
       }
     }
     reading = true;
-    source.readNextPart(this::onRead);
+    source.readNextParts(this::onRead);
   }
 
   private void onRead(SnapshotSource.Result result) {
     reading = false;
     switch (result) {
-      case SnapshotSource.Part(StorePart part) -> {
-        addChunk(header.clone().setPart(part));
-        paceNextRead(part);
-        readNextPart();
+      case SnapshotSource.Parts(List<StorePart> parts) -> {
+        parts.forEach(part -> addChunk(header.clone().setPart(part)));
+        paceNextRead(parts);
+        readNextParts();
       }
       case SnapshotSource.End _ -> {
         LOG.info(
@@ -178,21 +179,24 @@ public final class SnapshotSender {
    * Increments are exempt from the limit, or writes above that rate would never let the transfer
    * end. A replica that is up receives the same writes as entries.
    */
-  private void paceNextRead(StorePart part) {
-    sentBytes += part.getData().size();
-    if (part.getIsIncrement()) {
+  private void paceNextRead(List<StorePart> parts) {
+    int pacedBytes = 0;
+    for (StorePart part : parts) {
+      sentBytes += part.getData().size();
+      pacedBytes += part.getIsIncrement() ? 0 : part.getData().size();
+    }
+    if (pacedBytes == 0) {
       return;
     }
     EventLoop loop = services.context().loop();
-    long delayNanos =
-        services.pacer().reserveBytes(part.getData().size(), loop.getMonotonicNanos());
+    long delayNanos = services.pacer().reserveBytes(pacedBytes, loop.getMonotonicNanos());
     if (delayNanos > 0) {
       pacingTimer =
           loop.schedule(
               delayNanos,
               () -> {
                 pacingTimer = null;
-                readNextPart();
+                readNextParts();
               });
     }
   }

@@ -8,6 +8,8 @@ import io.tierflow.raft.store.StoreQueue;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StoreExport;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +21,18 @@ final class SnapshotSource {
   /** Fits one frame of the transport, which saves a copy. */
   private static final int MAX_PART_BYTES = 250 << 10;
 
+  /** Each read costs two hand-offs between threads, which take milliseconds on a busy node. */
+  private static final int MAX_READ_BYTES = 4 * MAX_PART_BYTES;
+
   /**
-   * At a low rate, parts are smaller, so that a change of the throttle still has an effect soon.
+   * At a low rate, reads are smaller, so that a change of the throttle still has an effect soon.
    */
-  private static final int MIN_PARTS_PER_SECOND = 16;
+  private static final int MIN_READS_PER_SECOND = 16;
 
   private final ReplicaLog log;
   private final KeyValueStore store;
   private final StoreQueue queue;
-  private final int partBytes;
+  private final int readBytes;
 
   /** Confined to the operations of {@link #queue}. */
   private @Nullable StoreExport export;
@@ -37,7 +42,7 @@ final class SnapshotSource {
 
   sealed interface Result {}
 
-  record Part(StorePart part) implements Result {}
+  record Parts(List<StorePart> parts) implements Result {}
 
   record End() implements Result {}
 
@@ -47,9 +52,9 @@ final class SnapshotSource {
     this.log = log;
     this.store = store;
     queue = new StoreQueue(services.context());
-    partBytes =
+    readBytes =
         Math.clamp(
-            services.settings().snapshotBytesPerSecond() / MIN_PARTS_PER_SECOND, 1, MAX_PART_BYTES);
+            services.settings().snapshotBytesPerSecond() / MIN_READS_PER_SECOND, 1, MAX_READ_BYTES);
   }
 
   /** Returns the index above which the receiver will need the log, once that is known. */
@@ -58,7 +63,7 @@ final class SnapshotSource {
   }
 
   /** Only one read may be in progress. {@code callback} does not run after {@link #close}. */
-  void readNextPart(Consumer<Result> callback) {
+  void readNextParts(Consumer<Result> callback) {
     queue.submitWork(
         this::readExport,
         result -> {
@@ -68,7 +73,7 @@ final class SnapshotSource {
           if (result instanceof End && minFinalIndex == Long.MAX_VALUE) {
             minFinalIndex = log.getAppliedIndex();
             queue.run(() -> requireNonNull(export).finishIncrements(), () -> {});
-            readNextPart(callback);
+            readNextParts(callback);
           } else {
             callback.accept(result);
           }
@@ -80,8 +85,15 @@ final class SnapshotSource {
       if (export == null) {
         export = store.createExport();
       }
-      StorePart part = export.readPart(partBytes);
-      return part == null ? new End() : new Part(part);
+      List<StorePart> parts = new ArrayList<>();
+      for (int remainingBytes = readBytes; remainingBytes > 0; remainingBytes -= MAX_PART_BYTES) {
+        StorePart part = export.readPart(Math.min(remainingBytes, MAX_PART_BYTES));
+        if (part == null) {
+          break;
+        }
+        parts.add(part);
+      }
+      return parts.isEmpty() ? new End() : new Parts(parts);
     } catch (IOException e) {
       return new Failure(e.toString());
     }
