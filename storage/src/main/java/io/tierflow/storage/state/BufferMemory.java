@@ -13,6 +13,10 @@ final class BufferMemory {
   private final List<ByteBuffer> pages = new ArrayList<>();
   private int endAddress;
 
+  /** Keeps the compiler from removing a prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
+
   BufferMemory(PagePool pool) {
     this.pool = pool;
   }
@@ -42,6 +46,16 @@ final class BufferMemory {
 
   int getInt(int address) {
     return pages.get(address / PAGE_BYTES).getInt(address % PAGE_BYTES);
+  }
+
+  /**
+   * Loads the cache line of {@code address}, if it is allocated. Java has no prefetch instruction,
+   * but the processor overlaps the misses of a short loop over this method.
+   */
+  void prefetchLine(int address) {
+    if (address < endAddress) {
+      prefetchedBits |= pages.get(address / PAGE_BYTES).get(address % PAGE_BYTES);
+    }
   }
 
   void putInt(int address, int value) {

@@ -102,14 +102,14 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
         return;
       }
       WriteBuffer active = buffers.getFirst();
-      changeBuffers(() -> {
-        for (MutationBatch batch : batches) {
-          for (Mutation mutation : batch.getMutationsList()) {
-            active.applyMutation(mutation);
-            activeDeletionCount += mutation.hasValue() ? 0 : 1;
-          }
+      List<Mutation> mutations = new ArrayList<>();
+      for (MutationBatch batch : batches) {
+        for (Mutation mutation : batch.getMutationsList()) {
+          mutations.add(mutation);
+          activeDeletionCount += mutation.hasValue() ? 0 : 1;
         }
-      });
+      }
+      changeBuffers(() -> active.applyMutations(mutations));
       scheduler.addActiveBytes(active.getSizeBytes() - activeBytes);
       activeBytes = active.getSizeBytes();
     }

@@ -1,6 +1,7 @@
 package io.tierflow.storage.state;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.storage.state.table.RangeFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,10 @@ final class DeletedRanges {
   /** The ranges are disjoint. */
   private final NavigableMap<byte[], byte[]> endsByStart = new TreeMap<>(Arrays::compareUnsigned);
 
+  private final RangeFilter filter = new RangeFilter();
+
   void addRange(byte[] start, byte[] end) {
+    filter.addRange(start, end);
     Map.Entry<byte[], byte[]> first = findRange(start);
     Map.Entry<byte[], byte[]> last = findRange(end);
     byte[] mergedStart = first == null ? start : first.getKey();
@@ -37,7 +41,7 @@ final class DeletedRanges {
 
   /** Returns the end of the range that contains {@code key}, or null if there is none. */
   byte @Nullable [] findEnd(byte[] key) {
-    Map.Entry<byte[], byte[]> range = findRange(key);
+    Map.Entry<byte[], byte[]> range = filter.mayContain(key) ? findRange(key) : null;
     return range == null ? null : range.getValue();
   }
 

@@ -59,6 +59,12 @@ final class HashIndex {
     return ABSENT;
   }
 
+  /** Returns the likeliest record for {@code hash} without comparing keys, or {@link #ABSENT}. */
+  int guessRecord(int hash) {
+    long element = table[hash & (table.length - 1)];
+    return getHash(element) == hash ? (int) element - 1 : ABSENT;
+  }
+
   /** Requires that the record's key is absent. */
   void addRecord(int hash, int address) {
     if (++recordCount > table.length / 2) {

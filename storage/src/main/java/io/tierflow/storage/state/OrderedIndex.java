@@ -1,41 +1,40 @@
 package io.tierflow.storage.state;
 
 import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the records of a write buffer in key order. An insertion only appends to the bucket of the
- * key's first two bytes, which are its slot; a bucket is sorted when it is listed. Listings may run
- * concurrently with each other, but not with an insertion.
+ * Lists the records of a write buffer in key order. An insertion only appends to one array. A
+ * listing moves the new records to the buckets of their keys' first two bytes, which are their
+ * slots, and sorts the buckets that it visits. Listings may run concurrently with each other, but
+ * not with an insertion.
  */
 final class OrderedIndex {
   private static final int FAN_OUT = 256;
 
   private final IntFunction<byte[]> keyReader;
+  private final IntConsumer prefetcher;
   private final @Nullable Bucket[] @Nullable [] buckets = new Bucket[FAN_OUT][];
 
-  OrderedIndex(IntFunction<byte[]> keyReader) {
+  /** A prefix above an address, for each record that is in no bucket yet. */
+  private long[] newRecords = new long[64];
+
+  private int newRecordCount;
+
+  OrderedIndex(IntFunction<byte[]> keyReader, IntConsumer prefetcher) {
     this.keyReader = keyReader;
+    this.prefetcher = prefetcher;
   }
 
   /** Requires that {@code key} is absent. */
   void addRecord(byte[] key, int address) {
-    int prefix = getPrefix(key);
-    @Nullable Bucket[] row = buckets[prefix / FAN_OUT];
-    if (row == null) {
-      row = new Bucket[FAN_OUT];
-      buckets[prefix / FAN_OUT] = row;
+    if (newRecordCount == newRecords.length) {
+      newRecords = Arrays.copyOf(newRecords, 2 * newRecordCount);
     }
-    Bucket bucket = row[prefix % FAN_OUT];
-    if (bucket == null) {
-      bucket = new Bucket();
-      row[prefix % FAN_OUT] = bucket;
-    }
-    bucket.addRecord(address);
+    newRecords[newRecordCount++] = (long) getPrefix(key) << Integer.SIZE | address;
   }
 
   /**
@@ -43,6 +42,7 @@ final class OrderedIndex {
    * no limit) to {@code visitor}, until it returns false.
    */
   void visitRecords(byte[] start, byte @Nullable [] end, IntPredicate visitor) {
+    fillBuckets();
     int firstPrefix = getPrefix(start);
     int lastPrefix = end == null ? FAN_OUT * FAN_OUT - 1 : getPrefix(end);
     for (int prefix = firstPrefix; prefix <= lastPrefix; prefix++) {
@@ -63,10 +63,43 @@ final class OrderedIndex {
     }
   }
 
+  /** In one short loop, the cache misses of successive records overlap. */
+  private synchronized void fillBuckets() {
+    for (int index = 0; index < newRecordCount; index++) {
+      getOrCreateBucket((int) (newRecords[index] >>> Integer.SIZE))
+          .addRecord((int) newRecords[index]);
+    }
+    newRecordCount = 0;
+  }
+
+  private Bucket getOrCreateBucket(int prefix) {
+    @Nullable Bucket[] row = buckets[prefix / FAN_OUT];
+    if (row == null) {
+      row = new Bucket[FAN_OUT];
+      buckets[prefix / FAN_OUT] = row;
+    }
+    Bucket bucket = row[prefix % FAN_OUT];
+    if (bucket == null) {
+      bucket = new Bucket();
+      row[prefix % FAN_OUT] = bucket;
+    }
+    return bucket;
+  }
+
   private static int getPrefix(byte[] key) {
     int first = key.length > 0 ? key[0] & 0xFF : 0;
     int second = key.length > 1 ? key[1] & 0xFF : 0;
     return first * FAN_OUT + second;
+  }
+
+  private static final class KeyedRecord {
+    final byte[] key;
+    final int address;
+
+    KeyedRecord(byte[] key, int address) {
+      this.key = key;
+      this.address = address;
+    }
   }
 
   private final class Bucket {
@@ -88,16 +121,20 @@ final class OrderedIndex {
       if (sortedCount == recordCount) {
         return;
       }
-      TreeMap<byte[], Integer> added = new TreeMap<>(Arrays::compareUnsigned);
       for (int index = sortedCount; index < recordCount; index++) {
-        added.put(keyReader.apply(addresses[index]), addresses[index]);
+        prefetcher.accept(addresses[index]);
       }
+      KeyedRecord[] added = new KeyedRecord[recordCount - sortedCount];
+      for (int index = 0; index < added.length; index++) {
+        int address = addresses[sortedCount + index];
+        added[index] = new KeyedRecord(keyReader.apply(address), address);
+      }
+      Arrays.sort(added, (left, right) -> Arrays.compareUnsigned(left.key, right.key));
       int unmovedCount = sortedCount;
-      int shift = added.size();
-      for (Map.Entry<byte[], Integer> record : added.descendingMap().entrySet()) {
-        int index = countLowerKeys(record.getKey(), unmovedCount);
+      for (int shift = added.length; shift > 0; shift--) {
+        int index = countLowerKeys(added[shift - 1].key, unmovedCount);
         System.arraycopy(addresses, index, addresses, index + shift, unmovedCount - index);
-        addresses[index + --shift] = record.getValue();
+        addresses[index + shift - 1] = added[shift - 1].address;
         unmovedCount = index;
       }
       sortedCount = recordCount;

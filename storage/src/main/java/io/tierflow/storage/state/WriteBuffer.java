@@ -7,9 +7,11 @@ import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.storage.state.table.TableBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.IntBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,13 @@ final class WriteBuffer {
   private static final int INDEX_BYTES = 48;
 
   private static final int RANGE_BYTES = 256;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The mutations or records whose cache misses are started together. */
+  private static final int PREFETCH_COUNT = 32;
+
+  /** The processor's own prefetcher takes over for the rest of a value. */
+  private static final int MAX_PREFETCH_BYTES = 512;
 
   /** A buffer's entry for a key; {@code value} is null if the key was deleted. */
   record Version(@Nullable ByteString value) {}
@@ -41,7 +50,7 @@ final class WriteBuffer {
 
   private final BufferMemory memory;
   private final HashIndex hashIndex = new HashIndex(this::readKey);
-  private final OrderedIndex orderedIndex = new OrderedIndex(this::readKey);
+  private final OrderedIndex orderedIndex = new OrderedIndex(this::readKey, this::prefetchRecord);
   private long heapBytes;
 
   WriteBuffer(PagePool pool) {
@@ -53,14 +62,36 @@ final class WriteBuffer {
     return memory.getSizeBytes() + heapBytes;
   }
 
-  void applyMutation(Mutation mutation) {
+  /** The records are scattered over more memory than any cache has, so misses dominate the cost. */
+  void applyMutations(List<Mutation> mutations) {
+    byte[][] keys = new byte[PREFETCH_COUNT][];
+    int[] hashes = new int[PREFETCH_COUNT];
+    for (int start = 0; start < mutations.size(); start += PREFETCH_COUNT) {
+      int count = Math.min(PREFETCH_COUNT, mutations.size() - start);
+      for (int index = 0; index < count; index++) {
+        keys[index] = mutations.get(start + index).getKey().toByteArray();
+        hashes[index] = HashIndex.computeHash(keys[index]);
+      }
+      for (int index = 0; index < count; index++) {
+        int record = hashIndex.guessRecord(hashes[index]);
+        if (record != HashIndex.ABSENT) {
+          prefetchRecord(record);
+        }
+      }
+      for (int index = 0; index < count; index++) {
+        applyMutation(mutations.get(start + index), keys[index], hashes[index]);
+      }
+    }
+  }
+
+  private void applyMutation(Mutation mutation, byte[] key, int hash) {
     Mutations.checkKnownFields(mutation);
     if (mutation.hasRangeEnd()) {
-      deleteRange(mutation.getKey().toByteArray(), mutation.getRangeEnd().toByteArray());
+      deleteRange(key, mutation.getRangeEnd().toByteArray());
     } else if (mutation.hasValue()) {
-      setValue(findOrAddRecord(mutation.getKey()), mutation.getValue());
+      setValue(findOrAddRecord(mutation.getKey(), key, hash), mutation.getValue());
     } else {
-      memory.putInt(findOrAddRecord(mutation.getKey()) + VALUE_SIZE, DELETED);
+      memory.putInt(findOrAddRecord(mutation.getKey(), key, hash) + VALUE_SIZE, DELETED);
     }
   }
 
@@ -97,7 +128,17 @@ final class WriteBuffer {
       // After a crash during an ingestion, the name can be a second link to a live table.
       Files.deleteIfExists(file);
       try (TableBuilder table = new TableBuilder(file)) {
-        visitRecords(new byte[0], null, record -> addToTable(record, table));
+        IntBuffer group = IntBuffer.allocate(PREFETCH_COUNT);
+        visitRecords(
+            new byte[0],
+            null,
+            record -> {
+              if (!group.put(record).hasRemaining()) {
+                drainToTable(group, table);
+              }
+              return true;
+            });
+        drainToTable(group, table);
         deletedRanges.forEachRange(table::addRangeDeletion);
         table.finishTable();
       }
@@ -106,7 +147,26 @@ final class WriteBuffer {
     }
   }
 
-  private boolean addToTable(int record, TableBuilder table) {
+  private void drainToTable(IntBuffer records, TableBuilder table) {
+    for (int index = 0; index < records.position(); index++) {
+      int address = memory.getInt(records.get(index) + VALUE_ADDRESS);
+      int valueBytes = Math.min(memory.getInt(records.get(index) + VALUE_SIZE), MAX_PREFETCH_BYTES);
+      for (int offset = 0; offset < valueBytes; offset += CACHE_LINE_BYTES) {
+        memory.prefetchLine(address + offset);
+      }
+    }
+    for (int index = 0; index < records.position(); index++) {
+      addToTable(records.get(index), table);
+    }
+    records.clear();
+  }
+
+  private void prefetchRecord(int record) {
+    memory.prefetchLine(record);
+    memory.prefetchLine(record + CACHE_LINE_BYTES - 1);
+  }
+
+  private void addToTable(int record, TableBuilder table) {
     int valueBytes = memory.getInt(record + VALUE_SIZE);
     if (valueBytes == DELETED) {
       table.addDeletion(readKey(record));
@@ -114,7 +174,6 @@ final class WriteBuffer {
       memory.readBytes(
           memory.getInt(record + VALUE_ADDRESS), table.addRecord(readKey(record), valueBytes));
     }
-    return true;
   }
 
   /** No other call may follow or be in progress. */
@@ -122,9 +181,7 @@ final class WriteBuffer {
     memory.releasePages();
   }
 
-  private int findOrAddRecord(ByteString key) {
-    byte[] keyBytes = key.toByteArray();
-    int hash = HashIndex.computeHash(keyBytes);
+  private int findOrAddRecord(ByteString key, byte[] keyBytes, int hash) {
     int record = hashIndex.findRecord(keyBytes, hash);
     if (record == HashIndex.ABSENT) {
       record = memory.allocateInPage(HEADER_BYTES);

@@ -3,19 +3,13 @@ package io.tierflow.storage.state.table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** The deleted ranges of one table. Two ranges are disjoint or equal, and they are in key order. */
 final class RangeDeletions {
   static final long NOT_DELETED = -1;
 
-  /** The byte after the slot. Ranges cover few kinds, so most lookups need no search. */
-  private static final int KIND_OFFSET = 2;
-
-  private static final int KIND_COUNT = 256;
-
   private final SearchableBlock ranges;
-  private final BitSet coveredKinds = new BitSet(KIND_COUNT);
+  private final RangeFilter filter = new RangeFilter();
 
   RangeDeletions(ByteBuffer block) throws IOException {
     ranges = new SearchableBlock(block, TableFormat.KEY_TRAILER_BYTES, true);
@@ -29,7 +23,7 @@ final class RangeDeletions {
           && !(Arrays.equals(start, previousStart) && Arrays.equals(end, previousEnd))) {
         throw new IOException("The deleted ranges overlap");
       }
-      addKinds(start, end);
+      filter.addRange(start, end);
       previousStart = start;
       previousEnd = end;
     }
@@ -40,7 +34,7 @@ final class RangeDeletions {
 
   /** Returns the highest sequence number of a range that contains {@code key}. */
   long findSequence(byte[] key) {
-    if (key.length > KIND_OFFSET && !coveredKinds.get(key[KIND_OFFSET] & 0xFF)) {
+    if (!filter.mayContain(key)) {
       return NOT_DELETED;
     }
     ByteBuffer view = ranges.createView();
@@ -54,16 +48,5 @@ final class RangeDeletions {
       sequence = Math.max(sequence, cursor.getSequence());
     }
     return sequence;
-  }
-
-  private void addKinds(byte[] start, byte[] end) {
-    if (start.length > KIND_OFFSET
-        && end.length > KIND_OFFSET
-        && Arrays.equals(start, 0, KIND_OFFSET, end, 0, KIND_OFFSET)
-        && Byte.compareUnsigned(start[KIND_OFFSET], end[KIND_OFFSET]) <= 0) {
-      coveredKinds.set(start[KIND_OFFSET] & 0xFF, (end[KIND_OFFSET] & 0xFF) + 1);
-    } else {
-      coveredKinds.set(0, KIND_COUNT);
-    }
   }
 }
