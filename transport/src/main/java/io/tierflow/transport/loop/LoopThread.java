@@ -18,7 +18,10 @@ import java.util.concurrent.locks.LockSupport;
  * first loop.
  */
 final class LoopThread extends SingleThreadIoEventLoop {
-  /** After this long, an iteration flushes and polls the sockets although tasks remain. */
+  /**
+   * After this long, an iteration flushes and polls the sockets although tasks remain, unless its
+   * reads took longer.
+   */
   private static final long MAX_ITERATION_NANOS = 1_000_000;
 
   private final LoopPool pool;
@@ -96,12 +99,14 @@ final class LoopThread extends SingleThreadIoEventLoop {
       loop.enqueueDueTimers(tickerNanos);
     }
     long startNanos = System.nanoTime();
+    // Otherwise clients that send more than is served would leave accepted work almost no time.
+    long budgetNanos = Math.max(MAX_ITERATION_NANOS, startNanos - iterationStartNanos);
     do {
       hasBacklog = false;
       for (MovableLoop loop : loops) {
         hasBacklog |= loop.runTasks(MAX_ITERATION_NANOS);
       }
-    } while (hasBacklog && System.nanoTime() - startNanos < MAX_ITERATION_NANOS);
+    } while (hasBacklog && System.nanoTime() - startNanos < budgetNanos);
     for (int index = loops.size() - 1; index >= 0; index--) {
       MovableLoop loop = loops.get(index);
       loop.finishIteration();
