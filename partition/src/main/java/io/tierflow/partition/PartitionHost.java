@@ -172,9 +172,11 @@ public final class PartitionHost {
     activePartitions.values().forEach(ActivePartition::proposeBatch);
   }
 
-  private void scheduleTick() {
-    long dueNanos = environment.context.loop().getMonotonicNanos() + TICK_NANOS;
-    environment.context.loop().schedule(TICK_NANOS, () -> onTick(dueNanos));
+  /** All loops tick at the same instants, so an idle thread wakes once for them. */
+private void scheduleTick() {
+long nowNanos = environment.context.loop().getMonotonicNanos();
+long dueNanos = nowNanos - nowNanos % TICK_NANOS + TICK_NANOS;
+environment.context.loop().schedule(dueNanos - nowNanos, () -> onTick(dueNanos));
   }
 
   private void onTick(long dueNanos) {
