@@ -60,14 +60,13 @@ public final class LoopPool {
    */
   public Executor deferToIterationEnd(Executor executor) {
     return task -> {
-      for (LoopThread thread : threads) {
-        if (thread.inEventLoop()) {
-          thread.deferTask(() -> executor.execute(task));
-          return;
-        }
-      }
-      executor.execute(task);
-    };
+      LoopThread thread = findCurrentThread();
+if (thread == null) {
+executor.execute(task);
+} else {
+thread.deferTask(() -> executor.execute(task));
+}
+};
   }
 
   /** Returns the loops in the order of their creation. Thread-safe. */
@@ -85,7 +84,16 @@ public final class LoopPool {
     return pacer.getPeriodNanos();
   }
 
-  void onIteration() {
+  @Nullable LoopThread findCurrentThread() {
+for (LoopThread thread : threads) {
+if (thread.inEventLoop()) {
+return thread;
+}
+}
+return null;
+}
+
+void onIteration() {
     if (isSampleDue()) {
       sampleLoops();
     }
