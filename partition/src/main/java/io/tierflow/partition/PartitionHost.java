@@ -173,10 +173,10 @@ public final class PartitionHost {
   }
 
   /** All loops tick at the same instants, so an idle thread wakes once for them. */
-private void scheduleTick() {
-long nowNanos = environment.context.loop().getMonotonicNanos();
-long dueNanos = nowNanos - nowNanos % TICK_NANOS + TICK_NANOS;
-environment.context.loop().schedule(dueNanos - nowNanos, () -> onTick(dueNanos));
+  private void scheduleTick() {
+    long nowNanos = environment.context.loop().getMonotonicNanos();
+    long dueNanos = nowNanos - nowNanos % TICK_NANOS + TICK_NANOS;
+    environment.context.loop().schedule(dueNanos - nowNanos, () -> onTick(dueNanos));
   }
 
   private void onTick(long dueNanos) {

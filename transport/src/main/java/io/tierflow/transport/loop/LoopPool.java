@@ -60,13 +60,14 @@ public final class LoopPool {
    */
   public Executor deferToIterationEnd(Executor executor) {
     return task -> {
-      LoopThread thread = findCurrentThread();
-if (thread == null) {
-executor.execute(task);
-} else {
-thread.deferTask(() -> executor.execute(task));
-}
-};
+      for (LoopThread thread : threads) {
+        if (thread.inEventLoop()) {
+          thread.deferTask(() -> executor.execute(task));
+          return;
+        }
+      }
+      executor.execute(task);
+    };
   }
 
   /** Returns the loops in the order of their creation. Thread-safe. */
@@ -84,16 +85,7 @@ thread.deferTask(() -> executor.execute(task));
     return pacer.getPeriodNanos();
   }
 
-  @Nullable LoopThread findCurrentThread() {
-for (LoopThread thread : threads) {
-if (thread.inEventLoop()) {
-return thread;
-}
-}
-return null;
-}
-
-void onIteration() {
+  void onIteration() {
     if (isSampleDue()) {
       sampleLoops();
     }

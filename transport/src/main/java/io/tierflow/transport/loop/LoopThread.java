@@ -1,6 +1,4 @@
 package io.tierflow.transport.loop;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandlerContext;
@@ -28,14 +26,11 @@ final class LoopThread extends SingleThreadIoEventLoop {
 
   private final LoopPool pool;
   private final IoHandlerContext pollContext = new PollContext();
-private final AtomicReference<@Nullable Thread> parkedThread = new AtomicReference<>();
-static volatile int mode = 1;
 
   // Confined to this thread.
   private final List<MovableLoop> loops = new ArrayList<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
-  private final List<LoopThread> threadsToWake = new ArrayList<>();
-private long iterationStartNanos = System.nanoTime();
+  private long iterationStartNanos = System.nanoTime();
   private boolean hasPolled;
   private boolean hasBacklog;
 
@@ -44,30 +39,10 @@ private long iterationStartNanos = System.nanoTime();
     this.pool = pool;
   }
 
-  /**
-* Thread-safe. Another loop thread wakes this one only at the end of its iteration, so that this
-* one finds the whole batch.
-*/
-void wakeUp() {
-if (inEventLoop()) {
-return;
-}
-LoopThread caller = pool.findCurrentThread();
-if (caller == null || mode == 0) {
-wakeUpNow();
-} else if (!caller.threadsToWake.contains(this)) {
-caller.threadsToWake.add(this);
-}
-}
-
-private void wakeUpNow() {
-Thread parked = parkedThread.getAndSet(null);
-if (parked == null) {
-wakeup(false);
-} else {
-LockSupport.unpark(parked);
-}
-}
+  /** Thread-safe. Costs a system call only if the thread is waiting for events. */
+  void wakeUp() {
+    wakeup(false);
+  }
 
   /** Thread-safe. The loop's thread must be this one. */
   void addLoop(MovableLoop loop) {
@@ -105,7 +80,9 @@ LockSupport.unpark(parked);
   protected int runIo() {
     // Nothing ends this pause, so producers skip their wake-ups and the next batch is larger.
     long pauseNanos = iterationStartNanos + pool.getPeriodNanos() - System.nanoTime();
-    if (mode > 0) { runTasksUntilNextPoll(); } else if (pauseNanos > 0 && !hasBacklog) { LockSupport.parkNanos(pauseNanos); }
+    if (pauseNanos > 0 && !hasBacklog) {
+      LockSupport.parkNanos(pauseNanos);
+    }
     hasPolled = false;
     int eventCount = ioHandler().run(pollContext);
     if (!hasPolled) {
@@ -116,28 +93,7 @@ LockSupport.unpark(parked);
     return eventCount;
   }
 
-  /**
-* Only the sockets are paced, because they bring the new work. What follows from a batch on other
-* threads is a batch too, and a pause at each such hand-off would only add latency.
-*/
-private void runTasksUntilNextPoll() {
-if (pool.getPeriodNanos() == 0 || loops.stream().noneMatch(MovableLoop::hasChannels)) {
-return;
-}
-long pollNanos = iterationStartNanos + pool.getPeriodNanos();
-for (long pauseNanos; (pauseNanos = pollNanos - System.nanoTime()) > 0 && !hasTasks(); ) {
-parkedThread.set(Thread.currentThread());
-if (pollContext.canBlock()) {
-LockSupport.parkNanos(pauseNanos);
-parkedThread.set(null);
-} else {
-parkedThread.set(null);
-runLoops();
-}
-}
-}
-
-private void runLoops() {
+  private void runLoops() {
     long tickerNanos = ticker().nanoTime();
     for (MovableLoop loop : loops) {
       loop.enqueueDueTimers(tickerNanos);
@@ -161,8 +117,6 @@ private void runLoops() {
     }
     deferredTasks.forEach(Runnable::run);
     deferredTasks.clear();
-threadsToWake.forEach(LoopThread::wakeUpNow);
-threadsToWake.clear();
   }
 
   private final class PollContext implements IoHandlerContext {
