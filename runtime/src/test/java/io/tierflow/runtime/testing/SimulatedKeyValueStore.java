@@ -32,7 +32,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private boolean discarded;
   private Consumer<StoreDamage> damageListener = _ -> {};
   private boolean damaged;
-  private boolean hasCache;
+  private int cachedInterval;
 
   @Override
   public void write(List<MutationBatch> batches) {
@@ -62,13 +62,14 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   /** Which records are cached changes with each write. */
   @Override
   public @Nullable ReadResult getIfCached(ByteString key) {
-    boolean isCached = hasCache && (hashRecord(key, key) + stateHash) % 2 == 0;
+    boolean isCached =
+        cachedInterval > 0 && (hashRecord(key, key) + stateHash) % cachedInterval == 0;
     return isCached ? new ReadResult(get(key)) : null;
   }
 
-  /** Without this call, no read can run on an event loop. */
-  public void enableCache() {
-    hasCache = true;
+  /** Lets one read in {@code cachedInterval} run on an event loop. Without this call, none can. */
+  public void enableCache(int cachedInterval) {
+    this.cachedInterval = cachedInterval;
   }
 
   @Override

@@ -168,7 +168,7 @@ public final class SimulatedStateStorage implements StateStorage {
   }
 
   private void installStore(int groupId, SimulatedKeyValueStore store) {
-    store.enableCache();
+    store.enableCache(2);
     store.setWriteListener(() -> {
       checkCapacity();
       writeListener.accept(store, groupId);

@@ -1,0 +1,37 @@
+# Reading and writing table files without RocksDB
+
+## Problem
+
+Every read of a record that the leader had not cached parked its command, woke a pool thread, woke the loop and ran the command
+again, although the page cache served most of them. RocksDB's `Get` took 29 of the 36 us that reads cost per message. Flushes called
+RocksDB's C++ constructor by its mangled name, because the Java and C writers evict each file from the page cache.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| RocksDB's `kBlockCacheTier` on the loop | Knows only the block cache, which holds a few percent of the state. Not built |
+| RocksDB on the loop while recent reads were fast | One read blocks the loop for as long as the disk stalls. With 10% misses it would be off. Not built |
+| `preadv2` with `RWF_NOWAIT` alone | A miss submits the read from the loop, which blocks when the device's queue is full. Not built |
+| A log-structured store for mailboxes | A second engine with its own recovery, snapshots and an index that grows with the population. Not built |
+| **Our own point lookup in RocksDB's files, after `mincore`** | Exact for each read. RocksDB keeps the manifest, compaction, scans and damage reports |
+
+The lookup needs the filter, the index and the deleted ranges of each table, which it keeps in native memory within a budget. It
+gives up on anything unusual, such as a checksum mismatch or a key at which a compaction has cut a deleted range, and RocksDB then answers.
+The flush writer shares the format's code. `DirectTablesTest` lets each implementation read the other's files, against a sorted map.
+
+The price is about 1,300 lines that depend on a documented file format, with its version pinned. A RocksDB that no longer writes
+version 6 would leave all reads to itself, which that test detects.
+
+## Gain
+
+RESULTS
+
+## Write buffers
+
+Applying a mutation was a chain of cache misses: the hash table, the record, the slot's bucket. The buffer now loads the table's elements
+for 32 mutations together, and moves records to their buckets only when something lists them.
+
+BUFFERS
+
+Without gain, in two runs each: huge pages for the buffers, and prefetching three steps of an index's binary search.
