@@ -130,21 +130,17 @@ final class RequestIntake {
         .send(gatewayNodeId, Envelope.newBuilder().setResponses(batch).build());
   }
 
-  /** New instances are refused first, and commands that finish work last. */
+  /** Credit keeps the queue far below its limit, so only the gateways need priorities. */
   private Response.@Nullable Status findRefusal(Request request) {
-    int queueSharePercent =
-        switch (request.getCommandCase()) {
-          case CREATE_INSTANCE -> 50;
-          case PUBLISH_MESSAGE, BROADCAST_SIGNAL -> 75;
-          default -> 100;
-        };
+    boolean addsData =
+        request.hasCreateInstance() || request.hasPublishMessage() || request.hasBroadcastSignal();
     // A retry may only be asking for its stored result.
-    if (queueSharePercent < 100
+    if (addsData
         && state.environment.hasNearlyFullDisk(state.getPartitionId())
         && !request.getIsRetry()) {
       return Response.Status.DISK_FULL;
     }
-    return exceedsQueueShare(queueSharePercent) ? Response.Status.OVERLOADED : null;
+    return exceedsQueueShare(100) ? Response.Status.OVERLOADED : null;
   }
 
   private boolean exceedsQueueShare(int percent) {

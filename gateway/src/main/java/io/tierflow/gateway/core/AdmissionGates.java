@@ -38,6 +38,8 @@ public final class AdmissionGates {
       }
       congestedCount.addAndGet(
           (newAdmission.isCongested ? 1 : 0) - (admission.isCongested ? 1 : 0));
+      overloadedCount.addAndGet(
+          (newAdmission.isOverloaded ? 1 : 0) - (admission.isOverloaded ? 1 : 0));
       transitCount = Math.max(0, transitCount + grantedCount - permitCount.get());
       grantedCount = newAdmission.messageCount - transitCount;
       permitCount.set(grantedCount);
@@ -89,14 +91,20 @@ public final class AdmissionGates {
    * @param waitMillis the least time until a new call is answered
    */
   record Admission(
-      boolean isCongested, int messageCount, int creationCount, int refusedSlot, long waitMillis) {
-    static final Admission OPEN = new Admission(false, 0, 0, -1, 0);
+      boolean isCongested,
+      boolean isOverloaded,
+      int messageCount,
+      int creationCount,
+      int refusedSlot,
+      long waitMillis) {
+    static final Admission OPEN = new Admission(false, false, 0, 0, -1, 0);
   }
 
   private final LongAdder refusalCount = new LongAdder();
   private volatile Gate[] gateBySlot = new Gate[0];
 
   private final AtomicInteger congestedCount = new AtomicInteger();
+  private final AtomicInteger overloadedCount = new AtomicInteger();
 
   /** The partitions that own slots. */
   private volatile int routedCount;
@@ -115,6 +123,11 @@ public final class AdmissionGates {
   /** While false, every call is admitted, so callers need not find its slot. */
   public boolean hasCongestion() {
     return congestedCount.get() > 0;
+  }
+
+  /** Returns whether most partitions refuse calls, or did so recently. */
+  public boolean isClusterOverloaded() {
+    return 2 * overloadedCount.get() > routedCount;
   }
 
   /** Returns a random slot for a call that any partition can serve, and avoids congested ones. */
@@ -137,12 +150,12 @@ public final class AdmissionGates {
 
   /**
    * As {@link #tryAdmitMessage}. Only the variables show the slot of a creation, so the gate of
-   * {@code sampleSlot} decides, and only while most partitions are congested.
+   * {@code sampleSlot} decides, and only while most partitions are overloaded.
    */
   public boolean tryAdmitCreation(int sampleSlot, long timeoutMillis) {
     Gate[] gates = gateBySlot;
     return sampleSlot >= gates.length
-        || 2 * congestedCount.get() <= routedCount
+        || !isClusterOverloaded()
         || gates[sampleSlot].tryAdmit(sampleSlot, true, timeoutMillis);
   }
 

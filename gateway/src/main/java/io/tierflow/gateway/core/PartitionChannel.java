@@ -110,6 +110,7 @@ final class PartitionChannel {
         isOverloaded || (link.isServing() ? calls.getBacklogCount() > 0 : calls.hasQueuedCalls())
             ? new Admission(
                 true,
+                isOverloaded,
                 countGatePermits(Priority.NORMAL, isOverloaded, pending),
                 countGatePermits(Priority.CREATION, isOverloaded, pending),
                 isOverloaded ? calls.findLimitedSlot() : -1,

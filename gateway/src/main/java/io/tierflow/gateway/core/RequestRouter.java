@@ -297,7 +297,7 @@ final class RequestRouter {
 
   /** Sending {@code call} would only take the leader's time from calls that can still succeed. */
   private void refuseLateCall(Call call) {
-    if (call.channel.calls.getBacklogCount() > 0) {
+    if (call.channel.calls.getBacklogCount() > 0 || context.getNanos() < call.deadlineNanos) {
       call.refusalOutcome = Outcome.OVERLOADED;
       context.refusedCallCount++;
     }

@@ -195,6 +195,9 @@ public final class CallShedder extends Http2FrameListenerDecorator {
     long nowNanos = System.nanoTime();
     long delayNanos = nowNanos - call.sentNanos;
     long timeoutNanos = RequestFrames.parseTimeoutNanos(call.headers);
+    if (gates.isClusterOverloaded()) {
+      delay.recordOverload(nowNanos);
+    }
     if (delay.isTooLate(delayNanos, timeoutNanos, nowNanos)) {
       gates.countRefusal();
       return false;

@@ -73,6 +73,11 @@ final class ConnectionDelay {
     return oldestNanos == null ? 0 : Math.max(0, nowNanos - oldestNanos - roundTripNanos);
   }
 
+  /** Lowers the limit of {@link #isTooLate} for a while. */
+  void recordOverload(long nowNanos) {
+    overloadEndNanos = nowNanos + OVERLOAD_DURATION_NANOS;
+  }
+
   /**
    * Returns whether to refuse a call that has waited for {@code delayNanos}. After one such call
    * the limit is low, because a queue that stayed just below the limit would delay every call.
@@ -95,7 +100,7 @@ final class ConnectionDelay {
             || nowNanos - overloadEndNanos < 0
             || delayNanos > Math.max(timeoutNanos / 2, MIN_OVERLOAD_DELAY_NANOS);
     if (isTooLate) {
-      overloadEndNanos = nowNanos + OVERLOAD_DURATION_NANOS;
+      recordOverload(nowNanos);
     }
     return isTooLate;
   }

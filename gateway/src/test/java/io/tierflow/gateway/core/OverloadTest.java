@@ -306,6 +306,40 @@ class OverloadTest {
   }
 
   @Test
+  void callsThatWouldMissTheirDeadlineBehindABurstAreRefusedAndNotSentInVain() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(1, 4_000);
+    for (int index = 0; index < 20_000; index++) {
+      core.submitRequest(
+          CoreFixture.createPublication(index % 1_000, "m"),
+          2_000,
+          null,
+          result -> counts.merge(result.outcome(), 1, Integer::sum));
+    }
+    fixture.runMillis(1_000);
+    List<Outcome> outcomes = new ArrayList<>();
+    core.submitRequest(
+        CoreFixture.createPublication(0, "m"), 500, null, result -> outcomes.add(result.outcome()));
+    fixture.runMillis(1);
+    assertThat(outcomes).containsExactly(Outcome.OVERLOADED);
+
+    fixture.runMillis(2_000);
+    assertThat(counts).containsOnlyKeys(Outcome.OK, Outcome.OVERLOADED);
+  }
+
+  @Test
+  void theClientsOfAFailedNodeAreNotRefusedWhileTheLeaderIsBrieflySlow() {
+    fixture.serviceNanos = 1_000_000_000 / 8_000;
+    offerLoad(4, 4_000);
+    core.onLeaderHint(fixture.cluster.electLeader(2));
+    fixture.slowDown(1_500, 2);
+    offerLoad(6, 6_000);
+    fixture.runMillis(500);
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
   void aCallForAnyPartitionAvoidsOneWithoutALeader() {
     fixture.cluster.deposeLeader(1);
     offerLoad(1, 100);
