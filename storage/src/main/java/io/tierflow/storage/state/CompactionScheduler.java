@@ -27,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class CompactionScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CompactionScheduler.class);
 
+  /** Half of the number at which flushes wait. */
+  private static final int BACKLOG_RUN_COUNT = 24;
+
   private final RocksDatabase database;
   private final DiskSpace diskSpace;
   private final Volume volume;
@@ -39,6 +42,7 @@ final class CompactionScheduler implements AutoCloseable {
 
   private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
   private int runningCount;
+  private boolean backlogCompactionRunning;
   private boolean aborting;
 
   /** The node is about to refuse work, or does. Reclaiming space then precedes serving fast. */
@@ -67,8 +71,8 @@ final class CompactionScheduler implements AutoCloseable {
             LowPriorityThreads.createFactory("state-compaction-"));
     urgentWorkers =
         Executors.newFixedThreadPool(
-            database.options().compactionThreadCount,
-            Thread.ofPlatform().name("state-reclaim-", 0).daemon().factory());
+            database.options().compactionThreadCount + 1,
+            Thread.ofPlatform().name("state-urgent-", 0).daemon().factory());
   }
 
   /** Call periodically. */
@@ -97,9 +101,23 @@ final class CompactionScheduler implements AutoCloseable {
     if (abortIfDiskIsFull()) {
       return;
     }
+    startBacklogCompaction(candidates);
     startCompactions(candidates, () -> urgent);
     // Otherwise space is reclaimed in one store at a time, by a thread that has nothing else to do.
     startCompactions(candidates, () -> !isReclaiming());
+  }
+
+  /**
+   * On a saturated machine, threads of the lowest priority get almost no CPU time, until the
+   * flushes stop all writes. So one compaction of a store that has fallen behind competes with the
+   * clients.
+   */
+  private void startBacklogCompaction(List<Candidate> candidates) {
+    for (Candidate candidate : candidates) {
+      if (!backlogCompactionRunning && candidate.runCount >= BACKLOG_RUN_COUNT) {
+        startCompaction(candidate.compactor, computeBudget(), false, true);
+      }
+    }
   }
 
   private void startCompactions(List<Candidate> candidates, BooleanSupplier reclaimPermitted) {
@@ -107,7 +125,7 @@ final class CompactionScheduler implements AutoCloseable {
     boolean mayReclaim = reclaimPermitted.getAsBoolean();
     for (Candidate candidate : candidates) {
       if (runningCount < database.options().compactionThreadCount
-          && startCompaction(candidate.compactor, budget, mayReclaim)) {
+          && startCompaction(candidate.compactor, budget, mayReclaim, false)) {
         budget = computeBudget();
         mayReclaim = reclaimPermitted.getAsBoolean();
       }
@@ -168,7 +186,7 @@ final class CompactionScheduler implements AutoCloseable {
   }
 
   private boolean startCompaction(
-      StoreCompactor compactor, SpaceBudget budget, boolean mayReclaim) {
+      StoreCompactor compactor, SpaceBudget budget, boolean mayReclaim, boolean isBacklog) {
     Compaction compaction = compactor.startCompaction(budget, mayReclaim);
     if (compaction == null) {
       return false;
@@ -179,12 +197,14 @@ final class CompactionScheduler implements AutoCloseable {
       return true;
     }
     runningCount++;
-    Executor pool = urgent && compactor.isReclaiming() ? urgentWorkers : workers;
+    backlogCompactionRunning |= isBacklog;
+    Executor pool = isBacklog || (urgent && compactor.isReclaiming()) ? urgentWorkers : workers;
     pool.execute(() -> {
       boolean succeeded = runCompaction(compactor.tables, compaction);
       maintenanceThread.execute(() -> {
         reservation.close();
         runningCount--;
+        backlogCompactionRunning &= !isBacklog;
         compactor.finishCompaction(compaction, succeeded);
         scheduleCompactions();
       });

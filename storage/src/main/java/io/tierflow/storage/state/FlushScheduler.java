@@ -22,6 +22,10 @@ final class FlushScheduler implements AutoCloseable {
   private static final long MAX_BUFFER_BYTES = 64 << 20;
   private static final long MIN_DISK_BUDGET_BYTES = 4 << 20;
   private static final int MAX_SORTED_RUN_COUNT = 48;
+
+  /** More than the flushes of one store that the replay of the log can cause. */
+  private static final int REPLAY_RUN_COUNT = 16;
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final RocksDatabase database;
@@ -147,7 +151,9 @@ final class FlushScheduler implements AutoCloseable {
 
   /** No compaction will merge the existing runs of a store that is deleted or damaged. */
   private static boolean isCompactionBehind(RocksStore tables) {
-    return tables.getLayout().runs().size() >= MAX_SORTED_RUN_COUNT
+    // A merge can take minutes, for which a restart must not wait.
+    int maxRunCount = Math.max(MAX_SORTED_RUN_COUNT, tables.initialRunCount + REPLAY_RUN_COUNT);
+    return tables.getLayout().runs().size() >= maxRunCount
         && !tables.isDeleted()
         && tables.getDamage() == null;
   }

@@ -51,6 +51,8 @@ final class RocksStore implements RocksReader {
     T call() throws RocksDBException;
   }
 
+  final int initialRunCount;
+
   private final RocksDatabase database;
   private final ColumnFamilyHandle handle;
   private final Object ingestionLock = new Object();
@@ -80,6 +82,7 @@ final class RocksStore implements RocksReader {
     inspector = new TableInspector(database.db(), handle);
     damage = new DamageMarker(database.directory(), name);
     layout = inspector.readLayout();
+    initialRunCount = layout.runs().size();
     directTables = new DirectTables(database.directory(), database.options().metadataBudget);
     if (layout.runs().isEmpty()) {
       directTables.openTables(layout);

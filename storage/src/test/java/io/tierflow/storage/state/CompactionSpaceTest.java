@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -160,6 +161,33 @@ class CompactionSpaceTest {
     capacityBytes.set(1024 * MIB);
     writer.join();
     assertThat(store.get(createKey(0))).isEqualTo(createValue(0, 59, VALUE_BYTES));
+  }
+
+  @Test
+  void replayAfterARestartDoesNotWaitForACompactionBacklog() {
+    capacityBytes.set(0);
+    flushRecords(48);
+    storage.close();
+    openStorage();
+
+    assertThat(CompletableFuture.runAsync(() -> flushRecords(8)))
+        .succeedsWithin(Duration.ofSeconds(60));
+    assertThat(countRuns()).isEqualTo(56);
+  }
+
+  @Test
+  void backlogIsCompactedAtNormalPriority() {
+    capacityBytes.set(0);
+    flushRecords(30);
+    Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
+
+    capacityBytes.set(1024 * MIB);
+    waitUntil("the runs are merged", () -> countRuns() < 8);
+
+    assertThat(Thread.getAllStackTraces().keySet())
+        .filteredOn(thread -> !earlierThreads.contains(thread))
+        .extracting(Thread::getName)
+        .contains("state-urgent-0");
   }
 
   @Test
