@@ -155,6 +155,7 @@ public final class SnapshotReceiver {
     } else {
       current.receivedChunkCount++;
       current.waitingChunks.add(chunk);
+      acknowledgeChunks(current);
       writeChunks(current, current.space);
     }
   }
@@ -255,7 +256,8 @@ public final class SnapshotReceiver {
   }
 
   /**
-   * The last chunk is not acknowledged, so that the leader repeats it and learns of any failure.
+   * The last chunk never counts as written, so that the leader repeats it and learns of any
+   * failure.
    */
   private void completeImport(Transfer current, StagingSpace space) {
     runImportStep(
@@ -306,6 +308,7 @@ public final class SnapshotReceiver {
           current.leader,
           SnapshotAck.newBuilder()
               .setTransferId(lastTransferId)
+              .setReceivedChunkCount(current.receivedChunkCount)
               .setWrittenChunkCount(current.writtenChunkCount));
     }
   }

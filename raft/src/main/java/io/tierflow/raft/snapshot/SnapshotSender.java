@@ -32,7 +32,12 @@ public final class SnapshotSender {
   private final KeyValueStore store;
   private final SnapshotSource source;
   private final ReplicaId receiver;
-  private final Deque<SnapshotChunk> window = new ArrayDeque<>();
+
+  /** The chunks that were sent, and that the receiver has not written. */
+  private final Deque<SentChunk> window = new ArrayDeque<>();
+
+  private final Deque<SnapshotChunk> unsentChunks = new ArrayDeque<>();
+  private final FlightLimit flightLimit = new FlightLimit(WINDOW_CHUNKS);
 
   /** The fields that all chunks of this transfer share. */
   private final SnapshotChunk.Builder header = SnapshotChunk.newBuilder();
@@ -43,6 +48,7 @@ public final class SnapshotSender {
   private boolean hasPermit;
   private long sentBytes;
   private long nextSequence;
+  private long receivedChunkCount;
   private long ticksWithoutProgress;
   private long ticksSinceAck;
   private boolean offerAccepted;
@@ -50,6 +56,8 @@ public final class SnapshotSender {
   private boolean complete;
   private boolean failed;
   private boolean closed;
+
+  private record SentChunk(SnapshotChunk chunk, long sendNanos) {}
 
   public SnapshotSender(
       SnapshotServices services,
@@ -103,7 +111,7 @@ public final class SnapshotSender {
     RaftSettings settings = services.settings();
     ticksWithoutProgress++;
     if (!window.isEmpty() && ticksWithoutProgress % settings.toTicks(RETRANSMISSION_MILLIS) == 0) {
-      window.forEach(this::sendChunk);
+      window.forEach(sent -> sendChunk(sent.chunk));
     } else if (window.isEmpty()
         && offerAccepted
         && ticksSinceAck >= settings.toTicks(TIMEOUT_MILLIS / 3)) {
@@ -118,12 +126,26 @@ public final class SnapshotSender {
   public void onAck(SnapshotAck ack) {
     ticksSinceAck = 0;
     failed |= ack.getAborted();
-    while (!window.isEmpty() && window.getFirst().getSequence() < ack.getWrittenChunkCount()) {
+    recordArrivals(ack.getReceivedChunkCount());
+    while (!window.isEmpty()
+        && window.getFirst().chunk.getSequence() < ack.getWrittenChunkCount()) {
       window.removeFirst();
       ticksWithoutProgress = 0;
       offerAccepted = true;
     }
+    sendChunks();
     readNextParts();
+  }
+
+  private void recordArrivals(long chunkCount) {
+    long nowNanos = services.context().loop().getMonotonicNanos();
+    for (SentChunk sent : window) {
+      long sequence = sent.chunk.getSequence();
+      if (sequence >= receivedChunkCount && sequence < chunkCount && sent.chunk.hasPart()) {
+        flightLimit.recordRoundTrip(nowNanos - sent.sendNanos);
+      }
+    }
+    receivedChunkCount = Math.max(receivedChunkCount, chunkCount);
   }
 
   private void readNextParts() {
@@ -133,7 +155,7 @@ public final class SnapshotSender {
         || reading
         || pacingTimer != null
         || !offerAccepted
-        || window.size() >= WINDOW_CHUNKS) {
+        || window.size() + unsentChunks.size() >= WINDOW_CHUNKS) {
       return;
     }
     if (!hasPermit && header.getEstimatedBytes() > SMALL_STORE_BYTES) {
@@ -202,8 +224,18 @@ public final class SnapshotSender {
   }
 
   private void addChunk(SnapshotChunk.Builder chunk) {
-    window.addLast(chunk.setSequence(nextSequence++).build());
-    sendChunk(window.getLast());
+    unsentChunks.addLast(chunk.setSequence(nextSequence++).build());
+    sendChunks();
+  }
+
+  private void sendChunks() {
+    while (!unsentChunks.isEmpty()
+        && unsentChunks.getFirst().getSequence()
+            < receivedChunkCount + flightLimit.getChunkCount()) {
+      SnapshotChunk chunk = unsentChunks.removeFirst();
+      window.addLast(new SentChunk(chunk, services.context().loop().getMonotonicNanos()));
+      sendChunk(chunk);
+    }
   }
 
   private void sendChunk(SnapshotChunk chunk) {

@@ -97,6 +97,16 @@ class SnapshotTest {
   }
 
   @Test
+  void sendsNoFurtherChunkWhileTheFirstIsOnItsWay() {
+    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    cluster.dropMessages(message -> message.getSnapshotChunk().hasPart());
+    cluster.getNode(2).start();
+    cluster.runForMillis(3_000);
+    assertThat(chunks.stream().map(SnapshotChunk::getSequence).distinct()).containsExactly(0L, 1L);
+  }
+
+  @Test
   void followerCatchesUpAfterCrashAtAnyStep() {
     for (int eventCount = 0; eventCount < 400; eventCount += 13) {
       TestCluster cluster = createClusterWithLaggingNode(eventCount, TestCluster.SETTINGS);
