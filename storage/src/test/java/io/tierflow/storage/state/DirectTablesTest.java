@@ -112,6 +112,7 @@ class DirectTablesTest {
   @Test
   void onlyRecordsInThePageCacheAreReadWithoutBlocking() throws Exception {
     assumeTrue(List.of("ext4", "xfs", "btrfs").contains(Files.getFileStore(directory).type()));
+    assumeTrue(hasCachestat());
     putRecords(store, range(0, 1000), 0, 1000);
     store.flush();
     ReadResult expected = new ReadResult(createValue(7, 0, 1000));
@@ -194,6 +195,11 @@ class DirectTablesTest {
 
     assertThat(getTables(store).hasDirectTables()).isFalse();
     assertThat(store.get(createKey(7))).isNull();
+  }
+
+  private static boolean hasCachestat() {
+    String[] version = System.getProperty("os.version").split("\\D+", 3);
+    return Integer.parseInt(version[0]) * 100 + Integer.parseInt(version[1]) >= 605;
   }
 
   private void compactAllFiles() {

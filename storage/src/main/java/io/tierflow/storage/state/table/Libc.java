@@ -18,12 +18,8 @@ final class Libc {
       findFunction("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SYNC_RANGE =
       findFunction("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-  private static final MethodHandle MAP =
-      findFunction(
-          "mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
-  private static final MethodHandle UNMAP = findFunction("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
-  private static final MethodHandle QUERY_RESIDENCY =
-      findFunction("mincore", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle SYSTEM_CALL =
+      findFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle READ =
       findFunction("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
   private static final MethodHandle ALLOCATE =
@@ -36,8 +32,7 @@ final class Libc {
   static final int POSIX_FADV_RANDOM = 1;
   static final int RWF_NOWAIT = 8;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
-  private static final int PROT_NONE = 0;
-  private static final int MAP_SHARED = 1;
+  private static final long SYS_CACHESTAT = 451;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   private interface Call {
@@ -64,18 +59,16 @@ final class Libc {
     call(() -> (int) SYNC_RANGE.invokeExact(descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE));
   }
 
-  /** Returns the address of a mapping that only {@link #queryResidency} can use, or -1. */
-  static long mapFile(int descriptor, long sizeBytes) {
-    return call(() -> (long) MAP.invokeExact(0L, sizeBytes, PROT_NONE, MAP_SHARED, descriptor, 0L));
-  }
-
-  static void unmapFile(long address, long sizeBytes) {
-    call(() -> (int) UNMAP.invokeExact(address, sizeBytes));
-  }
-
-  /** Sets the lowest bit of one byte per page if the page cache has it. Returns whether it did. */
-  static boolean queryResidency(long address, long sizeBytes, long resultAddress) {
-    return call(() -> (int) QUERY_RESIDENCY.invokeExact(address, sizeBytes, resultAddress)) == 0;
+  /**
+   * Fills a {@code struct cachestat} for a {@code struct cachestat_range}. Returns false before
+   * Linux 6.5. Unlike {@code mincore}, it does not wait for the lock of the address space.
+   */
+  static boolean queryPageCache(int descriptor, long rangeAddress, long resultAddress) {
+    return call(() ->
+            (long)
+                SYSTEM_CALL.invokeExact(
+                    SYS_CACHESTAT, (long) descriptor, rangeAddress, resultAddress, 0L))
+        == 0;
   }
 
   /** Returns the number of bytes that were read into one {@code struct iovec}, or -1. */

@@ -20,9 +20,12 @@ import org.jspecify.annotations.Nullable;
  * memory. Thread-safe, but no lookup may run during or after {@link #close}.
  */
 final class TableReader implements AutoCloseable {
+  /** A larger block is read only where blocking is allowed. */
+  private static final int BUFFER_BYTES = 64 << 10;
+
   /** Holds a data block during one call. */
   private static final ThreadLocal<MemorySegment> BLOCK_BUFFERS =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(NativeFile.MAX_CACHED_READ_BYTES));
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(BUFFER_BYTES));
 
   final byte[] smallestKey;
   final byte[] largestKey;
@@ -72,7 +75,7 @@ final class TableReader implements AutoCloseable {
     }
     index.seekValue(view, blockIndex);
     Handle handle = Handle.read(view);
-    if (handle.getStoredBytes() <= NativeFile.MAX_CACHED_READ_BYTES) {
+    if (handle.getStoredBytes() <= BUFFER_BYTES) {
       ByteBuffer block = blocks.readBlock(handle, BLOCK_BUFFERS.get(), mayBlock);
       return searchBlock(block, key, deletionSequence);
     }
