@@ -12,9 +12,9 @@ RocksDB's C++ constructor by its mangled name, because the Java and C writers ev
 | --- | --- |
 | RocksDB's `kBlockCacheTier` on the loop | Knows only the block cache, which holds a few percent of the state. Not built |
 | RocksDB on the loop while recent reads were fast | One read blocks the loop for as long as the disk stalls. With 10% misses it would be off. Not built |
-| `preadv2` with `RWF_NOWAIT` alone | A miss submits the read from the loop, which blocks when the device's queue is full. Not built |
+| `preadv2` with `RWF_NOWAIT` alone | A miss submits the read from the loop, which blocks when the device's queue is full. It remains for kernels without `cachestat` |
 | A log-structured store for mailboxes | A second engine with its own recovery, snapshots and an index that grows with the population. Not built |
-| **Our own point lookup in RocksDB's files, after `mincore`** | Exact for each read. RocksDB keeps the manifest, compaction, scans and damage reports |
+| **Our own point lookup in RocksDB's files, after `cachestat`** | Exact for each read. RocksDB keeps the manifest, compaction, scans and damage reports |
 
 The lookup needs the filter, the index and the deleted ranges of each table, which it keeps in native memory within a budget. It
 gives up on anything unusual, such as a checksum mismatch or a key at which a compaction has cut a deleted range, and RocksDB then answers.

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +87,17 @@ record DiskOpener(
       throw new DamagedDiskException("The write-ahead log is missing");
     }
     requireMetadata(directory);
+    ExecutorService prefetching = LogPrefetcher.startPrefetching(logDirectory);
+    try {
+      return recoverParts(directory, identity, soleReplicas);
+    } finally {
+      prefetching.shutdownNow();
+    }
+  }
+
+  private Disk recoverParts(Path directory, DiskIdentity identity, SoleReplicas soleReplicas) {
     if (!soleReplicas.isEmpty()) {
+      Path logDirectory = directory.resolve(LOG_FILES);
       // Opening either part writes to it, so both are checked first.
       WriteAheadLog.checkLog(new DiskFileStore(logDirectory), settings.log(), identity.diskId());
       DatabaseOpener.checkDatabase(

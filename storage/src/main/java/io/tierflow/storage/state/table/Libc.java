@@ -65,9 +65,9 @@ final class Libc {
    */
   static boolean queryPageCache(int descriptor, long rangeAddress, long resultAddress) {
     return call(() ->
-            (long)
-                SYSTEM_CALL.invokeExact(
-                    SYS_CACHESTAT, (long) descriptor, rangeAddress, resultAddress, 0L))
+        (long)
+            SYSTEM_CALL.invokeExact(
+                SYS_CACHESTAT, (long) descriptor, rangeAddress, resultAddress, 0L))
         == 0;
   }
 
