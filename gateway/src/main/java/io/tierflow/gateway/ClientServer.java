@@ -118,7 +118,7 @@ public final class ClientServer {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
-            .channelFactory(() -> createGrpcListener(core))
+            .channelFactory(() -> createGrpcListener(core, settings))
             .withChildOption(ChannelOption.ALLOCATOR, WriteCoalescer.ALLOCATOR)
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
@@ -183,10 +183,14 @@ public final class ClientServer {
     }
   }
 
-  private ServerChannel createGrpcListener(GatewayCore core) {
+  private ServerChannel createGrpcListener(GatewayCore core, ClientServerSettings settings) {
     ServerChannel listener = WriteCoalescer.createServerChannel();
     listener.pipeline().addFirst(connectionLimiter.createAcceptHandler());
-    listener.pipeline().addLast(CallShedder.createAcceptHandler(core.getAdmissionGates()));
+    listener
+        .pipeline()
+        .addLast(
+            CallShedder.createAcceptHandler(
+                core.getAdmissionGates(), settings.isClientAuthorization()));
     return listener;
   }
 

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContext;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpRoute;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param httpSslContext must not offer h2; null for plaintext
  * @param grpcServices run on the I/O threads, so they must not block
  * @param grpcInterceptors apply to all services
+ * @param isClientAuthorization whether the interceptors accept a publication or creation with this
+ *     Authorization header, which is empty if absent
  * @param httpRoutes are matched in order, after the routes of REST v2
  */
 public record ClientServerSettings(
@@ -32,6 +35,7 @@ public record ClientServerSettings(
     @Nullable SslContext httpSslContext,
     List<ServerServiceDefinition> grpcServices,
     List<ServerInterceptor> grpcInterceptors,
+    Predicate<String> isClientAuthorization,
     List<HttpRoute> httpRoutes,
     HttpFilter httpFilter) {
 
@@ -46,6 +50,7 @@ public record ClientServerSettings(
         null,
         List.of(),
         List.of(),
+        _ -> true,
         List.of(),
         call -> null);
   }

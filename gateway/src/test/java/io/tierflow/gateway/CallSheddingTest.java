@@ -6,12 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.core.Requests;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +27,10 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class CallSheddingTest {
+  private static final String TOKEN = "Bearer token";
+  private static final Metadata.Key<String> AUTHORIZATION =
+      Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
   @Test
   void aFullPartitionsCallsAreRefusedWithoutTheCoreAndOthersAreServed() throws Exception {
     try (ServerFixture fixture = new ServerFixture()) {
@@ -52,6 +64,58 @@ class CallSheddingTest {
       fixture.waitUntil(() -> !fixture.core.getAdmissionGates().hasCongestion());
       stub.publishMessage(createMessage(fullKey));
     }
+  }
+
+  @Test
+  void anUnauthenticatedCallIsRejectedAndDoesNotCountAsDemand() throws Exception {
+    try (ServerFixture fixture = new ServerFixture(createSettingsWithToken())) {
+      var anonymous = GatewayGrpc.newBlockingStub(fixture.channel);
+      Metadata headers = new Metadata();
+      headers.put(AUTHORIZATION, TOKEN);
+      var authorized =
+          anonymous.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+      String fullKey = findKey(fixture, 1);
+      authorized.publishMessage(createMessage(fullKey));
+      fillPartition(fixture, fullKey);
+      long refusedBefore = fixture.callOnLoop(() -> fixture.core.getStats().refusedCallCount());
+
+      assertThatExceptionOfType(StatusRuntimeException.class)
+          .isThrownBy(() -> anonymous.publishMessage(createMessage(fullKey)))
+          .withMessageContaining("UNAUTHENTICATED");
+      assertThatExceptionOfType(StatusRuntimeException.class)
+          .isThrownBy(() -> authorized.publishMessage(createMessage(fullKey)))
+          .withMessageContaining("RESOURCE_EXHAUSTED");
+
+      assertThat(fixture.callOnLoop(() -> fixture.core.getStats().refusedCallCount()))
+          .isEqualTo(refusedBefore + 1);
+    }
+  }
+
+  private static ClientServerSettings createSettingsWithToken() {
+    ServerInterceptor tokenCheck =
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            if (TOKEN.equals(headers.get(AUTHORIZATION))) {
+              return next.startCall(call, headers);
+            }
+            call.close(Status.UNAUTHENTICATED, new Metadata());
+            return new ServerCall.Listener<>() {};
+          }
+        };
+    return new ClientServerSettings(
+        "127.0.0.1",
+        0,
+        0,
+        new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory()),
+        null,
+        null,
+        List.of(),
+        List.of(tokenCheck),
+        TOKEN::equals,
+        List.of(),
+        _ -> null);
   }
 
   private static void fillPartition(ServerFixture fixture, String key) throws Exception {

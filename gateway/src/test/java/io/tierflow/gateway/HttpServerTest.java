@@ -64,6 +64,7 @@ class HttpServerTest {
                 null,
                 List.of(),
                 List.of(),
+                _ -> true,
                 List.of(echo),
                 filter));
   }

@@ -112,6 +112,7 @@ class UploadLimitTest {
             null,
             List.of(),
             List.of(),
+            _ -> true,
             List.of(silentRoute),
             _ -> null);
     // One array, so that no read ends exactly between two requests.

@@ -195,6 +195,7 @@ public final class NodeProcess {
             List.of(
                 AdminService.createService(context.loop(), core), monitoring.getHealthService()),
             security == null ? List.of() : List.of(security.accessControl()),
+            security == null ? _ -> true : security.accessControl()::hasClientRole,
             Stream.concat(monitoring.createRoutes().stream(), ConsoleFiles.createRoutes().stream())
                 .toList(),
             security == null ? _ -> null : security.accessControl());

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -25,6 +26,7 @@ import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.RoutingFailures;
 import io.tierflow.protocol.Slots;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * Stands between the HTTP/2 decoder of one connection and gRPC. It holds the headers of a
@@ -56,22 +58,28 @@ public final class CallShedder extends Http2FrameListenerDecorator {
 
   private final Http2ConnectionHandler handler;
   private final AdmissionGates gates;
+  private final Predicate<String> isClientAuthorization;
   private final Http2Connection.PropertyKey stateKey;
   private final ConnectionDelay delay = new ConnectionDelay(System.nanoTime());
 
-  private CallShedder(Http2ConnectionHandler handler, AdmissionGates gates) {
+  private CallShedder(
+      Http2ConnectionHandler handler,
+      AdmissionGates gates,
+      Predicate<String> isClientAuthorization) {
     super(handler.decoder().frameListener());
     this.handler = handler;
     this.gates = gates;
+    this.isClientAuthorization = isClientAuthorization;
     stateKey = handler.connection().newKey();
   }
 
   /** Returns a handler for the listener's pipeline, which must precede its acceptor. */
-  public static ChannelHandler createAcceptHandler(AdmissionGates gates) {
+  public static ChannelHandler createAcceptHandler(
+      AdmissionGates gates, Predicate<String> isClientAuthorization) {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object connection) {
-        ((Channel) connection).pipeline().addFirst(new Installer(gates));
+        ((Channel) connection).pipeline().addFirst(new Installer(gates, isClientAuthorization));
         context.fireChannelRead(connection);
       }
     };
@@ -80,16 +88,18 @@ public final class CallShedder extends Http2FrameListenerDecorator {
   /** gRPC adds its HTTP/2 handler only after the protocol negotiation. */
   private static final class Installer extends ChannelInboundHandlerAdapter {
     private final AdmissionGates gates;
+    private final Predicate<String> isClientAuthorization;
 
-    Installer(AdmissionGates gates) {
+    Installer(AdmissionGates gates, Predicate<String> isClientAuthorization) {
       this.gates = gates;
+      this.isClientAuthorization = isClientAuthorization;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Http2ConnectionHandler handler = context.pipeline().get(Http2ConnectionHandler.class);
       if (handler != null) {
-        handler.decoder().frameListener(new CallShedder(handler, gates));
+        handler.decoder().frameListener(new CallShedder(handler, gates, isClientAuthorization));
         context.pipeline().remove(this);
       }
       context.fireChannelRead(message);
@@ -133,7 +143,8 @@ public final class CallShedder extends Http2FrameListenerDecorator {
     } else if (!endsStream
         && (isPublication
             || CREATION.contentEquals(path)
-            || CREATION_WITH_RESULT.contentEquals(path))) {
+            || CREATION_WITH_RESULT.contentEquals(path))
+        && isAuthorized(headers)) {
       long nowNanos = System.nanoTime();
       stream.setProperty(
           stateKey, new Held(headers, isPublication, nowNanos - delay.getDelayNanos(nowNanos)));
@@ -144,6 +155,12 @@ public final class CallShedder extends Http2FrameListenerDecorator {
       super.onHeadersRead(
           context, streamId, headers, dependencyId, weight, isExclusive, padding, endsStream);
     }
+  }
+
+  /** gRPC rejects any other call, which must neither take a permit nor count as demand. */
+  private boolean isAuthorized(Http2Headers headers) {
+    CharSequence authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+    return isClientAuthorization.test(authorization == null ? "" : authorization.toString());
   }
 
   @Override

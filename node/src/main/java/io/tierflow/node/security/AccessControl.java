@@ -60,6 +60,11 @@ public final class AccessControl implements ServerInterceptor, HttpFilter {
         Map.of("www-authenticate", "Bearer"));
   }
 
+  /** Returns whether a call with this Authorization header may use the client API. */
+  public boolean hasClientRole(String authorization) {
+    return checkRole(Role.CLIENT, authorization).isOk();
+  }
+
   /** Health checks are open, because load balancers send no token and receive only the status. */
   private static @Nullable Role getServiceRole(@Nullable String serviceName) {
     return switch (serviceName) {

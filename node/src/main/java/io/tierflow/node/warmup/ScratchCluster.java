@@ -98,6 +98,7 @@ final class ScratchCluster implements AutoCloseable {
                 null,
                 List.of(),
                 List.of(new SecretCheck()),
+                _ -> true,
                 List.of(),
                 _ -> new HttpReply(403, "text/plain", new byte[0], Map.of())),
             core.getGateway(),
