@@ -130,7 +130,7 @@ class MessageTest extends EngineFixture {
       List<Long> keys =
           requests.stream().map(request -> client.sendAndExpectOk(request).getKey()).toList();
       assertThat(cluster.countRecords())
-          .containsKeys(RecordKind.MESSAGE_PAGE, RecordKind.RUN_DEDUP);
+          .containsKeys(RecordKind.MESSAGE_PAGE, RecordKind.MESSAGE_DEDUP);
       for (int index = 0; index < requests.size(); index++) {
         assertThat(client.sendAndExpectOk(requests.get(index).setIsRetry(true)).getKey())
             .isEqualTo(keys.get(index));

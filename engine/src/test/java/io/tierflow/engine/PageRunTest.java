@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The expiry of the messages of a busy key. */
@@ -33,6 +35,19 @@ class PageRunTest extends EngineFixture {
   }
 
   @Test
+  void keyWithFewMorePagesThanSummariesKeepsUsingThem() {
+    startConsumer();
+    int messageCount = 2_000;
+    for (int index = 0; index < messageCount; index++) {
+      publishMessage("id" + index, TTL_MILLIS);
+      cluster.advanceTime(TTL_MILLIS / 140);
+    }
+    // A page has four messages, so its own delete is a quarter of one per message.
+    assertThat(cluster.statistics.deleteCount).isLessThan(messageCount * 3 / 4);
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.RUN_DEDUP);
+  }
+
+  @Test
   void longTtlDoesNotKeepTheOtherMessages() {
     startConsumer();
     for (int index = 0; index < 2_000; index++) {
@@ -48,6 +63,8 @@ class PageRunTest extends EngineFixture {
 
   @Test
   void idsWithRandomTtlsAreRefusedUntilTheyExpireAndEachExpiryIsCounted() {
+    Set<RecordKind> writtenKinds = EnumSet.noneOf(RecordKind.class);
+    cluster.writeInterceptor = key -> writtenKinds.add(RecordKind.getKind(key));
     Map<String, Long> expiryById = new HashMap<>();
     long ttlMillis = TTL_MILLIS;
     long publishedCount = 0;
@@ -65,7 +82,7 @@ class PageRunTest extends EngineFixture {
       }
       cluster.advanceTime(cluster.random.nextInt(500));
     }
-    assertThat(cluster.countRecords()).containsKeys(RecordKind.RUN_DEDUP, RecordKind.MESSAGE_DEDUP);
+    assertThat(writtenKinds).contains(RecordKind.RUN_DEDUP, RecordKind.MESSAGE_DEDUP);
     cluster.assertNoRecordRemains();
     assertThat(cluster.expiredCountsByName).containsEntry("scan", publishedCount);
   }

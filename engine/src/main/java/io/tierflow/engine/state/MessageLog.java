@@ -23,10 +23,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>The tail is part of the channel's record and costs no mutation of its own.
  *   <li>A full tail becomes a page record. The channel keeps a summary with fingerprints, so a page
  *       costs one put and one delete, and deduplication reads nothing.
- *   <li>Beyond a fixed number of summaries, a page gets dedup records instead, which keeps the
- *       channel's record small however many messages there are. It joins one of the {@link
- *       PageRuns}, and expires with it.
- *   <li>A page whose purge time fits no run is indexed: it has an expiry task of its own.
+ *   <li>Beyond a fixed number of summaries, a page is indexed: it gets dedup records and an expiry
+ *       task, which keeps the channel's record small however many messages there are.
+ *   <li>Once many pages are indexed, further ones form {@link PageRuns}, which expire as a whole.
  * </ol>
  */
 public final class MessageLog {
@@ -378,19 +377,19 @@ public final class MessageLog {
       putDedupRecords(extended, page, messages);
       return null;
     }
-    // A channel that has just filled a long run would only carry the summaries in its record.
-    if (summaries.size() < MAX_SUMMARY_COUNT
-        && (runs.countPagesBefore(page) < MAX_SUMMARY_COUNT || !runs.hasCapacity())) {
+    // Each run costs every publish a lookup, which only its range deletions can repay.
+    if (runs.hasCapacity()
+        && Math.max(indexedPageCount, runs.getMaxPageCount()) >= MIN_RANGE_DELETED_PAGE_COUNT) {
+      PageRun run = runs.startRun(transaction.generateKey(), page, purgeTimeMillis, nowMillis);
+      putDedupRecords(run, page, messages);
+      return new ExpiryTask(true, run.getId(), run.getMaxPurgeTimeMillis());
+    }
+    if (summaries.size() < MAX_SUMMARY_COUNT) {
       List<ByteString> tokens = getTokens(messages);
       int[] fingerprints = new int[tokens.size()];
       Arrays.setAll(fingerprints, index -> BufferedMessage.computeFingerprint(tokens.get(index)));
       summaries.add(new PageSummary(page, purgeTimeMillis, sizeBytes / 1024, fingerprints));
       return null;
-    }
-    if (runs.hasCapacity()) {
-      PageRun run = runs.startRun(transaction.generateKey(), page, purgeTimeMillis, nowMillis);
-      putDedupRecords(run, page, messages);
-      return new ExpiryTask(true, run.getId(), run.getMaxPurgeTimeMillis());
     }
     getTokens(messages).forEach(id -> transaction.put(createDedupKey(id), encodePageNumber(page)));
     if (indexedPageCount == 0) {

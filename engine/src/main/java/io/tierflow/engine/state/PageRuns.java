@@ -34,16 +34,17 @@ final class PageRuns {
     return run.getEndPage() - run.getFirstPage();
   }
 
-  /** Returns the number of pages of the run that ends directly before {@code page}, or 0. */
-  long countPagesBefore(long page) {
-    return isEmpty() || getRuns().getLast().getEndPage() != page
-        ? 0
-        : getPageCount(getRuns().getLast());
+  long getMaxPageCount() {
+    long maxCount = 0;
+    for (PageRun run : getRuns()) {
+      maxCount = Math.max(maxCount, getPageCount(run));
+    }
+    return maxCount;
   }
 
   /** Adds {@code page} to the last run and returns that, or returns null if it does not fit. */
   @Nullable PageRun tryExtendRun(long page, long purgeTimeMillis, long nowMillis) {
-    if (countPagesBefore(page) == 0) {
+    if (isEmpty() || getRuns().getLast().getEndPage() != page) {
       return null;
     }
     PageRun last = getRuns().getLast();
