@@ -14,6 +14,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRespons
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
 import io.grpc.CallOptions;
 import io.grpc.Context;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
@@ -41,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class GrpcServerTest {
@@ -292,5 +296,24 @@ class GrpcServerTest {
     assertThat(recorder.responses.getFirst().getResults(1).getCode())
         .isEqualTo(Status.Code.ABORTED.value());
     assertThat(fixture.callOnLoop(fixture.core::getStats).submittedCallCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"grpc-node-js/1.0, OK", "other, UNAVAILABLE"})
+  void aPollThatCannotConfirmTheBacklogFailsExceptForTheNodeSdk(
+      String userAgent, Status.Code expectedCode) throws Exception {
+    deposeAllLeaders();
+    ManagedChannel channel =
+        ManagedChannelBuilder.forAddress("127.0.0.1", fixture.server.getGrpcPort())
+            .usePlaintext()
+            .userAgent(userAgent)
+            .build();
+    Recorder<ActivateJobsResponse> recorder = new Recorder<>();
+
+    GatewayGrpc.newStub(channel)
+        .activateJobs(POLL.toBuilder().setRequestTimeout(-1).build(), recorder);
+
+    assertThat(recorder.end.get()).isEqualTo(expectedCode);
+    channel.shutdownNow();
   }
 }

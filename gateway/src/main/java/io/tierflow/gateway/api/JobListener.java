@@ -15,6 +15,11 @@ public interface JobListener {
   /** The gateway refused the call, or ended the stream. */
   void onFailure(CallResult failure);
 
+  /** A poll has run out of time without a job, although jobs may exist. */
+  default void onPollTimeout(CallResult failure) {
+    onFailure(failure);
+  }
+
   /** Makes the client open a new connection for its next call. Calls in progress continue. */
   void retireConnection();
 

@@ -132,7 +132,7 @@ public final class WorkerCall {
         if (!jobs.isEmpty() && durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
           // Jobs in an answer that the client no longer reads would wait for their timeout.
           returnJobs(jobs);
-          listener.onFailure(LATE_ANSWER);
+          listener.onPollTimeout(LATE_ANSWER);
         } else {
           listener.writeJobs(jobs, WorkerCall.this);
         }
@@ -141,7 +141,7 @@ public final class WorkerCall {
 
     @Override
     public void onUnconfirmedBacklog() {
-      replies.addReply(() -> listener.onFailure(UNCONFIRMED_BACKLOG));
+      replies.addReply(() -> listener.onPollTimeout(UNCONFIRMED_BACKLOG));
     }
 
     @Override

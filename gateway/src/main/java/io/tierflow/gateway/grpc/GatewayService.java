@@ -88,7 +88,8 @@ public final class GatewayService {
     service.addMethod(
         GatewayGrpc.getActivateJobsMethod(),
         (call, headers) ->
-            new JobCalls.PollListener(api, call, connections.findConnection(call.getAttributes())));
+            new JobCalls.PollListener(
+                api, call, connections.findConnection(call.getAttributes()), headers));
     service.addMethod(
         GatewayGrpc.getStreamActivatedJobsMethod(),
         (call, headers) ->

@@ -72,13 +72,26 @@ final class JobCalls {
   static final class PollListener
       extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
     private final ClientApi api;
+    private final boolean isNodeClient;
 
     PollListener(
         ClientApi api,
         ServerCall<ActivateJobsRequest, ActivateJobsResponse> call,
-        @Nullable ClientConnection connection) {
+        @Nullable ClientConnection connection,
+        Metadata headers) {
       super(call, connection);
       this.api = api;
+      isNodeClient = GrpcCalls.isNodeClient(headers);
+    }
+
+    /** The Node.js SDK fails to start a streaming worker whose first poll fails. */
+    @Override
+    public void onPollTimeout(CallResult failure) {
+      if (isNodeClient) {
+        call.close(Status.OK, new Metadata());
+      } else {
+        onFailure(failure);
+      }
     }
 
     @Override
