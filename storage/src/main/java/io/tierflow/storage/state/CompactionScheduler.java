@@ -42,7 +42,10 @@ final class CompactionScheduler implements AutoCloseable {
 
   private final Map<BufferedStore, StoreCompactor> compactors = new HashMap<>();
   private int runningCount;
-  private boolean backlogCompactionRunning;
+
+  /** The running compactions of stores that have fallen behind. */
+  private int backlogCount;
+
   private boolean aborting;
 
   /** The node is about to refuse work, or does. Reclaiming space then precedes serving fast. */
@@ -71,7 +74,7 @@ final class CompactionScheduler implements AutoCloseable {
             LowPriorityThreads.createFactory("state-compaction-"));
     urgentWorkers =
         Executors.newFixedThreadPool(
-            database.options().compactionThreadCount + 1,
+            2 * database.options().compactionThreadCount,
             Thread.ofPlatform().name("state-urgent-", 0).daemon().factory());
   }
 
@@ -101,7 +104,7 @@ final class CompactionScheduler implements AutoCloseable {
     if (abortIfDiskIsFull()) {
       return;
     }
-    startBacklogCompaction(candidates);
+    startBacklogCompactions(candidates);
     startCompactions(candidates, () -> urgent);
     // Otherwise space is reclaimed in one store at a time, by a thread that has nothing else to do.
     startCompactions(candidates, () -> !isReclaiming());
@@ -109,13 +112,13 @@ final class CompactionScheduler implements AutoCloseable {
 
   /**
    * On a saturated machine, threads of the lowest priority get almost no CPU time, until the
-   * flushes stop all writes. So one compaction of a store that has fallen behind competes with the
-   * clients.
+   * flushes stop all writes. So a store that has fallen behind competes with the clients, even
+   * while starved compactions occupy those threads.
    */
-  private void startBacklogCompaction(List<Candidate> candidates) {
+  private void startBacklogCompactions(List<Candidate> candidates) {
     for (Candidate candidate : candidates) {
-      if (!backlogCompactionRunning && candidate.runCount >= BACKLOG_RUN_COUNT) {
-        startCompaction(candidate.compactor, computeBudget(), false, true);
+      if (candidate.hasBacklog() && backlogCount < database.options().compactionThreadCount) {
+        startCompaction(candidate.compactor, computeBudget(), urgent, true);
       }
     }
   }
@@ -125,6 +128,7 @@ final class CompactionScheduler implements AutoCloseable {
     boolean mayReclaim = reclaimPermitted.getAsBoolean();
     for (Candidate candidate : candidates) {
       if (runningCount < database.options().compactionThreadCount
+          && !candidate.hasBacklog()
           && startCompaction(candidate.compactor, budget, mayReclaim, false)) {
         budget = computeBudget();
         mayReclaim = reclaimPermitted.getAsBoolean();
@@ -155,7 +159,11 @@ final class CompactionScheduler implements AutoCloseable {
     return aborting;
   }
 
-  private record Candidate(StoreCompactor compactor, int runCount) {}
+  private record Candidate(StoreCompactor compactor, int runCount) {
+    boolean hasBacklog() {
+      return runCount >= BACKLOG_RUN_COUNT;
+    }
+  }
 
   /**
    * Garbage may take twice as much space as is still free for new data. That is less than the merge
@@ -197,14 +205,14 @@ final class CompactionScheduler implements AutoCloseable {
       return true;
     }
     runningCount++;
-    backlogCompactionRunning |= isBacklog;
+    backlogCount += isBacklog ? 1 : 0;
     Executor pool = isBacklog || (urgent && compactor.isReclaiming()) ? urgentWorkers : workers;
     pool.execute(() -> {
       boolean succeeded = runCompaction(compactor.tables, compaction);
       maintenanceThread.execute(() -> {
         reservation.close();
         runningCount--;
-        backlogCompactionRunning &= !isBacklog;
+        backlogCount -= isBacklog ? 1 : 0;
         compactor.finishCompaction(compaction, succeeded);
         scheduleCompactions();
       });
