@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.Role;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -86,6 +88,22 @@ class LeaderRankTest {
     groups.runForMillis(100);
     assertThat(node.sessionsByGroupId).hasSize(2);
     groups.waitUntil("the last return", () -> node.sessionsByGroupId.size() == groupCount);
+  }
+
+  @Test
+  void handoverEndsOnlyAfterAllGroupsHaveMoved() {
+    int groupCount = 4;
+    TestCluster groups = new TestCluster(1, TestCluster.SETTINGS, 3, 3, groupCount);
+    TestNode node = groups.getNode(0);
+    groups.waitUntil("node 0 leads all groups", () -> node.sessionsByGroupId.size() == groupCount);
+    List<Integer> leaderIds = new ArrayList<>();
+
+    node.executeTask(() ->
+        node.host.handOverLeadership(
+            () -> node.host.getStatuses().forEach(status -> leaderIds.add(status.leaderNodeId()))));
+    groups.runForMillis(200);
+
+    assertThat(leaderIds).hasSize(groupCount).isSubsetOf(1, 2);
   }
 
   @Test
