@@ -25,6 +25,8 @@ import io.tierflow.protocol.schema.Response;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models and variables that would occupy the event loop or the heap, measured in counted work. */
 class CostlyStepTest extends EngineFixture {
@@ -307,8 +309,10 @@ class CostlyStepTest extends EngineFixture {
     assertThat(repeated.getKey()).isEqualTo(first.getKey());
   }
 
-  @Test
-  void turnsAStepThatThrowsIntoAnIncident() {
+  /** The input of a small loop is written after all steps, and that of a large one by its step. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void turnsAStepThatThrowsIntoAnIncident(int itemCount) {
     String userTask =
         createNode(
             "userTask",
@@ -317,7 +321,7 @@ class CostlyStepTest extends EngineFixture {
             Models.createLoop(true, "", ""));
     long key =
         deployAndStart(
-            "{'count':0,'items':[1,2]}",
+            "{'count':0,'items':" + formatRange(itemCount) + "}",
             connectItems(START, DELAY, createScript("before", "count", "=count + 1"), userTask));
     failWrites(RecordKind.LOOP_INPUT);
 
