@@ -6,6 +6,8 @@ Gateways inferred a leader's capacity from latency, with a window, an adaptive l
 per gateway queued at a leader, where priorities and deadlines no longer applied. Overload was refused only after seconds, and then
 the whole backlog was dropped at once, so goodput fell to less than half of the capacity.
 
+[load-shedding.md](load-shedding.md) has the later changes: the least credit, the base commit time, and refusals before gRPC.
+
 ## Design
 
 `CreditGrants` runs on the leader and needs no timestamps. A gateway's credit is 32 plus its responses of the last 100 ms and one commit time. By
