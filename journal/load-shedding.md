@@ -49,6 +49,9 @@ After all nodes were killed, cold JVMs on shared cores served 200 to 300 calls a
 - An overload refused every new call until its old backlog had drained, for up to 10 s. That backlog is now dropped after 2 s.
 - Searches were refused above a quarter of the credit, and each refusal prolonged the overload.
 
+After these changes one audit still had a key refused for 13 s. Free capacity goes to the next arrival, which is nearly always a client that retries at once. A slot that has been refused for 3 s
+now gets a reserve above the credit (`StarvedSlots`). The reserve needs permits too: with little capacity every slot is starved, and the gate would pass everything.
+
 A link that was silent for 250 ms also sent about 18 probes to each replica within the next 300 ms. It now starts at a quarter of the silence.
 
 ## Large calls

@@ -69,12 +69,19 @@ public final class AdmissionGates {
       if (!current.isCongested) {
         return true;
       }
-      int reservedCount = isCreation ? current.messageCount - current.creationCount : 0;
-      if (permitCount.get() > reservedCount
+      boolean isStarved = !isCreation && starvedSlots.isStarved(slot);
+      int acceptedCount =
+          isStarved
+              ? current.starvedCount
+              : isCreation ? current.creationCount : current.messageCount;
+      if (permitCount.get() > current.messageCount - acceptedCount
           && slot != current.refusedSlot
-          && current.waitMillis <= timeoutMillis) {
+          && (isStarved || current.waitMillis <= timeoutMillis)) {
         permitCount.decrementAndGet();
         return true;
+      }
+      if (!isCreation) {
+        starvedSlots.recordRefusal(slot);
       }
       refusalCount.incrementAndGet();
       countRefusal();
@@ -87,6 +94,7 @@ public final class AdmissionGates {
    *
    * @param isCongested calls wait at the gateway, or did so recently. If false, all is accepted
    * @param messageCount the further calls that it accepts if the last one is a message
+   * @param starvedCount the same for a message to a starved slot
    * @param refusedSlot a slot that has more calls than it can serve, or -1
    * @param waitMillis the least time until a new call is answered
    */
@@ -95,10 +103,13 @@ public final class AdmissionGates {
       boolean isOverloaded,
       int messageCount,
       int creationCount,
+      int starvedCount,
       int refusedSlot,
       long waitMillis) {
-    static final Admission OPEN = new Admission(false, false, 0, 0, -1, 0);
+    static final Admission OPEN = new Admission(false, false, 0, 0, 0, -1, 0);
   }
+
+  final StarvedSlots starvedSlots = new StarvedSlots();
 
   private final LongAdder refusalCount = new LongAdder();
   private volatile Gate[] gateBySlot = new Gate[0];

@@ -17,6 +17,9 @@ final class PartitionChannel {
   /** The calls that may wait for credit during an overload, as a fraction of the credit. */
   private static final double MAX_OVERLOAD_BACKLOG = 0.4;
 
+  /** The same for a call to a starved slot. */
+  private static final double MAX_STARVED_BACKLOG = 1;
+
   /** Otherwise the backlog from before an overload would keep all new calls out until it drains. */
   private static final long MAX_OVERLOAD_WAIT_NANOS = SECONDS.toNanos(2);
 
@@ -89,13 +92,22 @@ final class PartitionChannel {
       return true;
     }
     gate.recordArrival();
-    if (overload.isOverloaded(call.submittedNanos)
-        && (countFreePositions(call.priority, MAX_OVERLOAD_BACKLOG) == 0
-            || calls.isAtConcurrencyLimit(call))) {
-      overload.extendOverload(call.submittedNanos);
-      return false;
+    boolean hasTime = estimateWaitNanos() <= call.deadlineNanos - call.submittedNanos;
+    if (!overload.isOverloaded(call.submittedNanos)) {
+      return hasTime;
     }
-    return estimateWaitNanos() <= call.deadlineNanos - call.submittedNanos;
+    StarvedSlots starvedSlots = context.gates.starvedSlots;
+    boolean isStarved = call.priority == Priority.NORMAL && starvedSlots.isStarved(call.getSlot());
+    if (countFreePositions(call.priority, isStarved ? MAX_STARVED_BACKLOG : MAX_OVERLOAD_BACKLOG)
+            == 0
+        || calls.isAtConcurrencyLimit(call)) {
+      overload.extendOverload(call.submittedNanos);
+    } else if (hasTime || isStarved) {
+      starvedSlots.recordAdmission(call.getSlot());
+      return true;
+    }
+    starvedSlots.recordRefusal(call.getSlot());
+    return false;
   }
 
   /** Publishes what {@link #admitCall} and the gateway's budget {@code pending} would decide. */
@@ -111,20 +123,22 @@ final class PartitionChannel {
             ? new Admission(
                 true,
                 isOverloaded,
-                countGatePermits(Priority.NORMAL, isOverloaded, pending),
-                countGatePermits(Priority.CREATION, isOverloaded, pending),
+                countGatePermits(Priority.NORMAL, MAX_OVERLOAD_BACKLOG, isOverloaded, pending),
+                countGatePermits(Priority.CREATION, MAX_OVERLOAD_BACKLOG, isOverloaded, pending),
+                countGatePermits(Priority.NORMAL, MAX_STARVED_BACKLOG, isOverloaded, pending),
                 isOverloaded ? calls.findLimitedSlot() : -1,
                 NANOSECONDS.toMillis(estimateWaitNanos()))
             : Admission.OPEN);
   }
 
   /** The gate closes early, so that a call that has passed it is rarely refused. */
-  private int countGatePermits(Priority priority, boolean isOverloaded, CallBudget pending) {
+  private int countGatePermits(
+      Priority priority, double backlogPerCredit, boolean isOverloaded, CallBudget pending) {
     if (!pending.hasCapacity(calls.pending, priority, context.settings)) {
       return 0;
     }
     return isOverloaded
-        ? countFreePositions(priority, MAX_OVERLOAD_BACKLOG / 2)
+        ? countFreePositions(priority, backlogPerCredit / 2)
         : context.settings.maxPendingCalls();
   }
 

@@ -419,6 +419,7 @@ final class RequestRouter {
         call.channel.queryCall(call);
       }
     }
+    context.gates.starvedSlots.setTime(nowNanos);
     boolean isAwaitingAnswer = false;
     for (PartitionChannel channel : channels.values()) {
       if (channel.link.isSilent()) {

@@ -3,6 +3,7 @@ package io.tierflow.gateway.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.FindInstances;
 import io.tierflow.protocol.schema.Request;
@@ -12,7 +13,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -265,13 +268,13 @@ class OverloadTest {
     offerLoad(4, 4_000);
     offerLoad(10, 2_000);
     counts.clear();
-    for (int step = 0; step < 200; step++) {
+    for (int step = 0; step < 400; step++) {
       // One read of a busy connection, during which the core does not run.
       int[] admittedSlots =
           fixture
               .scheduler
               .getRandom()
-              .ints(1_000, 0, 1_000)
+              .ints(1_000, 0, Slots.COUNT / 2)
               .filter(slot -> core.getAdmissionGates().tryAdmitMessage(slot, 10_000))
               .toArray();
       for (int slot : admittedSlots) {
@@ -284,7 +287,7 @@ class OverloadTest {
       fixture.runMillis(20);
     }
 
-    assertThat(counts.get(Outcome.OK)).isGreaterThan(4 * 5_000 * 95 / 100);
+    assertThat(counts.get(Outcome.OK)).isGreaterThan(8 * 5_000 * 95 / 100);
     assertThat(counts.getOrDefault(Outcome.OVERLOADED, 0)).isLessThan(1_000);
   }
 
@@ -337,6 +340,34 @@ class OverloadTest {
     fixture.runMillis(500);
 
     assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
+  @Test
+  void clientsThatRetryAtOnceDoNotKeepASlowClientsKeyOut() {
+    fixture.serviceNanos = 10_000_000;
+    Set<Integer> waitingSlots = new TreeSet<>();
+    for (int millis = 0; millis < 15_000; millis++) {
+      int busySlot = millis % 10;
+      if (core.getAdmissionGates().tryAdmitMessage(busySlot, 10_000)) {
+        core.submitRequest(CoreFixture.createPublication(busySlot, "m"), 10_000, null, _ -> {});
+      }
+      if (millis == 8_000) {
+        IntStream.range(100, 120).forEach(waitingSlots::add);
+      }
+      for (int slot : waitingSlots) {
+        if ((millis + 12 * slot) % 250 == 0
+            && core.getAdmissionGates().tryAdmitMessage(slot, 3_000)) {
+          core.submitRequest(
+              CoreFixture.createPublication(slot, "m"),
+              3_000,
+              null,
+              result -> waitingSlots.removeIf(each -> each == slot && result.isOk()));
+        }
+      }
+      fixture.runMillis(1);
+    }
+
+    assertThat(waitingSlots).isEmpty();
   }
 
   @Test
