@@ -35,3 +35,9 @@ for 32 mutations together, and moves records to their buckets only when somethin
 BUFFERS
 
 Without gain, in two runs each: huge pages for the buffers, and prefetching three steps of an index's binary search.
+
+## `mincore` was the wrong query
+
+The first version mapped each file and called `mincore`. That takes the lock of the address space, as do the `mmap` calls behind a compaction's
+large allocations. On a slow VM, 11 of 13,480 samples found a loop asleep in it, for up to 6 ms. `cachestat` takes no such lock: with it, none of
+45,000 samples on three VMs found a loop in an uninterruptible sleep, although most reads missed the page cache.
