@@ -1,5 +1,7 @@
 # Event-loop pacing and JVM flags
 
+The pauses and batch intervals below were later replaced by [loops that share threads](movable-loops.md).
+
 ## Problem
 
 On 3 nodes of 4 vCPUs (AMD EPYC VMs, 2 ms round trip, 16 partitions), the first working version used

@@ -1,5 +1,7 @@
 # Several event loops
 
+The pauses and batch intervals below were later replaced by [loops that share threads](movable-loops.md).
+
 ## Problem
 
 One loop ran the connections between nodes, the gateway's routing, Raft and the engines. It was 85% busy at 37,500 messages/s on

@@ -1,5 +1,7 @@
 # Wake-ups on the unary path
 
+The pauses and batch intervals below were later replaced by [loops that share threads](movable-loops.md).
+
 The budget for a `PublishMessage` call in the gateway is about 20 us of CPU. grpc-java alone needs 13 to
 15 us at saturation and 37 to 40 us at 30,000 calls/s, so wake-ups decide the cost at real rates.
 

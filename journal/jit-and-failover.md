@@ -50,6 +50,19 @@ loops' run-queue wait from 30% to 10%, but starves the compiler on exactly the n
 The last two rows cost nothing beyond the noise, and were adopted together; the combination was not timed in this table. The trap options cost 4 to 8% of
 CPU. The stall matters more, so they are the default.
 
+### A trap limit of 1
+
+A limit of 0 tells C2 that every kind of trap has occurred too often, and it then also refuses the intrinsics that may trap. Each capturing lambda was allocated through JNI,
+which alone was 6.6% of the loops' samples. With 1, a compilation stops pruning branches once any method that it inlines has trapped, and the intrinsics stay.
+
+| `PerMethodTrapLimit` | CPU per message at 12,000/s and 5,000/s, us (one run each, a slow VM) | C2 on a survivor after a kill, % of a core |
+| --- | --- | --- |
+| 0 | 478, 913 | 9 |
+| **1** | 441, 753 | 8 to 14 for 15 s (one kill, without a warm-up) |
+| 100, the default | 445, 759 | 145 for 14 s, above |
+
+Together with the direct log, it took scale 1 from 263 to 235 us in [three alternating runs](movable-loops.md#measured).
+
 ### The end of the warm-up
 
 It now ends after 40,000 calls **and** a second in which the compilers used less than half a thread, or after 40 s. That took 19 to 24 s and

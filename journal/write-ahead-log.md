@@ -73,3 +73,23 @@ the removal of recovery's directory sync, which now has its own test.
 For 24 minutes after the direct log landed, every node grew by the size of its log writes: 8 GB in 11 minutes. No test ran long enough to notice. For a direct write from the heap, JDK 25
 takes a cached temporary buffer, drops it without freeing it if it is not aligned, and allocates another. With a fixed mmap threshold no large buffer is ever aligned. The first guesses were
 Zstandard's contexts and RocksDB's table writer, which had changed at the same time. The log now copies into one aligned buffer, and `DiskFileStoreTest` checks the resident size.
+
+## Direct I/O
+
+Batches are written with `O_DIRECT`, and still followed by fdatasync. A C program that overwrites an allocated file, 600 commits each, three alternating passes on a
+busy VM whose disk has a write cache and no FUA. Cells are the latency and the thread's CPU time per commit, in us.
+
+| Batch | Buffered, fdatasync | `O_DIRECT`, fdatasync | `O_DIRECT` and `O_DSYNC` |
+| --- | --- | --- | --- |
+| 4 KiB | 236 / 67, 273 / 71, 267 / 84 | 236 / 65, 251 / 75, 261 / 77 | 237 / 65, 247 / 77, 293 / 66 |
+| 32 KiB | 303 / 94, 269 / 108, 232 / 91 | 302 / 92, 195 / 64, 198 / 55 | 196 / 67, 272 / 91, 141 / 50 |
+
+The gain is nothing for small batches and up to a third for large ones. In a node, the log thread's CPU did not fall measurably. It stays because the log, up to 10 GiB, no
+longer displaces the state from the page cache; in return, a follower that catches up reads from the disk. `O_DSYNC` gained nothing beyond the noise, so the sync call and its
+failure handling are unchanged.
+
+The first version passed heap buffers, and leaked native memory as fast as it wrote the log: the JDK drops its temporary aligned buffers without freeing them.
+Short runs and the tests did not show it; a node's resident size during a long run did.
+
+Three VMs lost power within two seconds under 4,500 messages/s, which dropped their unsynced writes. All 512,282 acknowledged messages were verified afterwards (one run).
+That facility keeps direct writes in any case, so only `LogCrashTest` shows that the sync is there.
