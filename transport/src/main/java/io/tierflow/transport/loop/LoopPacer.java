@@ -8,7 +8,7 @@ package io.tierflow.transport.loop;
  */
 final class LoopPacer {
   static final double TARGET_UTILIZATION = 0.8;
-  static final long MAX_PERIOD_NANOS = 2_000_000;
+  static final long MAX_PERIOD_NANOS = 1_000_000;
 
   /** The change of the period per sample, for an error of one whole core. */
   private static final long GAIN_NANOS = 100_000;
