@@ -38,7 +38,41 @@ runs. Cells are CPU per message in us, and publish p50 / p99 in ms. The first ru
 thread. Here they spread scale 1 over four threads, each of which slept a thousand times a second. At 5,000/s the cost rises as the
 latency falls, because spare time of the one thread is spent on smaller batches. That is the intent.
 
-SWEEP
+### Period, proposals and hand-offs
+
+Two further ideas were compared on `4f87902e`, which also has the cheaper store and engine of other entries:
+
+- **Holding** a partition's next entry until the previous one has committed, for at most 10 ms. It batches by the commit latency, and needs no load to work.
+- **Eager hand-offs:** only the polling of sockets is paced, and a task from another thread ends the pause. The guess was half the latency at equal cost,
+  since most of a message's waits are between the threads of one node. `4f87902e` has the code, and `2c46f14b` removes it.
+
+The same machine and load at 30,000/s. The variants took turns inside running clusters, in windows of 7 s: six windows each, in three runs and both orders.
+
+| Longest period | Holding | Hand-offs | CPU per message, us: median (range) | p50, ms | p99, ms: median (worst) |
+| --- | --- | --- | --- | --- | --- |
+| 2 ms | Yes | Paced | 144 (138 to 167) | 26 | 79 (83) |
+| 2 ms | No | Paced | 157 (145 to 177) | 19 | 56 (60) |
+| **1 ms** | **Yes** | **Paced** | **161 (156 to 166)** | **15** | **49 (55)** |
+| 4 ms | No | Eager | 151 (144 to 154) | 26 | 77 (84) |
+| 2 ms | Yes | Eager | 150 (146 to 158) | 22 | 68 (71) |
+| 2 ms | No | Eager | 163 (160 to 168) | 15 | 49 (66) |
+| 2 ms, and a new thread at 85% | No | Eager | 175 (163 to 212) | 14 | 40 (45) |
+| 1 ms | No | Eager | 189 (174 to 204) | 10 | 36 (51) |
+
+**All variants lie on one curve.** The guess about eager hand-offs was wrong: they buy latency at the same price as a shorter period, so the simpler code stays. Holding
+is on that curve too; it stays because it also batches on a large cluster, whose nodes are never paced (not measured there). The period of 1 ms gives up 12% of
+CPU for 40% of the latency, and a saturated thread does not pause at all. No variant reaches a p99 of 25 ms. At 5,000/s, all 18 windows had a median of 2.2 to 2.9 ms.
+
+### More load and more cores
+
+The first row's settings, one run each, windows of 7 s. The host withheld CPU during the run on 8 cores, and the generator lagged by 0.9 s in its windows at 90,000 and 120,000/s.
+
+| Nodes | Highest load that was served in full | Publish p50 / p99, ms | CPU per message, us | At 60,000/s |
+| --- | --- | --- | --- | --- |
+| 3 x 4 cores | 75,000/s, the highest tried | 36 / 155 | 122 | 32 / 110, 149 us |
+| 3 x 8 cores | 105,000/s, with one refusal | 81 / 516 | 166 | 32 / 111, 185 us |
+
+The loops used up to 4.6 cores per node there, so a larger node is used. A ratio of 1.7 is not shown, and neither load keeps p99 within 50 ms.
 
 ## Smaller changes
 
