@@ -58,10 +58,13 @@ which alone was 6.6% of the loops' samples. With 1, a compilation stops pruning 
 | `PerMethodTrapLimit` | CPU per message at 12,000/s and 5,000/s, us (one run each, a slow VM) | C2 on a survivor after a kill, % of a core |
 | --- | --- | --- |
 | 0 | 478, 913 | 9 |
-| **1** | 441, 753 | 8 to 14 for 15 s (one kill, without a warm-up) |
+| 1 | 441, 753 | 8 to 14 for 15 s (one kill, without a warm-up) |
 | 100, the default | 445, 759 | 145 for 14 s, above |
 
 Together with the direct log, it took scale 1 from 263 to 235 us in [three alternating runs](movable-loops.md#measured).
+
+**It lost all the same, and the limit is 0 again.** The one kill above had few instances, and was no test of the real case. At 20 million, a kill caused 150 deoptimizations
+and 1.3 cores of compilation for 4 s on each survivor. The remaining remedy is to keep capturing lambdas off the hot path.
 
 ### The end of the warm-up
 

@@ -38,6 +38,8 @@ runs. Cells are CPU per message in us, and publish p50 / p99 in ms. The first ru
 thread. Here they spread scale 1 over four threads, each of which slept a thousand times a second. At 5,000/s the cost rises as the
 latency falls, because spare time of the one thread is spent on smaller batches. That is the intent.
 
+The last two rows, and all figures below, have a trap limit of 1. That was later [reverted](jit-and-failover.md#a-trap-limit-of-1), so today's cost is probably up to a tenth higher.
+
 ### Period, proposals and hand-offs
 
 Two further ideas were compared on `4f87902e`, which also has the cheaper store and engine of other entries:
