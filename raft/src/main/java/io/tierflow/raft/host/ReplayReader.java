@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * nothing waits while commits are stalled, since they may need that peer.
  */
 final class ReplayReader {
+  /**
+   * A peer has one paced read in flight. All groups share its connection with clients' requests,
+   * which would otherwise wait behind their full windows whenever the peer is the bottleneck.
+   */
+  private static final int PACED_READ_BYTES = 256 << 10;
+
   private final HostServices host;
   private final EventLoop loop;
   private final GroupLog groupLog;
@@ -35,6 +41,8 @@ final class ReplayReader {
     /** In entries. Each paced read lowers it, and a greater lag is read without a delay. */
     long expectedLag;
 
+    long matchIndex;
+    long waitingTicks;
     long earliestReadNanos;
     long idleTicks;
     Effect.@Nullable ReadEntries waitingRequest;
@@ -57,16 +65,26 @@ final class ReplayReader {
     Replay replay = replaysByPeer.computeIfAbsent(request.peer(), _ -> createReplay(request));
     replay.waitingRequest = request;
     replay.idleTicks = 0;
+    replay.waitingTicks = 0;
     if (!tryRead(replay)) {
-      loop.schedule(replay.earliestReadNanos - loop.getMonotonicNanos(), () -> tryRead(replay));
+      loop.schedule(Math.max(0, replay.earliestReadNanos - loop.getMonotonicNanos()), () -> tryRead(replay));
     }
   }
 
   private Replay createReplay(Effect.ReadEntries request) {
     Replay replay = new Replay();
     replay.expectedLag = log.getLastIndex() - request.fromIndex();
+    replay.matchIndex = request.fromIndex() - 1;
     replay.earliestReadNanos = loop.getMonotonicNanos();
     return replay;
+  }
+
+  void onPeerMatched(ReplicaId peer, long matchIndex) {
+    Replay replay = replaysByPeer.isEmpty() ? null : replaysByPeer.get(peer);
+    if (replay != null) {
+      replay.matchIndex = matchIndex;
+      tryRead(replay);
+    }
   }
 
   void onTick() {
@@ -77,7 +95,10 @@ final class ReplayReader {
       uncommittedTicks++;
     }
     if (!replaysByPeer.isEmpty()) {
-      replaysByPeer.values().forEach(this::tryRead);
+      for (Replay replay : replaysByPeer.values()) {
+        replay.waitingTicks++;
+        tryRead(replay);
+      }
       replaysByPeer.values().removeIf(this::hasEnded);
     }
   }
@@ -97,17 +118,21 @@ final class ReplayReader {
     if (request == null) {
       return false;
     }
-    boolean isPaced =
-        request.fromIndex() <= log.getCommitIndex()
-            && log.getLastIndex() - request.fromIndex() <= replay.expectedLag
-            && uncommittedTicks < host.settings.getElectionTicks();
-    if (isPaced && replay.earliestReadNanos - loop.getMonotonicNanos() > 0) {
+    boolean isUrgent =
+        request.fromIndex() > log.getCommitIndex()
+            || uncommittedTicks >= host.settings.getElectionTicks();
+    boolean isPaced = !isUrgent && log.getLastIndex() - request.fromIndex() <= replay.expectedLag;
+    // After a loss no acknowledgement follows, and the core needs its request answered to go on.
+    boolean awaitsPeer =
+        replay.matchIndex < request.fromIndex() - 1
+            && replay.waitingTicks < host.settings.getElectionTicks();
+    if (isPaced && (awaitsPeer || replay.earliestReadNanos - loop.getMonotonicNanos() > 0)) {
       return false;
     }
     replay.waitingRequest = null;
     groupLog.readEntries(
         request.fromIndex(),
-        Limits.BATCH_BYTES,
+        isUrgent ? Limits.BATCH_BYTES : PACED_READ_BYTES,
         entries -> {
           if (isPaced) {
             chargeEntries(replay, entries);

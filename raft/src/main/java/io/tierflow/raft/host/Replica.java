@@ -131,6 +131,8 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     executeEffects();
     if (message.hasSnapshotChunk() && message.getTerm() == core.getTerm()) {
       snapshotReceiver.onChunk(message.getSender(), message.getSnapshotChunk());
+    } else if (message.hasFollowerStatus()) {
+      replayReader.onPeerMatched(message.getSender(), message.getFollowerStatus().getMatchIndex());
     } else if (message.hasSnapshotAck() && message.getTerm() == core.getTerm()) {
       SnapshotSender sender =
           snapshotSendersByTransferId.get(message.getSnapshotAck().getTransferId());

@@ -2,6 +2,7 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,26 @@ class ReplayPacingTest {
     cluster.runForMillis(expectedMillis * 8 / 10);
     assertThat(getLag()).isPositive();
     cluster.runForMillis(expectedMillis * 3 / 10);
+    assertThat(getLag()).isZero();
+  }
+
+  @Test
+  void slowPeerHasOneSmallReadInFlight() {
+    absent.start();
+    cluster.waitUntil("the replay starts", () -> absent.getStatus() != null && getLag() < 190);
+    absent.process.setDiskStalled(true);
+    cluster.dropMessages(message -> message.getSender().getNodeId() == 2);
+    AtomicLong sentBytes = new AtomicLong();
+    cluster.dropMessages(message -> sentBytes.addAndGet(message.getAppend().getSerializedSize()) < 0);
+    cluster.runForMillis(140);
+    assertThat(sentBytes).hasValueLessThan(4 * ENTRY_BYTES);
+  }
+
+  @Test
+  void replayEndsOnALossyNetwork() {
+    cluster.network.setLossProbability(0.1);
+    absent.start();
+    cluster.runForMillis(30_000);
     assertThat(getLag()).isZero();
   }
 
