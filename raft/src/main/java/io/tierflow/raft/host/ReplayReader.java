@@ -67,7 +67,8 @@ final class ReplayReader {
     replay.idleTicks = 0;
     replay.waitingTicks = 0;
     if (!tryRead(replay)) {
-      loop.schedule(Math.max(0, replay.earliestReadNanos - loop.getMonotonicNanos()), () -> tryRead(replay));
+      loop.schedule(
+          Math.max(0, replay.earliestReadNanos - loop.getMonotonicNanos()), () -> tryRead(replay));
     }
   }
 

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int WINDOW_CHUNKS = 32;
+  private static final int MAX_INCREMENT_DIVISOR = 5;
   private static final long RETRANSMISSION_MILLIS = 500;
 
   /** A store of at most this size, such as the control group's, waits for no other transfer. */
@@ -47,6 +48,7 @@ public final class SnapshotSender {
 
   private boolean hasPermit;
   private long sentBytes;
+  private long incrementBytes;
   private long nextSequence;
   private long receivedChunkCount;
   private long ticksWithoutProgress;
@@ -205,7 +207,11 @@ public final class SnapshotSender {
     int pacedBytes = 0;
     for (StorePart part : parts) {
       sentBytes += part.getData().size();
-      pacedBytes += part.getIsIncrement() ? 0 : part.getData().size();
+      if (part.getIsIncrement()) {
+        incrementBytes += part.getData().size();
+      } else {
+        pacedBytes += part.getData().size();
+      }
     }
     if (pacedBytes == 0) {
       return;
@@ -228,10 +234,12 @@ public final class SnapshotSender {
     sendChunks();
   }
 
+  /** A transfer that does not gain on the writes takes the whole window, so that it ends. */
   private void sendChunks() {
+    boolean isFallingBehind = incrementBytes > sentBytes / MAX_INCREMENT_DIVISOR;
+    int maxChunkCount = isFallingBehind ? WINDOW_CHUNKS : flightLimit.getChunkCount();
     while (!unsentChunks.isEmpty()
-        && unsentChunks.getFirst().getSequence()
-            < receivedChunkCount + flightLimit.getChunkCount()) {
+        && unsentChunks.getFirst().getSequence() < receivedChunkCount + maxChunkCount) {
       SnapshotChunk chunk = unsentChunks.removeFirst();
       window.addLast(new SentChunk(chunk, services.context().loop().getMonotonicNanos()));
       sendChunk(chunk);

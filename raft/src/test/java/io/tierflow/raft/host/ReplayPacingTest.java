@@ -2,9 +2,9 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +50,8 @@ class ReplayPacingTest {
     absent.process.setDiskStalled(true);
     cluster.dropMessages(message -> message.getSender().getNodeId() == 2);
     AtomicLong sentBytes = new AtomicLong();
-    cluster.dropMessages(message -> sentBytes.addAndGet(message.getAppend().getSerializedSize()) < 0);
+    cluster.dropMessages(
+        message -> sentBytes.addAndGet(message.getAppend().getSerializedSize()) < 0);
     cluster.runForMillis(140);
     assertThat(sentBytes).hasValueLessThan(4 * ENTRY_BYTES);
   }

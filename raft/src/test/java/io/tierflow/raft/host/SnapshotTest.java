@@ -107,6 +107,22 @@ class SnapshotTest {
   }
 
   @Test
+  void transferEndsIfWritesExceedOneChunkPerRoundTrip() {
+    TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    // Round trips of up to 200 ms look like a queue, and one chunk in each makes about 2 MB/s.
+    cluster.network.setReordering(1, Latency.ofMillis(0, 100));
+    TestNode leader = cluster.getNode(0);
+    cluster.getNode(2).start();
+    for (int step = 0; step < 1_000 && chunks.stream().noneMatch(SnapshotChunk::getLast); step++) {
+      leader.executeTask(
+          () -> cluster.getGroup().proposeWrite(leader.sessionsByGroupId.get(0), 50_000));
+      cluster.runForMillis(10);
+    }
+    assertThat(chunks).anyMatch(SnapshotChunk::getLast);
+  }
+
+  @Test
   void followerCatchesUpAfterCrashAtAnyStep() {
     for (int eventCount = 0; eventCount < 400; eventCount += 13) {
       TestCluster cluster = createClusterWithLaggingNode(eventCount, TestCluster.SETTINGS);
