@@ -43,3 +43,53 @@ each step delays a campaign by a tick. Raft still elects the longest log, so a c
 
 A cold leader that already serves stays. After a restart of all nodes, the first one to finish would otherwise get every group. For the
 same reason a node stays cold for a while when real work cuts its warm-up short.
+
+## Results
+
+Four clusters side by side, each on three VMs of 3 vCPUs (AMD EPYC, 1 to 7% steal time on average), with 16 partitions, 20,000 instances and 4,500 messages/s.
+Times are from the injection until the node's log shows no leadership. The checker verified 15.2 million messages without a violation.
+
+| Slowness | Faults | Leads nothing after, s | Changes of leader in 10 minutes of it | Longest wait per second meanwhile, median, ms |
+| --- | --- | --- | --- | --- |
+| 200 ms of delay | 5 | 1.7 to 1.9 | 0 | 502 |
+| 10% loss | 5 | 2.2 to 2.5 | 1: the control group returned to another node, whose backoff had ended | 689 |
+| Disk at 50 operations/s | 5 | 1.7 to 3.1 | 0 | 93 |
+| 12 busy loops on its 3 vCPUs | 5 | 1.6 to 2.8 | 0 | 359 |
+| Stopped for 300 of every 350 ms | 8 | 2.5 to 2.9 | 0 after the first 6 s (`chaos`, one machine) | Not evaluated |
+
+- The last column stays high because the generator keeps a third of its clients on the slow node's gateway. It does not check readiness, as a load balancer would.
+- The starved node was only borderline as a follower. It went between degraded and recovering four times in the first two minutes, and so did its readiness. The backoff held.
+- Four more pauses began while the averages of all nodes still reflected two other faults. Those nodes were degraded only after 3.9 to 6.0 s; one led a group until 5.4 s.
+- With one node delayed and a second losing packets, the third has no fast link, so the first counts as recovering. It got no leadership back.
+- At 9,000 and at 21,000 messages/s offered (16,400 to 20,300 served), 90 s each, no node was degraded and no leadership moved. Overloaded nodes had delays of 10 to 40 ms.
+
+Not built: an end of the backoff when the other nodes are overloaded. It would restore capacity after a false suspicion, but a node that is slow only under load would then flap.
+
+## The warm-up
+
+The cause of the 30 to 50 s is compilation: 40 s of C2 and 7 s of C1, of which the engine has 11 s and no method 1 s. The load makes almost no call in
+its first 6 s, while classes load. More compiler threads, less inlining and an earlier switch to unprofiled code changed the total by less than 7%, one run each. So the warm-up was split instead:
+clients return at `warm-up`, and leaderships when the compilers are idle or at twice that.
+
+One node of each cluster was restarted by SIGTERM, with the variants in rotation, four restarts each, at 3,600 messages/s. The longest wait before a fault was 60 to 214 ms.
+
+| Variant | Ready after, s | Longest wait from then until all leaderships are back, ms |
+| --- | --- | --- |
+| Clients and leaderships after 40 s, as before | 44 to 45 | 192, 314, 436, 533 |
+| Both after 20 s, one leadership a second | 24 to 25 | 260, 314, 318, 328 |
+| **Clients after 20 s, leaderships after 40 s** | 24 to 25 | 228, 231, 233, 248 |
+| The same with one leadership a second | 24 to 25 | 251, 286, 376, 387 |
+
+At 7,500 messages/s, about what two of these nodes can carry, every variant of an earlier build stalled for 0.5 to 11 s, and a limit of 10 s was the worst. That build also leaked memory.
+Readiness after 10 s thus needs less code to compile, not a lower limit.
+
+A new cluster that got 9,000 messages/s from the moment of its readiness refused 0, 0, 0 and 34 of them. The price is that `local start` takes about 20 s longer.
+
+## Removed workarounds
+
+| Mechanism | Without it | Verdict |
+| --- | --- | --- |
+| SIGTERM handed over one group per loop every 400 ms | Stalls of 150 to 360 ms in 6 stops, against 123 to 682 ms in 10 | Deleted |
+| Returns slowed to one in 3 s by sampled CPU use | The rows above have none | Deleted: it measured thread time, which no longer shows a loop's load |
+| A separate campaign delay for the warm-up | | Replaced by the ranking |
+| A transfer after a sync of one election timeout | Not measured | Kept: it also covers the state writer, and needs no second peer |
