@@ -8,11 +8,14 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.control.state.Groups;
 import io.tierflow.node.NodeCore;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
@@ -51,7 +54,7 @@ public final class WarmUp {
   private final Duration duration;
   private final CountDownLatch cancelled = new CountDownLatch(1);
   private volatile boolean isFinished;
-  private boolean isStarted;
+  private boolean hasJoined;
 
   /** The warm-up writes only below {@code directory}, and deletes it. */
   public WarmUp(
@@ -96,12 +99,35 @@ public final class WarmUp {
       // No other node could take the first clients of a new cluster.
       core.getGateway().setWarmingUp(false);
     }
-    if (metadata.getSlotMapCount() > 0 && !isStarted) {
-      isStarted = true;
+    if (metadata.getSlotMapCount() > 0 && !hasJoined) {
+      hasJoined = true;
       loop.schedule(duration.toNanos(), () -> core.setWarmingUp(false));
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
+      startOnceGroupsAreLed();
     }
     loop.schedule(COLD_POLL_NANOS, this::pollColdNode);
+  }
+
+  /** A group that waits for this node's vote or log needs the cores that the load would use. */
+  private void startOnceGroupsAreLed() {
+    core.getReplicaLoops()
+        .collectStatus(local -> {
+          Metadata metadata = core.getMetadata();
+          boolean isAwaited =
+              metadata.getDeploymentsCount() > 0
+                  && (local.replicas().size() < core.getAssignedGroupIds().size()
+                      || local.replicas().stream().anyMatch(WarmUp::isAwaited));
+          if (isAwaited && core.isWarmingUp()) {
+            loop.schedule(COLD_POLL_NANOS, this::startOnceGroupsAreLed);
+          } else if (cancelled.getCount() > 0) {
+            Thread.ofPlatform().name("warm-up").daemon().start(() -> runWarmUp(metadata));
+          }
+        });
+  }
+
+  private static boolean isAwaited(ReplicaStatus replica) {
+    return replica.role() == Role.LEADER
+        ? replica.groupId() != Groups.CONTROL_GROUP_ID
+        : replica.role() != Role.LEARNER && replica.leaderNodeId() == ReplicaStatus.NO_LEADER;
   }
 
   private void runWarmUp(Metadata metadata) {
