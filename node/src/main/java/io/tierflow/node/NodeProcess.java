@@ -56,7 +56,6 @@ public final class NodeProcess {
     network =
         new NettyNetwork(
             threads.loop, settings.nodeId(), security == null ? null : security.clusterContexts());
-    network.enableSentinels();
     new KnownProcessFile(new DiskFileStore(settings.dataDirectory()), threads.backgroundPool)
         .attachNetwork(network);
     MemoryHolder.startProcess();

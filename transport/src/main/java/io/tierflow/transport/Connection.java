@@ -29,7 +29,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final List<Envelope> heldEnvelopes = new ArrayList<>();
 
   private EventLoop.Timer handshakeTimer = () -> {};
-  private boolean isSentinel;
   private @Nullable Peer peer;
   private @Nullable Handshake peerHandshake;
   private @Nullable ProcessIdentity peerIdentity;
@@ -39,7 +38,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.dial = dial;
     expectedNodeId = dial == null ? Handshake.ANY_NODE : dial.nodeId();
-    isSentinel = dial != null && dial.purpose() == Dial.Purpose.SENTINEL;
   }
 
   Channel getChannel() {
@@ -86,7 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       network.getLoop().runTask(() -> receiveRefusal(refusal));
     } else if (peer == null) {
       holdEnvelope((Envelope) message);
-    } else if (!isSentinel) {
+    } else {
       network.deliverEnvelope(peer.getNodeId(), (Envelope) message);
     }
   }
@@ -101,9 +99,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     handshakeTimer.cancel();
-    if (peer != null && isSentinel) {
-      peer.sentinelLink.removeConnection(this);
-    } else if (peer != null) {
+    if (peer != null) {
       peer.removeConnection(this);
     }
   }
@@ -157,10 +153,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void sendHandshake() {
     ByteBuf buffer = channel.alloc().ioBuffer();
-    network
-        .createHandshake(expectedNodeId)
-        .withSentinel(isSentinel && isOutbound())
-        .writeFrame(buffer);
+    network.createHandshake(expectedNodeId).writeFrame(buffer);
     writeFrames(buffer);
   }
 
@@ -196,7 +189,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     network.onDialled();
     if (!identity.isVerification()) {
-      isSentinel = handshake.isSentinel();
       verifyProcess(candidate, handshake.address(), identity);
     }
   }
@@ -261,13 +253,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     handshakeTimer.cancel();
     network.onEstablished(this);
     peer = verified;
-    if (isSentinel) {
-      SocketOptions.enableKeepAlive(channel);
-      verified.sentinelLink.addConnection(this);
-    } else {
-      verified.addConnection(this);
-      heldEnvelopes.forEach(envelope -> network.deliverEnvelope(verified.getNodeId(), envelope));
-    }
+    verified.addConnection(this);
+    heldEnvelopes.forEach(envelope -> network.deliverEnvelope(verified.getNodeId(), envelope));
     heldEnvelopes.clear();
   }
 

@@ -8,8 +8,6 @@ package io.tierflow.transport;
 record Dial(int nodeId, PeerAddress address, Purpose purpose, long verificationCount) {
   enum Purpose {
     MESSAGES,
-    /** See {@link Sentinel}. */
-    SENTINEL,
     /** Learns which process listens at the address, and closes. */
     VERIFICATION
   }

@@ -10,15 +10,12 @@ import io.netty.handler.codec.CorruptedFrameException;
  *
  * @param expectedNodeId the node that the sender means to reach, or {@link #ANY_NODE}
  * @param clusterId 0 until the sender has joined a cluster
- * @param isSentinel whether the sender dialled only to announce its death; see {@link Sentinel}
  */
-record Handshake(
-    int nodeId, int expectedNodeId, long clusterId, PeerAddress address, boolean isSentinel) {
+record Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress address) {
   static final int ANY_NODE = -1;
   static final int MAX_BYTES = 512;
 
   private static final int MAGIC = 0x54464C57; // "TFLW"
-  private static final int SENTINEL_MAGIC = 0x54464C53; // "TFLS"
 
   /** Two nodes connect if their ranges overlap. The layout up to the range never changes. */
   private static final int MIN_WIRE_VERSION = 2;
@@ -26,18 +23,10 @@ record Handshake(
   private static final int MAX_WIRE_VERSION = 2;
   private static final int FIXED_BYTES = 28;
 
-  Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress address) {
-    this(nodeId, expectedNodeId, clusterId, address, false);
-  }
-
-  Handshake withSentinel(boolean sentinel) {
-    return new Handshake(nodeId, expectedNodeId, clusterId, address, sentinel);
-  }
-
   void writeFrame(ByteBuf target) {
     byte[] addressBytes = address.toString().getBytes(US_ASCII);
     FrameType.HANDSHAKE.writeHeader(target, FIXED_BYTES + addressBytes.length);
-    target.writeInt(isSentinel ? SENTINEL_MAGIC : MAGIC);
+    target.writeInt(MAGIC);
     target
         .writeInt(MIN_WIRE_VERSION)
         .writeInt(MAX_WIRE_VERSION)
@@ -48,7 +37,7 @@ record Handshake(
 
   static Handshake decodePayload(ByteBuf payload) {
     int magic = payload.readableBytes() < FIXED_BYTES ? 0 : payload.readInt();
-    if (magic != MAGIC && magic != SENTINEL_MAGIC) {
+    if (magic != MAGIC) {
       throw new CorruptedFrameException("the peer is not a Tierflow node");
     }
     int minVersion = payload.readInt();
@@ -63,7 +52,6 @@ record Handshake(
         payload.readInt(),
         payload.readInt(),
         payload.readLong(),
-        PeerAddress.parseAddress(payload.toString(US_ASCII)),
-        magic == SENTINEL_MAGIC);
+        PeerAddress.parseAddress(payload.toString(US_ASCII)));
   }
 }

@@ -52,7 +52,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private volatile @Nullable Channel serverChannel;
   private volatile @Nullable PeerAddress advertisedAddress;
   private volatile @Nullable Listener listener;
-  private volatile boolean usesSentinels;
 
   // Confined to the loop.
   private final Map<Integer, Peer> peers = new HashMap<>();
@@ -112,15 +111,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   public String getAdvertisedAddress() {
     return Objects.requireNonNull(advertisedAddress, "bind has not been called").toString();
-  }
-
-  /** Lets the peers that receive heartbeats learn of this process's death at once. */
-  public void enableSentinels() {
-    usesSentinels = true;
-  }
-
-  boolean usesSentinels() {
-    return usesSentinels;
   }
 
   /** Starts to accept and send. {@code listener} runs on the loop. */
@@ -185,7 +175,6 @@ public final class NettyNetwork implements Network, AutoCloseable {
     loop.execute(() ->
         loop.executeAfterIteration(() -> {
           List.copyOf(connections).forEach(Connection::closeChannel);
-          peers.values().forEach(peer -> peer.sentinelLink.stopSentinel());
           server.close().syncUninterruptibly();
         }));
     if (!loop.isCurrentThread()) {

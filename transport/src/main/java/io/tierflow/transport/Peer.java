@@ -22,7 +22,6 @@ final class Peer {
   /** With the socket's own buffers, this bounds the bytes that a heartbeat can wait behind. */
   private static final int WRITE_BYTES = 256 << 10;
 
-  final SentinelLink sentinelLink;
   final PeerProcess process;
   private final NettyNetwork network;
   private final int nodeId;
@@ -41,7 +40,6 @@ final class Peer {
   Peer(NettyNetwork network, int localNodeId, int nodeId) {
     this.network = network;
     this.nodeId = nodeId;
-    this.sentinelLink = new SentinelLink(network, nodeId);
     this.process = new PeerProcess(network, nodeId);
     this.preferOutbound = localNodeId < nodeId;
   }
@@ -55,13 +53,8 @@ final class Peer {
   }
 
   void sendEnvelope(Envelope envelope) {
-    PeerAddress address = process.getAddress();
-    if (address == null) {
+    if (process.getAddress() == null) {
       return;
-    }
-    // Heartbeats pass only between nodes that share a group.
-    if (envelope.hasHeartbeat() && network.usesSentinels() && selectConnection() != null) {
-      sentinelLink.dialIfAbsent(address);
     }
     if (!queue.offerEnvelope(envelope)) {
       network.logWarning("Dropping messages for node " + nodeId + ": its send queue is full");

@@ -16,8 +16,6 @@ final class SocketOptions {
   /** Replaces a connection whose data is unacknowledged, before its retransmissions back off. */
   private static final int ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 1000;
 
-  private static final int KEEP_ALIVE_SECONDS = 10;
-
   private SocketOptions() {}
 
   static void configureSocket(Channel channel) {
@@ -30,13 +28,5 @@ final class SocketOptions {
     // for seconds. See journal/slot-handoff.md.
     channel.config().setOption(SO_RCVLOWAT, MIN_RECEIVE_WINDOW_BYTES);
     channel.config().setOption(SO_RCVLOWAT, 1);
-  }
-
-  /** An idle connection would otherwise outlive a machine that lost power. */
-  static void enableKeepAlive(Channel channel) {
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEP_ALIVE_SECONDS);
-    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, KEEP_ALIVE_SECONDS);
-    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
   }
 }

@@ -14,9 +14,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class MemoryHolderTest {
-  /**
-   * Connects to the port in its argument, starts the holder, and waits for the connection's end.
-   */
+  /** Connects to the port in its argument, starts the holder, and echoes what it reads. */
   static final class Node {
     private Node() {}
 
@@ -24,7 +22,7 @@ class MemoryHolderTest {
       try (Socket socket =
           new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[0]))) {
         MemoryHolder.startProcess();
-        int _ = socket.getInputStream().read();
+        socket.getInputStream().transferTo(socket.getOutputStream());
       }
     }
   }
@@ -37,6 +35,8 @@ class MemoryHolderTest {
         ProcessHandle holder = waitForChild(node);
         Path holderDirectory = Path.of("/proc", Long.toString(holder.pid()));
         sendSignal("TERM", holder);
+        socket.getOutputStream().write(1);
+        assertThat(socket.getInputStream().read()).isOne();
         // A stopped holder cannot exit, which shows the order of events without a clock.
         sendSignal("STOP", holder);
         try {
@@ -62,6 +62,8 @@ class MemoryHolderTest {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",
             "-Xmx32m",
+            // Every class is then read from a file, so loading one too late crashes the process.
+            "-Xshare:off",
             "-cp",
             System.getProperty("java.class.path"),
             Node.class.getName(),
