@@ -90,5 +90,45 @@ wake-up. That profile is flat: no engine method has more than 6%, and the larges
 element details. Not tried:
 
 - A job that fetches cold variables misses near the end of its transaction and repeats it, in 13% of the messages.
-- Arrays instead of hash maps for elements and variables would save about 5% of the engine's time.
 - Outbox and lease entries are a quarter of the mutations, and nearly all are deleted within a second.
+
+## The regression after 0.1.0
+
+Held effects, work budgets and clocks came after the release, and a message had been measured at 247 us against 207. On three VMs of 4 cores at scale 1,
+one run each, I found only 670% of a core against 656%, of which the partition loops had 223% against 188%. The newer build refused 4% of that load. In
+their profiles, command execution took 42 us against 38, and the actions after a transaction 4.7 against 2.7. No rule stood out: the additions were
+maps, streams and lambdas in each step.
+
+**Every capturing lambda was allocated through JNI.** `PerMethodTrapLimit=0` disables C2's intrinsics that may trap, `Unsafe.allocateInstance` among
+them: 6 us per message in the partition loops, against 4.6 in the release. Without the trap options the benchmark took 29 us instead of 40, in one run.
+Turning off branch profiles instead (`-XX:-C1ProfileBranches`) lost: after a kill, C2 used 31% of a core against 9%. The nodes now use a limit of 1.
+
+`ShipmentBenchmark 800` with that limit, the versions running at once on a machine with a load average of about 35. The mean of the last three rounds
+of each of three runs:
+
+| Version | us | Bytes allocated |
+| --- | --- | --- |
+| 0.1.0 | 24.6, 24.3, 18.3 | 18,900 |
+| With held effects and the other rules | 31.5, 33.4, 25.5 | 22,800 |
+| With start locks, timer reuse and page runs too | 33.1, 30.2, 26.9 | 23,000 |
+| Arrays for variables and agendas, no streams in mappings | 28.3, 27.1, 21.6 | 21,500 |
+| Spill maps keyed by number, with shared layouts | 29.4, 26.0, 21.9 | 19,300 |
+
+The arrays removed about half of the regression, and the engine remains 15% above the release. The spill maps saved allocation and no measurable time.
+What remains is flat: no method of the engine differs from the release by more than 2% of the total.
+
+On three nodes of 4 cores, alternating, with and without the arrays, the spill maps, the wider direct FEEL subset and the last changes of
+`record-writes.md`. The first run with them waited 92 CPU-seconds for its host, and the others at most 4:
+
+| Workload | Without, us | With, us |
+| --- | --- | --- |
+| `shipment`, scale 1 | 186, 193, 213 | 204, 174, 173 |
+| The same through the feed | 147, 139, 159 | 137, 120, 128 |
+| The same through REST | 191, 194, 202 | 190, 176, 183 |
+| `nested`, 0.5, TTL of 3 days | 386, 375, 396 | 316, 240, 279 |
+| `rules`, 0.5 | 321, 349, 349 | 276, 248, 249 |
+| `dispatch`, 0.5 | 378, 396, 428 | 428, 393, 357 |
+| `relay`, 0.4 | 396, 357, 372 | 429, 359, 360 |
+| `order`, 0.4 | 291, 278, 295 | 297, 280, 293 |
+
+The last three did not change beyond the noise. In a profile of `dispatch`, the engine's commands were under a fifth of a node's time.

@@ -33,9 +33,19 @@ The first six rows together fall from at least 5.7 us and 20 KB to under 0.3 us 
 in the benchmark's three models compiles to direct nodes.
 
 A direct node either returns what feel-engine would return or gives up, and then the interpreter evaluates the
-whole expression. So the subset needs no semantics for decimals, lists or errors. `DirectEvaluationTest` compares
+whole expression. So the subset needs no semantics for errors. `DirectEvaluationTest` compares
 36,736 results of random expressions. It failed for each of three planted defects: `%` for `floorMod`, a
 multiplication that wraps, and comparing escaped strings by their bytes.
+
+### Decimals, lists, contexts and functions
+
+In the `rules` workload, feel-engine took two thirds of the engine's time, because one decimal or list sent a whole expression to it. The subset now has
+those, within sizes at which no limit of a value can be reached. `ShipmentBenchmark 800 rules`, both versions at once on a busy machine, fell from 74, 71
+and 80 us to 60, 54 and 68. Two of its expressions use dates, and still run in the interpreter.
+
+The comparison with feel-engine, run once with 822,356 results, found one difference: `string(100.00)` keeps its zeros, and direct arithmetic does not. So
+`string` is direct only for a stored number. Integer arithmetic lost its own path without intermediate JSON, which would have evaluated nested decimal
+operands an exponential number of times. The checksum expression above now takes 245 to 558 ns on a busy machine.
 
 ## Bounding the cost
 
