@@ -55,6 +55,11 @@ class KeyBlockTest extends EngineFixture {
 
   @Test
   void jobsAndRetriesOfReleasedBlocksAreFoundInANewTerm() {
+    // The instance's own block is never released, so its completions must not fill the instance.
+    for (int index = 0; index < 70; index++) {
+      client.completeJob(createJob(), "");
+    }
+    cluster.advanceTime(200_000);
     List<LeasedJob> openJobs = new ArrayList<>();
     List<Request.Builder> completions = new ArrayList<>();
     for (int index = 0; index < JOB_COUNT; index++) {
