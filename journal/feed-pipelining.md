@@ -23,11 +23,11 @@ one with TTL 0 could miss the wait that the predecessor causes. Both are rejecte
 
 ## Measurements
 
-`shipment`, one run each unless stated.
+`shipment`, one run each. The builds of the first row differ in other changes too.
 
 | Load | Before | After |
 | --- | --- | --- |
-HOTROW
+| 6,000 messages/s on one stream, 300/s of them to one key; three local nodes on a busy machine: p50 and p99 | 8,724 and 11,190 ms | 52 and 113 ms |
 | 21,000 messages/s on three saturated VMs: served, and p99 per 8 s | 16,600 to 17,600/s; 5.2 to 6.7 s | 17,900 to 21,000/s; 0.4 to 3.5 s |
 
 At 30,000 messages/s on 3 x 4 cores, three runs, the feed took 137, 120 and 128 us per message, and unary calls 204, 174 and 173. Each feed run
