@@ -85,11 +85,37 @@ Readiness after 10 s thus needs less code to compile, not a lower limit.
 
 A new cluster that got 9,000 messages/s from the moment of its readiness refused 0, 0, 0 and 34 of them. The price is that `local start` takes about 20 s longer.
 
+With the adopted variant at 6,000 messages/s, 16 restarts were ready after 22.6 to 25.5 s. Their SIGTERM handovers stalled for 341 ms in the median and 749 ms at worst,
+where the longest wait before the signal was 89 to 392 ms. Four handovers and three of eight returns were above 500 ms.
+
+## A restart while another voter is dead
+
+One node was dead for at least a minute. Times are from the start of the second node's process until `status` showed an engine for every partition, on VMs of 3 vCPUs
+without an AOT cache, at 1,500 messages/s on three nodes and 6,000 on twelve. The checker found no violation in any run.
+
+| Nodes | Restart | Count | Median, s | Worst, s |
+| --- | --- | --- | --- | --- |
+| 3 | SIGKILL | 20 | 5.3 | 9.0 |
+| 3 | Power loss | 16 | 7.0 | 9.0 |
+| 3 | Old disk; empty disk | 4; 4 | 9.4; 9.3 | 10.2; 11.6 |
+| 12 | SIGKILL, with the later start of the load | 8 | 5.1 | 6.2 |
+| 12 | Power loss, with the later start of the load | 5 | 5.7 | 7.9 |
+| 12 | Old disk; empty disk | 1; 1 | 7.2; 9.0 | |
+| 12 | SIGKILL of two nodes at once | 10 | 7.0 | 11.0 |
+| 12 | Power loss of four nodes at once; with the later start of the load | 3; 1 | 12.2; 11.5 | 13.5 |
+
+The JVM needs 4 to 7 s until it listens, and admission about 1 s. The restarted node of three never started an engine. Before the ranking it did, which took it up to 4.5 s.
+That earlier run had two nodes on each VM, and took 6 to 60 s, so it shows only that no data was lost.
+
+If both voters of a group restart, a cold one must apply its log, and the synthetic load competed with that for 4 to 5 s. The load now starts once the node's groups have
+other leaders. One run after that change (11.5 s) does not show a gain.
+
 ## Removed workarounds
 
 | Mechanism | Without it | Verdict |
 | --- | --- | --- |
 | SIGTERM handed over one group per loop every 400 ms | Stalls of 150 to 360 ms in 6 stops, against 123 to 682 ms in 10 | Deleted |
 | Returns slowed to one in 3 s by sampled CPU use | The rows above have none | Deleted: it measured thread time, which no longer shows a loop's load |
+| Returns one group per loop every 200 ms | At 6,000 messages/s, 8 restarts each: a longest wait of 611 ms in the median (356 to 928) against 409 (221 to 758) | Kept |
 | A separate campaign delay for the warm-up | | Replaced by the ranking |
 | A transfer after a sync of one election timeout | Not measured | Kept: it also covers the state writer, and needs no second peer |
