@@ -13,7 +13,7 @@ replaying the log needs flushes, and those waited for merges of 3 GB that compet
 | Normal priority for all compactions | Takes cores from the clients in every burst. Not run |
 | Raise the priority of a running compaction | Needs a privilege |
 | One normal thread for the store with the most runs (64213cb8) | Another store started a merge of 34 runs at the lowest priority, and had not finished it after ten minutes |
-| **Normal priority for every store with 24 runs** | The starved merge, restarted, got a share equal to the event loop's |
+| **Normal priority for every store with 24 runs** | The starved merge, restarted, ended after four minutes |
 
 A start may also add 16 runs to what it found, so a replay never waits for a merge.
 
@@ -37,5 +37,9 @@ Publish p99 was 309 ms. The slowest VM took its leaderships back while its code 
 
 ## What remains
 
-After a start, the pass that finds the index bounds seeks twice per slot in every sorted run. With 35 runs, a cold page cache and one core that
-took minutes, and creations ran at 20 per second meanwhile. That the pass caused this is likely, but was not proven.
+After its last restart, the one-core node with 6 million `dispatch` instances created only 0 to 1,000 instances per second instead of 2,000, for the eight
+minutes that were observed. Scans took 27 to 56% of the core: first the pass that finds the index bounds, which seeks in every sorted run for every slot,
+and later the engine's own index scans, even after the runs were merged. The cause was not found.
+
+At 19 million instances and 17,000 messages/s, compaction is the store's largest cost, with about 22% of a core per node. The state writer and the flushes take 6% each.
+Its profile is flat; the kernel's zeroing and copying of pages are a quarter of it.

@@ -25,14 +25,33 @@ version 6 would leave all reads to itself, which that test detects.
 
 ## Gain
 
-RESULTS
+`StateStoreBenchmark` (256 MiB, 4 groups, 1 million instances, 2 million messages), us per message on one node, alternating on a busy machine:
+
+| | RocksDB | Ours |
+| --- | --- | --- |
+| Gets | 7.3, 6.3, 5.9 | 3.3, 3.4, 3.2 |
+| Flush | 3.2, 2.9, 2.9 | 2.3, 2.1, 1.9 |
+| Scans | 1.5, 1.3, 1.2 | 1.7, 1.7, 1.6 |
+| Compaction | 0.9, 0.7, 0.6 | 0.9, 1.0, 0.9 |
+
+That is about 10 us per message over three nodes. Scans cost more, possibly because no lookup warms RocksDB's structures for them.
+
+Three VMs of 4 cores, `shipment` at 10,500 messages/s, in percent of one core over all three nodes. With 19 million instances the page cache was
+partly cold, because each run followed a restart.
+
+| 19 million | All threads | Loops | Read pool | Publish p99, ms |
+| --- | --- | --- | --- | --- |
+| RocksDB on the pool, two runs | 637, 660 | 336, 350 | 102, 101 | 624, 234 |
+| Our lookup on the pool, one run | 570 | 344 | 68 | 79 |
+| Our lookup on the loop, one run | 630 | 392 | 60 | 96 |
+
 
 ## Write buffers
 
 Applying a mutation was a chain of cache misses: the hash table, the record, the slot's bucket. The buffer now loads the table's elements
 for 32 mutations together, and moves records to their buckets only when something lists them.
 
-BUFFERS
+In the same benchmark, writes took 2.5, 2.4 and 2.3 us before, and 2.0, 1.7 and 1.6 after. Flushes did not change.
 
 Without gain, in two runs each: huge pages for the buffers, and prefetching three steps of an index's binary search.
 

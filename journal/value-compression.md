@@ -39,7 +39,22 @@ The dictionary keeps 4 KiB, for partitions with several models.
 
 ## Gain
 
-RESULTS
+Three VMs of 4 cores, `shipment`, 200,000 live, `state-memory` 64 MiB, 10,500 messages/s, RocksDB's own reads. One commit with and without
+this change, three alternating runs of 22 s, a minute after a new cluster's start. CPU is in percent of one core, over all three nodes.
+
+| | Compressed blocks | Compressed values |
+| --- | --- | --- |
+| All threads | 582, 590, 546 | 567, 590, 598 |
+| Flush | 24, 24, 24 | 18, 19, 19 |
+| Compaction | 31, 33, 29 | 41, 30, 26 |
+| Background pool, with the first trainings | 11, 10, 7 | 15, 19, 19 |
+| MB that a node had written | 2,970, 3,060, 3,290 | 2,800, 2,710, 2,720 |
+| State per node, MiB | 302, 301, 320 | 357, 358, 372 |
+
+**By itself this change gained no measurable CPU, against a prototype's 28 us, and the state grew by 18%.** The runs differ by more than that
+prototype's gain, the loops' pacing spends whatever is saved at a moderate load, and so small a state compacts little. The change stays because
+it makes the blocks plain, which [direct lookups](direct-table-access.md) need. After their creation, 19 million instances took 14 GiB with garbage,
+and up to 17 GiB after half an hour of intermittent load with restarts.
 
 ## Traps
 
