@@ -118,6 +118,17 @@ An empty answer also waited until no other gateway had any job in flight, at all
 1,000 instances a second took the whole 700 ms in the simulator, as did the first polls of reconnecting workers. Each partition now waits only for the jobs
 that were in flight when the poll found no backlog, and starts again if one of them comes back.
 
+## Results of 20 faults each
+
+The figures are in [docs/performance.md](../docs/performance.md#workers). What they do not show:
+
+- The first run of 20 SIGTERMs on this design stranded no job and repeated none, but one node [crashed by itself](killed-gateway-sockets.md#the-sentinels-crashed-nodes)
+  before the next stop. Two nodes were then down, and 13 completions timed out. The table has the second run.
+- With 0.1.0, only the first three SIGTERMs stranded jobs, about 128 each. The direct workers had probably deadlocked by then, so the trial now counts their jobs.
+- The stock client's delay before it reopens a stream grows with each reconnect. Runs that count streams 10 or 20 s after a return therefore miss some.
+- Three VMs of 8 vCPUs did not carry scale 1 through a kill, with 15% steal on one of them, and neither did 16 cores of a shared machine. On a saturated cluster, pushes
+  spend longer inside the gateway, and more than 0.1% of the jobs around a kill can be stranded. Only a claim of each push would close that window.
+
 ## First results
 
 `bin/worker-faults`, 200 stock workers at 60 jobs/s, handlers that repeat their completions, one run each:
