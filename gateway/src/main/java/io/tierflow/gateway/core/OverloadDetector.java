@@ -1,7 +1,5 @@
 package io.tierflow.gateway.core;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.Arrays;
 
 /**
@@ -21,6 +19,14 @@ final class OverloadDetector {
 
   /** A burst arrives within fewer windows. */
   private static final int MIN_GROWTH_WINDOW_COUNT = 4;
+
+  /**
+   * An overload ends after this long without a refusal, and the time for this many calls. If it
+   * lasted longer, each burst would be refused and prolong it until the next.
+   */
+  private static final double MIN_QUIET_SECONDS = 0.5;
+
+  private static final int QUIET_CALL_COUNT = 100;
 
   /** The calls per second that were answered in each of the last seconds. */
   private final double[] recentRates = new double[MAX_STALL_SECONDS + 1];
@@ -57,7 +63,8 @@ final class OverloadDetector {
 
   /** Starts an overload, or prolongs it because a call has been refused. */
   void extendOverload(long nowNanos) {
-    overloadEndNanos = nowNanos + SECONDS.toNanos(MAX_STALL_SECONDS);
+    double seconds = Math.clamp(QUIET_CALL_COUNT / peakRate, MIN_QUIET_SECONDS, MAX_STALL_SECONDS);
+    overloadEndNanos = nowNanos + (long) (seconds * NANOS_PER_SECOND);
   }
 
   /** While true, only few calls may wait for credit. */
@@ -90,6 +97,7 @@ final class OverloadDetector {
     peakRate = Arrays.stream(recentRates).reduce(currentRate, Math::max);
     double capacity = hasRecentFailover ? 2 * peakRate : peakRate;
     backlogWindowCount = backlogCount > 0 ? backlogWindowCount + 1 : 0;
+    backlogSeconds = backlogCount > 0 ? backlogSeconds : 0;
     double windowExcess = arrivalCount - capacity * seconds;
     excessCallCount = Math.clamp(excessCallCount + windowExcess, 0, backlogCount);
     growthWindowCount = arrivalCount > answerCount ? growthWindowCount + 1 : 0;

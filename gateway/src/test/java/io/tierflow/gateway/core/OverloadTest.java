@@ -370,6 +370,24 @@ class OverloadTest {
     assertThat(waitingSlots).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void periodicBurstsAtASustainableMeanAreQueued(boolean followsOverload) {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    if (followsOverload) {
+      offerLoad(10, 2_000);
+    }
+    for (int second = 0; second < 20; second++) {
+      if (second == 3) {
+        counts.clear();
+      }
+      offerLoad(12 + second % 3, 250);
+      fixture.runMillis(750);
+    }
+
+    assertThat(counts).containsOnlyKeys(Outcome.OK);
+  }
+
   @Test
   void aCallForAnyPartitionAvoidsOneWithoutALeader() {
     fixture.cluster.deposeLeader(1);
