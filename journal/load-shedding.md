@@ -41,6 +41,26 @@ grows while the send times advance counts. A node whose load comes from thousand
 A step from 24,000 to 72,000 messages/s, two runs: refusals start in the first second, and 43,000 and 48,000 are served. They take 38 and 35 ms in the median, but 0.7 and 0.9 s at p99. The tail has three parts:
 calls that waited in a socket until the delay was known to grow, calls from before the onset that are dropped after 2 s, and the generator's own lag (p99 36 and 622 ms).
 
+## Periodic bursts
+
+Bursts of 250 ms in every second, at a sustainable mean, were refused: 20,085 of 55,000 calls in `OverloadTest`. The backlog was sampled once a second, always within a burst, and each refused burst prolonged
+the overload by 3 s. Any window without a backlog now resets that count, and an overload ends after 0.5 s without a refusal.
+
+## Kills with one job per message
+
+`dispatch`, 1 million live, attempts of 2 s, refused calls repeated within 200 ms. Three VMs carried 20,000 messages/s, so two cannot: that, and the cost of the retries, explains the earlier collapse.
+A kill every 53 s at 13,500 messages/s is at the limit of two VMs, because the restarted node leads nothing for about 45 s.
+
+| 18 kills | Median | Worst | Kills with refusals |
+| --- | --- | --- | --- |
+| Longest wait in the 3 s after the kill | 0.53 s | 10.7 s | 5 |
+| Longest wait until the next kill | 1.4 s | 16.5 s | 12 |
+
+Goodput never fell below 12,400 in any 5 s. The long waits are calls that the slowest VM's partitions refused many times. A VM was lost after the 19th kill, while the killed node was cold. Goodput
+then fell to 4,200 for 15 s and recovered to the offered rate or more, with up to 183,000 calls retrying. That run's final check did not finish; it had no violation until then.
+
+An earlier schedule killed a node every 39 s, before the last one had warmed up. With two cold nodes and 100,000 callers, refusals took most of the CPU time, and goodput fell to a third for 5 s.
+
 ## The audit's progress limit
 
 After all nodes were killed, cold JVMs on shared cores served 200 to 300 calls a second for 25 s. The history showed three faults on top of that:
@@ -80,5 +100,5 @@ In `OverloadTest` (virtual time) unless stated.
 | Half of the credit per slot | 5 of 100 calls to other slots are admitted | Yes |
 | Drop the old backlog after 2 s | Waits of 7.9 s | Yes |
 | A backlog that still grows after 3 s | No test fails. [credit.md](credit.md) has the real run that needed it | Yes |
-| The leader's queue shares by command | On the VMs, a node's queues held at most 13,000 commands in all, and the first share was 20,000 per partition | No |
+| The leader's queue shares by command | On the VMs, a node's queues held at most 13,000 commands in all, and the first share was 20,000 per partition. `EngineFencingTest` requires them as the bound for many gateways | Removed, then restored |
 | Ending an overload at a new leader | Not measured. It reopened the gate to the whole retry storm | No |

@@ -130,17 +130,21 @@ final class RequestIntake {
         .send(gatewayNodeId, Envelope.newBuilder().setResponses(batch).build());
   }
 
-  /** Credit keeps the queue far below its limit, so only the gateways need priorities. */
+  /** New instances are refused first, and commands that finish work last. */
   private Response.@Nullable Status findRefusal(Request request) {
-    boolean addsData =
-        request.hasCreateInstance() || request.hasPublishMessage() || request.hasBroadcastSignal();
+    int queueSharePercent =
+        switch (request.getCommandCase()) {
+          case CREATE_INSTANCE -> 50;
+          case PUBLISH_MESSAGE, BROADCAST_SIGNAL -> 75;
+          default -> 100;
+        };
     // A retry may only be asking for its stored result.
-    if (addsData
+    if (queueSharePercent < 100
         && state.environment.hasNearlyFullDisk(state.getPartitionId())
         && !request.getIsRetry()) {
       return Response.Status.DISK_FULL;
     }
-    return exceedsQueueShare(100) ? Response.Status.OVERLOADED : null;
+    return exceedsQueueShare(queueSharePercent) ? Response.Status.OVERLOADED : null;
   }
 
   private boolean exceedsQueueShare(int percent) {
