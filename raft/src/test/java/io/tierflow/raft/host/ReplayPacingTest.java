@@ -2,6 +2,9 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import java.util.concurrent.TimeUnit;
+import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,15 +48,25 @@ class ReplayPacingTest {
 
   @Test
   void slowPeerHasOneSmallReadInFlight() {
+    AtomicLong matchIndex = new AtomicLong();
+    AtomicLong maxInFlightCount = new AtomicLong();
+    cluster.network.addFilter((fromNodeId, toNodeId, envelope) -> {
+      RaftMessage message = envelope.getRaft();
+      if (fromNodeId == 2) {
+        matchIndex.accumulateAndGet(message.getFollowerStatus().getMatchIndex(), Math::max);
+      }
+      if (toNodeId != 2 || message.getAppend().getEntriesCount() == 0) {
+        return SimulatedNetwork.Filter.PASS;
+      }
+      long lastIndex = message.getAppend().getEntriesList().getLast().getIndex();
+      maxInFlightCount.accumulateAndGet(lastIndex - matchIndex.get(), Math::max);
+      return TimeUnit.MILLISECONDS.toNanos(90);
+    });
     absent.start();
-    cluster.waitUntil("the replay starts", () -> absent.getStatus() != null && getLag() < 190);
-    absent.process.setDiskStalled(true);
-    cluster.dropMessages(message -> message.getSender().getNodeId() == 2);
-    AtomicLong sentBytes = new AtomicLong();
-    cluster.dropMessages(
-        message -> sentBytes.addAndGet(message.getAppend().getSerializedSize()) < 0);
-    cluster.runForMillis(140);
-    assertThat(sentBytes).hasValueLessThan(4 * ENTRY_BYTES);
+    cluster.runForMillis(2_000);
+    maxInFlightCount.set(0);
+    cluster.runForMillis(2_000);
+    assertThat(maxInFlightCount.get()).isBetween(1L, 3L);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.store.StoreRecords;
@@ -110,11 +111,17 @@ class SnapshotTest {
   void transferEndsIfWritesExceedOneChunkPerRoundTrip() {
     TestCluster cluster = createClusterWithLaggingNode(1, TestCluster.SETTINGS);
     List<SnapshotChunk> chunks = recordChunks(cluster);
-    // Round trips of up to 200 ms look like a queue, and one chunk in each makes about 2 MB/s.
-    cluster.network.setReordering(1, Latency.ofMillis(0, 100));
+    // The delay looks like a queue, and one chunk per 200 ms is a quarter of the writes.
+    cluster.network.addFilter((_, _, envelope) ->
+        envelope.getRaft().getSnapshotChunk().getSequence() > 1
+            ? TimeUnit.MILLISECONDS.toNanos(200)
+            : SimulatedNetwork.Filter.PASS);
     TestNode leader = cluster.getNode(0);
-    cluster.getNode(2).start();
-    for (int step = 0; step < 1_000 && chunks.stream().noneMatch(SnapshotChunk::getLast); step++) {
+    for (int step = 0; step < 3_000 && chunks.stream().noneMatch(SnapshotChunk::getLast); step++) {
+      // By then the store exceeds what the sender reads ahead.
+      if (step == 300) {
+        cluster.getNode(2).start();
+      }
       leader.executeTask(
           () -> cluster.getGroup().proposeWrite(leader.sessionsByGroupId.get(0), 50_000));
       cluster.runForMillis(10);
