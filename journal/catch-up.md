@@ -60,6 +60,25 @@ slot moves already used, which halves while the loop is congested. A limit below
 how fast the lag shrinks: entries that were appended meanwhile are free, as are a snapshot's later flushes. A replay also ignores it while a commit
 has waited for an election timeout, because that commit may need this peer.
 
+## Queueing before requests
+
+The throttle sees only the sender. Twice the bottleneck was the returning node's link, whose connection also carries the calls of that node's clients.
+
+| Run | Publish p99 with two nodes, ms | During the catch-up, ms |
+| --- | --- | --- |
+| Snapshots with a window of 8 MB each, scale 0.3 | 240 | 470 to 630 |
+| The chunks in flight follow their round trip; other VMs, scale 0.4 | 105 to 124 | 87 to 170, and 270 in the first window |
+| Replay of 10 minutes with a window of 4 MiB per group, scale 0.2 | 72 to 128 | 760 to 3,090 |
+
+The wrong guess was that the copy's CPU caused the first row, and I had just doubled the window to raise the rate. A replay now has one read of 256 KiB in flight per group.
+
+The price is time. A sender whose loops are saturated has round trips of 25 ms or more, keeps one chunk in flight, and sent only 7 MB/s per snapshot. That can be less
+than a partition flushes, so a transfer whose later flushes exceed a fifth of its bytes takes the whole window again.
+
+Chunks first crossed between the loop and a pool one at a time. Batching them changed little, since the VMs' network tunnel limits a receiver to 100 to 200 MB/s.
+
+An hour after a population is created, the records of its idempotency keys expire as fast as they were written. That took a core of each node and spoiled two runs.
+
 ## Not copying what the node has
 
 Measured on three nodes with 150,000 shipments, over about 60 s at scale 0.1, by comparing a store before and after:
@@ -96,3 +115,6 @@ replace, and under load compactions never pause. It now waits only for other sna
   created the replica anew (`MembershipTest.tombstoneSurvivesCrashAtEveryStepOfARestart` failed). The log is now reset, which keeps the hard state.
 - By reading: a receiver was silent during an installation, so the sender's timeout of 30 s started another transfer. It now responds, and
   the timeout applies to silence only (`CatchUpTest.slowInstallationStartsNoSecondTransfer`).
+- Outbox scans had no byte limit; they have one now (`HeldEffectTest.newTermScansLargeDeliveriesInBoundedSteps`).
+- Retired groups do stay in the metadata, and each flush of a gateway visits them. After a shrink from 256 to 4 partitions at 900 messages/s, the loops of three nodes took 1.1 cores,
+  against 0.9 to 1.1 without retired groups. That is left as it is; thousands of retired groups were not measured.

@@ -72,6 +72,9 @@ release had left exiting in a resize (80% full, 7 exits) finished it once 100 Mi
 The rule's 550 bytes are the size after the creations, its 250 bytes the rest of the lowest size in the steady state, and 1.7 the ratio of the
 peak to that, all from one run. As a check, it gives 25 GB for 20 million instances at 19,800 messages/s, where the first release had 22 GB after 35 minutes.
 
+With compressed values, a run of 25 minutes peaked at 505 MiB where the rule gave 420, so it was fitted again: 700 bytes, 260 bytes and 1.8. The 20-million
+population took 13 to 14 GB after its creation, which agrees with the 700 bytes.
+
 ## Column families
 
 Each creation or removal rewrites the options of all column families, so 256 took 19 s, on the pool that timers' scans need.

@@ -104,4 +104,5 @@ There were three causes.
 - Idle replicas cost ticks and heartbeats, and every change of the metadata visits all partitions. At 1,024 replicas the main loops were 80% busy.
   Hence the limit of 256 per node.
 
-The two changes to the code were not measured separately.
+The two changes to the code were not measured separately. On the final code, two runs gave 27 and 33 ms. In between, p99 had returned to 56 to 91 ms, because all new
+partitions trained their compression dictionaries at once.

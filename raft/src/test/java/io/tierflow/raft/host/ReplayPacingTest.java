@@ -2,11 +2,11 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.SimulatedNetwork;
-import java.util.concurrent.TimeUnit;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,12 +2,12 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.protocol.schema.RaftMessage.SnapshotChunk;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.testing.Latency;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
