@@ -101,9 +101,11 @@ maps, streams and lambdas in each step.
 
 **Every capturing lambda was allocated through JNI.** `PerMethodTrapLimit=0` disables C2's intrinsics that may trap, `Unsafe.allocateInstance` among
 them: 6 us per message in the partition loops, against 4.6 in the release. Without the trap options the benchmark took 29 us instead of 40, in one run.
-Turning off branch profiles instead (`-XX:-C1ProfileBranches`) lost: after a kill, C2 used 31% of a core against 9%. The nodes now use a limit of 1.
+Turning off branch profiles instead (`-XX:-C1ProfileBranches`) lost: after a kill, C2 used 31% of a core against 9%. All figures below were taken
+with `PerMethodTrapLimit=1`. The nodes have since returned to 0, at which lambdas cost more; with that limit, arrays and spill maps together took the benchmark from 48-51 us
+to 31-36, in one run on a busy machine.
 
-`ShipmentBenchmark 800` with that limit, the versions running at once on a machine with a load average of about 35. The mean of the last three rounds
+`ShipmentBenchmark 800` with a limit of 1, the versions running at once on a machine with a load average of about 35. The mean of the last three rounds
 of each of three runs:
 
 | Version | us | Bytes allocated |
