@@ -62,7 +62,7 @@ With a hot key at 75 messages/s and a TTL of 5 minutes, three real nodes ran for
 - **Deltas instead of the instance's bytes.** A follower would have to read the old value, or each read would merge several. Separate records for
   instance and channel would add a put to every message. A job's completion still rewrites the unchanged channel.
 - **Aligning the deletion of idempotency keys** made a key hold for up to 2 minutes beyond its documented retention, and `RequestTest` failed. Each key
-  still costs a seek when it expires, so a bulk creation probably returns as load 10 minutes later. A record that holds its own expiry would permit the alignment.
+  still costs a seek when it expires, so a bulk creation probably returns as load an hour later. A record that holds its own expiry would permit the alignment.
 - **A lease** is still a put and a delete. The write buffer could drop both if a mutation said that its key is new.
 - **`relay` is the costliest in records**: 12 mutations and 6 transactions, because each job closes and reopens a subscription in another slot.
   The outbox entries that make this safe are 5 of them.
