@@ -129,6 +129,8 @@ The figures are in [docs/performance.md](../docs/performance.md#workers). What t
 - Three VMs of 8 vCPUs did not carry scale 1 through a kill, with 15% steal on one of them, and neither did 16 cores of a shared machine. On a saturated cluster, pushes
   spend longer inside the gateway, and more than 0.1% of the jobs around a kill can be stranded. Only a claim of each push would close that window.
 
+Twenty further kills at short intervals, after the sentinels were deleted, stranded no job; 9 ran twice.
+
 ## First results
 
 `bin/worker-faults`, 200 stock workers at 60 jobs/s, handlers that repeat their completions, one run each:
