@@ -275,3 +275,27 @@ publications, correlations and empty searches as before the step, and so may a r
 
 A read, a job, a search by instance, a confirmed hit and every earlier step are served by the settled instance, so the next commit follows them. The bound
 is now the latest of those, the sending of the call, and the sending of a buffered message that began the stage.
+
+## Power loss, an upgrade and a higher rate
+
+The table reader, value compression, file snapshots and the direct log were new, and a default audit writes too little to flush often. Each run had three nodes on one VM with 8 vCPUs.
+
+| Run | Commit | Acknowledged messages | Result |
+| --- | --- | --- | --- |
+| Defaults, seeds 11 to 13, 10 minutes | `ce5d215e` | 941,201 | No violation. One key was unusable for 14.6 s after `WIPE_AND_KILL_ALL` |
+| `--rate 2000`, 16 MiB of state memory, 128 MiB of log, all faults, 39 snapshots | `6c9555e8` | 1,335,301 | No wrong answer. 24 misses of the progress limit, up to 21 s |
+| The same with only restarts of all nodes, 11 in 5 minutes | `f401bf79` | 452,892 | No wrong answer. 199 misses, up to 29 s, although starved slots have a reserve |
+| 7 power losses of all nodes, `--rate 2500`, 24 MiB, the recorder on another VM | `6c9555e8` | 1,367,277 | No violation. The VM keeps direct writes, so this tests the table files and not a torn log |
+| 0.1.0 for 135 s, a full stop, and then the new build, `--rate 1500` | `f401bf79` | 455,476 | 52 violations, all in the 165 race cases that began under 0.1.0, which fails them. None in any other case |
+
+### What the review found
+
+| Subject | Verdict |
+| --- | --- |
+| The call shedder ran before the token check | A defect: a call with a wrong token got `RESOURCE_EXHAUSTED` and counted as demand. Fixed |
+| `consumedBy` before the step has settled | A client that waits for it and then publishes with TTL 0 to the next key loses that message. The channel cannot know that an instance in another slot has settled, so the guarantees now name the consequence |
+| Order across more than 128 names in another slot | 129 names are out of order. A limit of 256 ordered 253 names, but 200 buffered messages then took 555,000 slot commands and 96 s in the in-memory cluster, and names of 1 KiB would exceed a transaction's size. 128 names already take 139,000 commands. Not changed |
+| Waits of one step in several transactions | Ordered in all trials: up to 250 names for the main key and 100 for another |
+| Direct evaluation of FEEL | 295,267 results with further values and forms agreed with the library |
+| The retry in `CorrelationPropertyTest` | With one held answer in 37 dropped, the old and the new test both fail 19 of 25 seeds |
+| `CrossSlotMessageTest` | 7 of 8 tests fail without `response-waits` and `publication-waits`, so its link delays still have their effect |
