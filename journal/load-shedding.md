@@ -72,6 +72,12 @@ After all nodes were killed, cold JVMs on shared cores served 200 to 300 calls a
 After these changes one audit still had a key refused for 13 s. Free capacity goes to the next arrival, which is nearly always a client that retries at once. A slot that has been refused for 3 s
 now gets a reserve above the credit (`StarvedSlots`). The reserve needs permits too: with little capacity every slot is starved, and the gate would pass everything.
 
+With all of this, nine full restarts during resizes on a VM of 8 cores left a key unusable for at most 12.0 s; six on an earlier build, for 6.0 s. The first build, on a contended machine, had 28.6 s. At four times
+the audit's default rate the limit is still missed, with up to 28.8 s: the cold cluster is then far below the offered load.
+
+The run of nine restarts failed another check twice. The status of a node with a rolled-back disk showed its old leader record as if the control group had confirmed it: `StatusCollector` takes the
+metadata before it waits for that group's answer. This is not fixed.
+
 A link that was silent for 250 ms also sent about 18 probes to each replica within the next 300 ms. It now starts at a quarter of the silence.
 
 ## Large calls
