@@ -71,6 +71,8 @@ The throttle sees only the sender. Twice the bottleneck was the returning node's
 | Replay of 10 minutes with a window of 4 MiB per group, scale 0.2 | 72 to 128 | 760 to 3,090 |
 
 The wrong guess was that the copy's CPU caused the first row, and I had just doubled the window to raise the rate. A replay now has one read of 256 KiB in flight per group.
+That is not enough on a slow link: at 200 Mbit/s, the windows of a replay of 1 GB had a p99 of 2,030, 460 and 370 ms, against 80 before it. The first of them includes the start of a cold gateway.
+The groups of a node pair should share one limit that follows the round trip, or a node should take no clients until it has caught up. The 10-minute replay was not run again.
 
 The price is time. A sender whose loops are saturated has round trips of 25 ms or more, keeps one chunk in flight, and sent only 7 MB/s per snapshot. That can be less
 than a partition flushes, so a transfer whose later flushes exceed a fifth of its bytes takes the whole window again.

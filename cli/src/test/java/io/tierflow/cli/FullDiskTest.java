@@ -34,9 +34,11 @@ class FullDiskTest {
     assumeTrue(mounted, "mount is permitted");
   }
 
+  /** A killed node's memory, with its mapping of RocksDB's library, outlives it briefly. */
   @AfterEach
-  void unmountDisk() throws IOException, InterruptedException {
-    assertThat(!mounted || runProgram("umount", directory.toString())).isTrue();
+  void unmountDisk() throws Exception {
+    waitUntil(
+        "the disk is unmounted", () -> !mounted || runProgram("umount", directory.toString()));
   }
 
   @Test
