@@ -285,6 +285,8 @@ The table reader, value compression, file snapshots and the direct log were new,
 | Defaults, seeds 11 to 13, 10 minutes | `ce5d215e` | 941,201 | No violation. One key was unusable for 14.6 s after `WIPE_AND_KILL_ALL` |
 | `--rate 2000`, 16 MiB of state memory, 128 MiB of log, all faults, 39 snapshots | `6c9555e8` | 1,335,301 | No wrong answer. 24 misses of the progress limit, up to 21 s |
 | The same with only restarts of all nodes, 11 in 5 minutes | `f401bf79` | 452,892 | No wrong answer. 199 misses, up to 29 s, although starved slots have a reserve |
+| The same seed on the code before those changes, 7 restarts | `8cfbb0ce` | 705,032 | No wrong answer. 10 misses, up to 15.0 s |
+| Defaults, seeds 4 and 5, 8 minutes | `53f94f81` | 513,911 | No wrong answer. Seed 5 had 17 misses, up to 17 s |
 | 7 power losses of all nodes, `--rate 2500`, 24 MiB, the recorder on another VM | `6c9555e8` | 1,367,277 | No violation. The VM keeps direct writes, so this tests the table files and not a torn log |
 | 0.1.0 for 135 s, a full stop, and then the new build, `--rate 1500` | `f401bf79` | 455,476 | 52 violations, all in the 165 race cases that began under 0.1.0, which fails them. None in any other case |
 
