@@ -39,7 +39,7 @@ Publish p99 was 309 ms. The slowest VM took its leaderships back while its code 
 
 After its last restart, the one-core node with 6 million `dispatch` instances created only 0 to 1,000 instances per second instead of 2,000, for the eight
 minutes that were observed. Scans took 27 to 56% of the core: first the pass that finds the index bounds, which seeks in every sorted run for every slot,
-and later the engine's own index scans, even after the runs were merged. The cause was not found.
+and later the engine's own index scans, even after the runs were merged. The slowdown began an hour after the first creations, which fits the expiry of their idempotency keys; that was not proven.
 
 At 19 million instances and 17,000 messages/s, compaction is the store's largest cost, with about 22% of a core per node. The state writer and the flushes take 6% each.
 Its profile is flat; the kernel's zeroing and copying of pages are a quarter of it.

@@ -45,6 +45,17 @@ partly cold, because each run followed a restart.
 | Our lookup on the pool, one run | 570 | 344 | 68 | 79 |
 | Our lookup on the loop, one run | 630 | 392 | 60 | 96 |
 
+With 200,000 instances and 64 MiB of `state-memory`, the page cache has every block. The last two rows alternated; one VM had up to 159% steal time in them.
+
+| 200,000 | All threads | Read pool |
+| --- | --- | --- |
+| RocksDB on the pool, a quarter of an hour earlier | 567, 590, 598 | 62, 65, 68 |
+| Our lookup on the pool | 607, 576, 606 | 34, 28, 32 |
+| **Our lookup on the loop** | 519, 565, 565 | under 5 |
+
+
+`dispatch` with 80,000 instances at 4,500 messages/s, before and after this change and value compression together, two alternating runs each:
+592 and 571% of a core became 524 and 562, and 236 MiB of state per node became 212. One VM had 69 to 126% steal time.
 
 ## Write buffers
 
