@@ -86,3 +86,14 @@ partitioned filters. At scale 1 the survivors also lack the spare CPU to drain a
 
 The adopted options cost more at high load than at scale 0.7. At 45,000 messages/s, one run took 190 us per message with a p99 of 73 ms, where `b16ee32`
 had taken 155 and 162 us with 35 and 41 ms on another VM.
+
+## Both trap limits at 20 million instances
+
+Three nodes of 4 cores on a quiet machine, scale 0.66, one population, three alternating runs of three kills each.
+
+| Trap limits | Stalls, ms | Median | Refusals | Host CPU per run, s |
+| --- | --- | --- | --- | --- |
+| 1 (`0a45411e`) | 1,238, 1,043, 1,440; 997, 634, 451; 1,556, 1,620, 679 | 1,043 | 1,743 | 1,305 to 1,622 |
+| **0** (`7291a274`) | 743, 540, 571; 656, 477, 627; 1,218, 845, 586 | 627 | 23 | 1,509 to 1,646 |
+
+What remains of the stall with limits of 0 was not profiled.
