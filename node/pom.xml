@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tierflow</groupId>
     <artifactId>tierflow</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tierflow-node</artifactId>
   <description>Wiring, configuration, threads, metrics and the console.</description>
@@ -54,6 +54,13 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <!-- Netty uses it when present: a third of the JDK's CPU per handshake. See journal/security.md. -->
       <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tierflow</groupId>
+      <artifactId>tierflow-runtime</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -17,7 +17,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tierflow",
     description = "A replicated BPMN workflow cluster for Zeebe clients.",
-    version = "Tierflow 0.1.0",
+    version = "Tierflow 0.3.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {

@@ -2,7 +2,6 @@ package io.tierflow.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,25 +14,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Finishes the {@link ElementFixtures} that release 0.1.0 left in tables and in its log. */
+/** Finishes the {@link ElementFixtures} that each release left in tables and in its log. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ElementFixtureTest {
-  private static final FixtureArchive ARCHIVE = new FixtureArchive("elements-0.1.0.zip");
   private static final Instant WRITE_TIME = Instant.parse("2025-01-01T00:00:00Z");
 
   @TempDir Path directory;
 
-  /** {@code fixture.release} is the directory of the unpacked release. */
+  /** {@code fixture.version} is the name of the release in {@code fixture.release}. */
   @Test
   @Order(1)
   @EnabledIfSystemProperty(named = "fixture.release", matches = ".+")
   void writesTheArchiveWithTheRelease() throws Exception {
     Path dataDirectory = directory.resolve("data");
-    String classPath =
-        Path.of(System.getProperty("fixture.release"), "lib", "*")
-            + File.pathSeparator
-            + Path.of(System.getProperty("tierflow.home"), "cli/target/test-classes");
+    String classPath = FixtureNode.getReleaseClassPath();
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME, classPath)) {
       writeState(node, "tables");
       node.stopGracefully();
@@ -42,15 +39,17 @@ class ElementFixtureTest {
         new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300), classPath)) {
       writeState(node, "log");
     }
-    ARCHIVE.writeArchive(dataDirectory);
+    getArchive(System.getProperty("fixture.version")).writeArchive(dataDirectory);
   }
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({"0.1.0, 1", "0.2.0, 2"})
   @Order(2)
-  void endsEachArchivedInstanceWithItsVariables() throws Exception {
+  void endsEachArchivedInstanceWithItsVariables(String release, int formatVersion)
+      throws Exception {
     Path dataDirectory = directory.resolve("data");
-    ARCHIVE.extractArchive(dataDirectory);
-    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(1);
+    getArchive(release).extractArchive(dataDirectory);
+    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(formatVersion);
 
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(1_200))) {
       node.waitUntilServing();
@@ -60,7 +59,11 @@ class ElementFixtureTest {
         }
       }
     }
-    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(2);
+    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(3);
+  }
+
+  private static FixtureArchive getArchive(String release) {
+    return new FixtureArchive("elements-" + release + ".zip");
   }
 
   private static void writeState(FixtureNode node, String location) throws Exception {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** A committed copy of the {@code disk} sub-directory that an earlier build wrote. */
 record FixtureArchive(Path file) {
-  private static final long MAX_ARCHIVE_BYTES = 300_000;
+  private static final long MAX_ARCHIVE_BYTES = 600_000;
 
   FixtureArchive(String name) {
     this(Path.of(System.getProperty("tierflow.home"), "cli/src/test/fixtures", name));

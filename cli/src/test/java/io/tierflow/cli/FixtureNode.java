@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.camunda.client.CamundaClient;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -60,6 +61,13 @@ final class FixtureNode implements AutoCloseable {
             .preferRestOverGrpc(false)
             .defaultRequestTimeout(TestCluster.TIMEOUT)
             .build();
+  }
+
+  /** The property {@code fixture.release} is the directory of an unpacked release. */
+  static String getReleaseClassPath() {
+    return Path.of(System.getProperty("fixture.release"), "lib", "*")
+        + File.pathSeparator
+        + Path.of(System.getProperty("tierflow.home"), "cli/target/test-classes");
   }
 
   /** Fails if the node exits or quarantines its disk. */

@@ -33,6 +33,7 @@ class FeatureLevelTest {
 
   @Test
   void theLevelRisesOnlyOnRequestAfterEveryMemberIsUpgraded() {
+    cluster.nodes.forEach(node -> setLevels(node, 2, 2));
     cluster.startNodes();
     for (TestNode node : cluster.nodes) {
       cluster.expectRefusal(createRaise(3), "node %d has reported".formatted(node.id));

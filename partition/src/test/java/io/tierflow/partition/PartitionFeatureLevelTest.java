@@ -12,28 +12,28 @@ class PartitionFeatureLevelTest {
 
   @Test
   void storesTheLevelOfTheMetadataWithTheFirstWriteThatUsesIt() throws Exception {
-    assertThat(writeAndGetLevel()).isEqualTo(2);
-    assertThat(readStoredLevel()).isEqualTo(2);
-
-    fixture.publishFeatureLevel(3);
-
     assertThat(writeAndGetLevel()).isEqualTo(3);
     assertThat(readStoredLevel()).isEqualTo(3);
+
+    fixture.publishFeatureLevel(4);
+
+    assertThat(writeAndGetLevel()).isEqualTo(4);
+    assertThat(readStoredLevel()).isEqualTo(4);
   }
 
   /** The header stops it even if its own copy of the metadata is outdated. */
   @Test
   void aLeaderWhoseBuildLacksTheStoredLevelStartsNoEngine() throws Exception {
-    fixture.publishFeatureLevel(3);
+    fixture.publishFeatureLevel(4);
     writeAndGetLevel();
-    fixture.publishFeatureLevel(2);
+    fixture.publishFeatureLevel(3);
 
     assertThatThrownBy(
             () -> {
               fixture.startNewTerm(1);
               fixture.scheduler.runFor(Duration.ofSeconds(1));
             })
-        .hasStackTraceContaining("a partition at feature level 3");
+        .hasStackTraceContaining("a partition at feature level 4");
   }
 
   private long writeAndGetLevel() {

@@ -12,7 +12,7 @@ public final class FeatureLevels {
    * it raises a cluster of a lower level. No build of such a level can connect to it.
    */
   public static final VersionRange SUPPORTED =
-      VersionRange.newBuilder().setMin(2).setMax(2).build();
+      VersionRange.newBuilder().setMin(3).setMax(3).build();
 
   private FeatureLevels() {}
 

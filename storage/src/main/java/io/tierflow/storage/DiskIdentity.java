@@ -17,7 +17,7 @@ public record DiskIdentity(int nodeId, long diskId) {
   private static final String FILE_NAME = "identity";
   private static final String TEMPORARY_FILE_NAME = "identity.tmp";
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int CONTENT_BYTES = 16;
 
   public static DiskIdentity generate(int nodeId, RandomGenerator random) {

@@ -17,10 +17,11 @@ import org.junit.jupiter.api.Test;
 
 class DiskIdentityTest {
   @Test
-  void migrationLeavesVersion1Or2AfterAPowerLossAtAnyPoint() {
+  void migrationLeavesTheOldOrTheNewVersionAfterAPowerLossAtAnyPoint() {
     Set<Integer> versions = new TreeSet<>();
     for (int trial = 0; trial < 200; trial++) {
-      SimulatedFileStore files = createFiles(trial, 1);
+      int oldVersion = 1 + trial / 100;
+      SimulatedFileStore files = createFiles(trial, oldVersion);
       DiskIdentity identity = DiskIdentity.read(files);
       files.crashAfterOperations(trial % 10);
       Throwable crash = catchThrowable(() -> identity.migrateDirectory(files));
@@ -28,19 +29,19 @@ class DiskIdentityTest {
       files.losePower();
 
       assertThat(DiskIdentity.read(files)).isEqualTo(new DiskIdentity(4, 77));
-      assertThat(readVersion(files)).isBetween(crash == null ? 2 : 1, 2);
+      assertThat(readVersion(files)).isIn(crash == null ? 3 : oldVersion, 3);
       versions.add(readVersion(files));
       identity.migrateDirectory(files);
-      assertThat(readVersion(files)).isEqualTo(2);
+      assertThat(readVersion(files)).isEqualTo(3);
     }
-    assertThat(versions).containsExactly(1, 2);
+    assertThat(versions).containsExactly(1, 2, 3);
   }
 
   @Test
   void refusesANewerVersionWithoutReportingDamage() {
-    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, 3)))
+    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, 4)))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 3");
+        .hasMessageContaining("version 4");
   }
 
   @Test

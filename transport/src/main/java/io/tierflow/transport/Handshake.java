@@ -18,9 +18,9 @@ record Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress add
   private static final int MAGIC = 0x54464C57; // "TFLW"
 
   /** Two nodes connect if their ranges overlap. The layout up to the range never changes. */
-  private static final int MIN_WIRE_VERSION = 2;
+  private static final int MIN_WIRE_VERSION = 3;
 
-  private static final int MAX_WIRE_VERSION = 2;
+  private static final int MAX_WIRE_VERSION = 3;
   private static final int FIXED_BYTES = 28;
 
   void writeFrame(ByteBuf target) {
