@@ -72,9 +72,11 @@ public final class Lifecycle {
     }
     long key = root.getKey();
     Response result = isCompleted ? createResult(root) : createCancellation(key);
-    execution
-        .getDueTasks()
-        .putExpiring(RecordKind.RESULT.createKey(key), result, Limits.REQUEST_RETENTION_MILLIS);
+    long retentionMillis =
+        instance.getAttributes().getHasIdempotentResult()
+            ? Limits.IDEMPOTENCY_RETENTION_MILLIS
+            : Limits.REQUEST_RETENTION_MILLIS;
+    execution.getDueTasks().putExpiring(RecordKind.RESULT.createKey(key), result, retentionMillis);
     ResultWaiters waiters = execution.getServices().resultWaiters();
     execution.getTransaction().runAfterSuccess(() -> waiters.answerWaiters(key, result));
   }

@@ -14,6 +14,7 @@ import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UpdateJob;
 import io.tierflow.runtime.KeyValue;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,6 +30,10 @@ public final class RequestRecords {
   private static final long DELETION_DELAY_MILLIS = 600_000;
 
   private static final int MAX_STORED_RESULT_BYTES = 4_096;
+
+  private static final byte[] NO_SUFFIX = {};
+  private static final byte[] PUBLICATION_SUFFIX = {1};
+  private static final byte[] CORRELATION_SUFFIX = {2};
 
   private final DueIndex index;
 
@@ -53,7 +58,27 @@ public final class RequestRecords {
   }
 
   public @Nullable Response findResponse(Transaction transaction, Request request) {
-    return Records.readRecord(transaction, createKey(transaction, request), Response.parser());
+    ByteString key = createKey(transaction, request);
+    if (getOperationSuffix(request).length == 0) {
+      return Records.readRecord(transaction, key, Response.parser());
+    }
+    // Formats 1 and 2 stored all operations of a command under the key without a suffix.
+    ByteString sharedKey = startKey(transaction, request).build();
+    transaction.prefetchKey(sharedKey);
+    Response response = Records.readRecord(transaction, key, Response.parser());
+    if (response != null) {
+      return response;
+    }
+    Response shared = Records.readRecord(transaction, sharedKey, Response.parser());
+    return shared == null || isOfOtherOperation(shared, request) ? null : shared;
+  }
+
+  /** The responses of job updates are all equal, so each counts as that of {@code request}. */
+  private static boolean isOfOtherOperation(Response response, Request request) {
+    boolean isOfCorrelation =
+        response.hasInstance() || response.getStatus() == Response.Status.NOT_FOUND;
+    return request.hasPublishMessage()
+        && isOfCorrelation != request.getPublishMessage().getRequireCorrelation();
   }
 
   public void putResponse(Execution execution, Request request, Response response) {
@@ -89,11 +114,39 @@ public final class RequestRecords {
   }
 
   private ByteString createKey(Transaction transaction, Request request) {
+    KeyBuilder key = startKey(transaction, request);
+    byte[] suffix = getOperationSuffix(request);
+    return (suffix.length == 0 ? key : key.addBytes(suffix)).build();
+  }
+
+  private KeyBuilder startKey(Transaction transaction, Request request) {
     KeyBuilder key =
         request.getRequestId().getClientSupplied()
             ? RecordKind.CLIENT_REQUEST.startKey(transaction.getSlot())
             : index.startKey(transaction.getSlot(), getExpiryMillis(request));
-    return key.addBytes(encodeId(request.getRequestId()).toByteArray()).build();
+    return key.addBytes(encodeId(request.getRequestId()).toByteArray());
+  }
+
+  /**
+   * Distinguishes the operations of the client API that share a command, and therefore the id that
+   * an idempotency key gives them. The result is part of the disk format.
+   */
+  private static byte[] getOperationSuffix(Request request) {
+    if (!request.getRequestId().getClientSupplied()) {
+      return NO_SUFFIX;
+    }
+    UpdateJob update = request.getUpdateJob();
+    return switch (request.getCommandCase()) {
+      case PUBLISH_MESSAGE ->
+          request.getPublishMessage().getRequireCorrelation()
+              ? CORRELATION_SUFFIX
+              : PUBLICATION_SUFFIX;
+      // A pending correlation stores its request without the command.
+      case COMMAND_NOT_SET -> CORRELATION_SUFFIX;
+      case UPDATE_JOB ->
+          new byte[] {(byte) ((update.hasRetries() ? 1 : 0) | (update.hasTimeoutMillis() ? 2 : 0))};
+      default -> NO_SUFFIX;
+    };
   }
 
   private static void deleteExpired(Transaction transaction, List<KeyValue> entries) {

@@ -38,7 +38,7 @@ final class InstanceCommands {
     this.execution = execution;
   }
 
-  Response createInstance(CreateInstance command) throws Rejection {
+  Response createInstance(CreateInstance command, boolean hasIdempotencyKey) throws Rejection {
     Definition definition = getDefinition(command);
     if (definition.process().getNoneStartEvent() == null) {
       throw Rejection.createInvalidState(
@@ -65,20 +65,43 @@ final class InstanceCommands {
     if (command.getStoreResult() && !root.isLive()) {
       return requireNonNull(execution.getLifecycle().findResult(root.getKey()));
     }
+    if (command.getStoreResult() && hasIdempotencyKey) {
+      instance.getAttributes().setHasIdempotentResult(true);
+    }
     return Response.newBuilder()
         .setKey(root.getKey())
         .setInstance(Lifecycle.describeProcess(root))
         .build();
   }
 
+  /** Returns the stored response of a creation, or a rejection if no result can follow it. */
+  Response checkResultIsStored(Response creation) {
+    long key = creation.getKey();
+    if (creation.getStatus() != Response.Status.OK
+        || creation.getInstance().getCompleted()
+        || isResultPending(key)
+        || execution.getLifecycle().findResult(key) != null) {
+      return creation;
+    }
+    return new Rejection(
+            Response.Status.ALREADY_EXISTS,
+            "An earlier call with this idempotency-key created process instance %d, whose result is not stored"
+                .formatted(key))
+        .toResponse();
+  }
+
+  private boolean isResultPending(long instanceKey) {
+    Instance instance = execution.getState().findInstanceOfKey(instanceKey);
+    return instance != null
+        && instance.getKey() == instanceKey
+        && instance.getAttributes().getStoreResult();
+  }
+
   /** Returns null if the call now waits for the instance to end. */
   @Nullable Response awaitResult(GatewayId gateway, long callId, AwaitResult command)
       throws Rejection {
     long key = command.getInstanceKey();
-    Instance instance = execution.getState().findInstanceOfKey(key);
-    if (instance == null
-        || instance.getKey() != key
-        || !instance.getAttributes().getStoreResult()) {
+    if (!isResultPending(key)) {
       Response result = execution.getLifecycle().findResult(key);
       if (result == null) {
         throw Rejection.createNotFound("await the result of", INSTANCE, key);

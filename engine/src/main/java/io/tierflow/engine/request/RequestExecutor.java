@@ -160,7 +160,10 @@ public final class RequestExecutor {
     Response stored =
         mayHaveRecord ? records.findResponse(execution.getTransaction(), request) : null;
     if (stored != null) {
-      return stored;
+      return request.getCreateInstance().getStoreResult()
+              && request.getRequestId().getClientSupplied()
+          ? new InstanceCommands(execution).checkResultIsStored(stored)
+          : stored;
     }
     Response response = executeCommand();
     // A rejected retry is recorded, or else a delayed first attempt could still succeed.
@@ -188,7 +191,9 @@ public final class RequestExecutor {
         case THROW_ERROR -> jobs.throwError(request.getThrowError());
         case UPDATE_JOB -> jobs.updateJob(request.getUpdateJob());
         case RETURN_JOB -> jobs.returnJob(request.getReturnJob());
-        case CREATE_INSTANCE -> instances.createInstance(request.getCreateInstance());
+        case CREATE_INSTANCE ->
+            instances.createInstance(
+                request.getCreateInstance(), request.getRequestId().getClientSupplied());
         case AWAIT_RESULT ->
             instances.awaitResult(gateway, request.getCallId(), request.getAwaitResult());
         case CANCEL_INSTANCE -> instances.cancelInstance(request.getCancelInstance());

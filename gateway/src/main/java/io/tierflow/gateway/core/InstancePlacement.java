@@ -21,6 +21,7 @@ import io.tierflow.protocol.schema.Resource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,8 @@ public final class InstancePlacement {
     if (expression == null && idempotencyKey != null) {
       return null;
     }
-    String mainKey = expression == null ? null : evaluateMainKey(expression, creation);
+    String mainKey =
+        expression == null ? null : evaluateMainKey(expression, creation, idempotencyKey);
     Request.Builder request = Request.newBuilder().setCreateInstance(creation);
     if (mainKey != null) {
       request.setSlot(Slots.getSlotOfCorrelationKey(mainKey));
@@ -119,7 +121,7 @@ public final class InstancePlacement {
 
   /** Returns null if the process has no main key, or if the start variables do not determine it. */
   private static @Nullable String evaluateMainKey(
-      Optional<Expression> expression, CreateInstance creation) {
+      Optional<Expression> expression, CreateInstance creation, @Nullable String idempotencyKey) {
     // A constant key would put every instance of the process in one slot.
     if (expression.isEmpty() || expression.get().getVariableNames().isEmpty()) {
       return null;
@@ -127,10 +129,31 @@ public final class InstancePlacement {
     try {
       List<JsonVariable> variables =
           JsonDocuments.splitObject(creation.getVariables().toByteArray());
-      // A fixed time keeps the result the same for all attempts.
-      return expression.get().evaluateCorrelationKey(VariableLookup.of(variables), 0);
+      VariableLookup base =
+          idempotencyKey == null ? VariableLookup.EMPTY : new SeededLookup(idempotencyKey);
+      // A fixed time and seeded random bits keep the result the same for all attempts.
+      return expression.get().evaluateCorrelationKey(base.withOverlay(variables), 0);
     } catch (InvalidJsonException | EvaluationException e) {
       return null;
+    }
+  }
+
+  /** Has no variables. The algorithms of its seed and its bits are the same in every JDK. */
+  private static final class SeededLookup implements VariableLookup {
+    private final Random random;
+
+    SeededLookup(String idempotencyKey) {
+      random = new Random(idempotencyKey.hashCode());
+    }
+
+    @Override
+    public byte @Nullable [] getVariable(String name) {
+      return null;
+    }
+
+    @Override
+    public long nextRandomLong() {
+      return random.nextLong();
     }
   }
 

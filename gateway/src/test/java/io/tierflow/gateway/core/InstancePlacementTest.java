@@ -9,6 +9,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -114,5 +115,22 @@ class InstancePlacementTest {
   void anUnknownProcessGoesToAPartitionUnlessTheCreationIsIdempotent() {
     assertThat(placeInstance(CREATION, null).getCreateInstance()).isEqualTo(CREATION);
     assertThat(placeInstance(CREATION, "key")).isNull();
+  }
+
+  @Test
+  void aRandomMainKeyDoesNotMoveAnIdempotentCreation() {
+    for (String expression : List.of("uuid()", "string(random number())")) {
+      String mainKey = "if absent = null then " + expression + " else absent";
+      assertThat(placeInstance(CREATION, "key", mainKey))
+          .isEqualTo(placeInstance(CREATION, "key", mainKey));
+      assertThat(placeInstance(CREATION, "key", mainKey).getSlot())
+          .isNotEqualTo(placeInstance(CREATION, "other", mainKey).getSlot());
+    }
+  }
+
+  @Test
+  void anUnusedRandomValueDoesNotChangeTheSlotOfAnIdempotentCreation() {
+    assertThat(placeInstance(CREATION, "key", "if uuid() = null then first else second").getSlot())
+        .isEqualTo(Slots.getSlotOfCorrelationKey("b"));
   }
 }
