@@ -92,8 +92,14 @@ public interface Transaction {
 
   WorkMeter getWorkMeter();
 
-  /** Reverts the writes, the generated keys and the actions, so that the step can start again. */
-  void discardChanges();
+  /** Returns the number of actions that {@link #runAfterSuccess} has registered. */
+  int getSuccessActionCount();
+
+  /**
+   * Reverts the writes, the generated keys and all but the first {@code keptActionCount} actions,
+   * so that the step can start again.
+   */
+  void discardChanges(int keptActionCount);
 
   /** Runs {@code action} right after the transaction has succeeded, before the next one starts. */
   void runAfterSuccess(Runnable action);

@@ -18,6 +18,12 @@ public final class WorkMeter {
   private long backgroundWork;
   private long readBytes;
   private BooleanSupplier deadline = () -> false;
+  private int clockReadCount;
+
+  /** The number of the first call of {@link #isOverdue} that returned true. */
+  private int firstOverdueRead = Integer.MAX_VALUE;
+
+  private boolean isReplaying;
 
   public long getWork() {
     return work;
@@ -43,7 +49,17 @@ public final class WorkMeter {
   }
 
   public boolean isOverdue() {
-    return deadline.getAsBoolean();
+    clockReadCount++;
+    if (!isReplaying && deadline.getAsBoolean()) {
+      firstOverdueRead = Math.min(firstOverdueRead, clockReadCount);
+    }
+    return clockReadCount >= firstOverdueRead;
+  }
+
+  /** Makes {@link #isOverdue} repeat the answers of the first run, so that a rerun is the same. */
+  public void replayClockReads() {
+    isReplaying = true;
+    clockReadCount = 0;
   }
 
   /** Counts a write or a delete. The engine has charged for large values before it writes them. */

@@ -65,7 +65,7 @@ class CostlyStepTest extends EngineFixture {
 
   @Test
   void yieldsWhenTheHostsClockSaysSo() {
-    cluster.isEveryTransactionOverdue = true;
+    cluster.transactionDeadline = () -> true;
     String script =
         createScript(
             "copy",
@@ -373,15 +373,6 @@ class CostlyStepTest extends EngineFixture {
   private void assertCostIsOffTheEventLoop() {
     assertThat(cluster.statistics.maxWork).isGreaterThan(10L * Expression.MAX_TRIAL_COST);
     assertThat(cluster.statistics.maxLoopWork).isLessThan(2L * Expression.MAX_TRIAL_COST);
-  }
-
-  private void failWrites(RecordKind kind) {
-    cluster.writeInterceptor =
-        key -> {
-          if (RecordKind.getKind(key) == kind) {
-            throw new IllegalStateException("planted defect");
-          }
-        };
   }
 
   private void resolveIncident(long instanceKey, String expectedText, String variables) {

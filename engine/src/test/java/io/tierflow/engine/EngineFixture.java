@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
@@ -23,6 +24,16 @@ abstract class EngineFixture {
   /** For a test of what one transaction does, which {@link TinyBudgetTest} must not split. */
   void requireDefaultBudget() {
     cluster.workLimit = WorkBudget.DEFAULT_LIMIT;
+  }
+
+  /** Imitates a defect in each step that writes a record of {@code kind}. */
+  void failWrites(RecordKind kind) {
+    cluster.writeInterceptor =
+        key -> {
+          if (RecordKind.getKind(key) == kind) {
+            throw new IllegalStateException("planted defect");
+          }
+        };
   }
 
   void restartPartitions() {

@@ -102,15 +102,6 @@ class FailedEventTest extends EngineFixture {
             createBoundary("event", "work", isInterrupting, definition), createTask("react")));
   }
 
-  private void failWrites(RecordKind kind) {
-    cluster.writeInterceptor =
-        key -> {
-          if (RecordKind.getKind(key) == kind) {
-            throw new IllegalStateException("planted defect");
-          }
-        };
-  }
-
   private void resolveIncident(long instanceKey) {
     IncidentView incident = client.getIncident(instanceKey);
     assertThat(incident.getElementId()).isEqualTo("work");

@@ -71,10 +71,15 @@ final class MemoryCluster {
   /** Receives the key of each write, and may throw to imitate a defect. */
   Consumer<ByteString> writeInterceptor = _ -> {};
 
-  boolean isEveryTransactionOverdue;
+  BooleanSupplier transactionDeadline = () -> false;
   double missProbability = 0.2;
+
+  /** If positive, other work can overtake a task or request that misses, for up to this long. */
+  int maxParkMillis;
+
   double lossProbability;
   double duplicationProbability;
+  int minDelayMillis;
   int maxDelayMillis;
 
   /** Applies from a partition's next term. */
@@ -182,15 +187,21 @@ final class MemoryCluster {
   }
 
   void submitRequest(GatewayId gateway, Request request, long delayMillis) {
-    scheduleAction(
-        delayMillis,
-        () ->
-            executeTransaction(
-                request.getSlot(),
-                transaction ->
-                    getOwner(request.getSlot())
-                        .engine
-                        .executeRequest(gateway, request, transaction)));
+    scheduleAction(delayMillis, () -> executeRequest(gateway, request, new HashSet<>()));
+  }
+
+  private void executeRequest(GatewayId gateway, Request request, Set<ByteString> loadedKeys) {
+    Engine engine = getOwner(request.getSlot()).engine;
+    if (!tryExecute(
+        request.getSlot(),
+        transaction -> engine.executeRequest(gateway, request, transaction),
+        loadedKeys)) {
+      resumeAfterMiss(() -> executeRequest(gateway, request, loadedKeys));
+    }
+  }
+
+  private void resumeAfterMiss(Runnable attempt) {
+    scheduleAction(random.nextInt(maxParkMillis), attempt);
   }
 
   /** Runs the events that are due, without advancing time. */
@@ -256,7 +267,15 @@ final class MemoryCluster {
 
   private void executeTransaction(int slot, Consumer<Transaction> body) {
     Set<ByteString> loadedKeys = new HashSet<>();
-    while (true) {
+    boolean isExecuted = false;
+    while (!isExecuted) {
+      isExecuted = tryExecute(slot, body, loadedKeys);
+    }
+  }
+
+  /** Returns false if the transaction has missed and must be parked. */
+  private boolean tryExecute(int slot, Consumer<Transaction> body, Set<ByteString> loadedKeys) {
+    do {
       MemoryTransaction transaction = new MemoryTransaction(this, slot, loadedKeys);
       try {
         statistics.measureAttempt(body, transaction);
@@ -265,9 +284,10 @@ final class MemoryCluster {
       }
       if (!transaction.hasMissed) {
         commitTransaction(transaction);
-        return;
+        return true;
       }
-    }
+    } while (maxParkMillis == 0);
+    return false;
   }
 
   private void commitTransaction(MemoryTransaction transaction) {
@@ -348,13 +368,7 @@ final class MemoryCluster {
         pausedTasks.add(() -> submitTask(slot, task));
         return;
       }
-      scheduleAction(
-          drawLocalDelayMillis(),
-          () -> {
-            if (ownsSlot(slot)) {
-              executeTask(slot, task);
-            }
-          });
+      scheduleAction(drawLocalDelayMillis(), () -> executeTask(slot, task, new HashSet<>()));
     }
 
     @Override
@@ -452,7 +466,7 @@ final class MemoryCluster {
       for (int copy = 0; copy < copyCount; copy++) {
         // A duplicate may arrive long after the commands that followed the original.
         scheduleAction(
-            random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
+            minDelayMillis + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
             () ->
                 executeTransaction(
                     slot,
@@ -465,9 +479,11 @@ final class MemoryCluster {
       expiredCountsByName.merge(name, messageCount, Long::sum);
     }
 
-    private void executeTask(int slot, Task task) {
+    private void executeTask(int slot, Task task, Set<ByteString> loadedKeys) {
       try {
-        executeTransaction(slot, task::executeTransaction);
+        if (ownsSlot(slot) && !tryExecute(slot, task::executeTransaction, loadedKeys)) {
+          resumeAfterMiss(() -> executeTask(slot, task, loadedKeys));
+        }
       } catch (IllegalStateException failure) {
         taskFailureListener.accept(failure);
         task.onFailure(failure);

@@ -36,7 +36,7 @@ final class MemoryTransaction implements Transaction {
     this.cluster = cluster;
     this.slot = slot;
     this.loadedKeys = loadedKeys;
-    workMeter.setDeadline(() -> cluster.isEveryTransactionOverdue);
+    workMeter.setDeadline(cluster.transactionDeadline);
     this.nextCounter = cluster.nextCounter;
   }
 
@@ -81,10 +81,15 @@ final class MemoryTransaction implements Transaction {
   }
 
   @Override
-  public void discardChanges() {
+  public int getSuccessActionCount() {
+    return actions.size();
+  }
+
+  @Override
+  public void discardChanges(int keptActionCount) {
     writes.clear();
     deletedRanges.clear();
-    actions.clear();
+    actions.subList(keptActionCount, actions.size()).clear();
     nextCounter = cluster.nextCounter;
     writtenBytes = 0;
     workMeter.resetReadBytes();

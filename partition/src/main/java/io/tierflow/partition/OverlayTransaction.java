@@ -186,9 +186,14 @@ final class OverlayTransaction implements Transaction {
   }
 
   @Override
-  public void discardChanges() {
+  public int getSuccessActionCount() {
+    return successActions.size();
+  }
+
+  @Override
+  public void discardChanges(int keptActionCount) {
     lastMutationByKey.clear();
-    successActions.clear();
+    successActions.subList(keptActionCount, successActions.size()).clear();
     nextKeyCounter = counters.nextKeyCounter;
     writtenBytes = 0;
     computationCount = 0;

@@ -36,11 +36,13 @@ public final class Execution {
 
   /**
    * Runs {@code body}, which ends with {@link #finishExecution}. A step that throws raises an
-   * incident; see {@link StepGuard}. Any other failure reaches the host.
+   * incident; see {@link StepGuard}. Any other failure reaches the host. The actions that the
+   * caller has registered survive each rerun.
    */
   public static void runTransaction(
       EngineServices services, Transaction transaction, Consumer<Execution> body) {
     StepGuard guard = new StepGuard();
+    int callerActionCount = transaction.getSuccessActionCount();
     while (true) {
       try {
         body.accept(new Execution(services, transaction, guard));
@@ -50,7 +52,8 @@ public final class Execution {
         if (next == null) {
           throw failure;
         }
-        transaction.discardChanges();
+        transaction.discardChanges(callerActionCount);
+        transaction.getWorkMeter().replayClockReads();
         guard = next;
       }
     }

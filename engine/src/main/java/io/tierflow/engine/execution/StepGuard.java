@@ -3,6 +3,8 @@ package io.tierflow.engine.execution;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.WorkBudget;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -10,27 +12,34 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns a step that throws into an incident, so that it is not retried for ever, and the rest of
  * its transaction takes effect. A transaction has no savepoints, but it is deterministic: it runs
- * again, and the step with the same number raises the incident instead. If the failure is outside
- * all steps, as when the writes exceed their limit, the next run defers half of the steps.
+ * again, and the step with the same number raises the incident instead.
+ *
+ * <p>The steps of a transaction share the host's limits on reads and writes. A step that fails
+ * after others is therefore deferred, if the budget can do that, and gets an incident only if it
+ * fails alone. If the failure is outside all steps, the next run defers half of the steps.
  */
 final class StepGuard {
   private static final Logger LOG = LoggerFactory.getLogger(StepGuard.class);
 
+  private record KnownFailure(long elementKey, Throwable cause) {}
+
+  /** The budget closes at this step. A step that no budget defers, such as a lease, can follow. */
   private final int maxStepCount;
 
-  /** The failure of the last allowed step in an earlier run. */
-  private final @Nullable Throwable knownFailure;
+  /** The failures in earlier runs, by the number of their step. */
+  private final Map<Integer, KnownFailure> knownFailures;
 
   private int stepCount;
+  private long elementKey;
   private boolean isInStep;
 
   StepGuard() {
-    this(Integer.MAX_VALUE, null);
+    this(Integer.MAX_VALUE, Map.of());
   }
 
-  private StepGuard(int maxStepCount, @Nullable Throwable knownFailure) {
+  private StepGuard(int maxStepCount, Map<Integer, KnownFailure> knownFailures) {
     this.maxStepCount = maxStepCount;
-    this.knownFailure = knownFailure;
+    this.knownFailures = knownFailures;
   }
 
   boolean allowsStep() {
@@ -42,14 +51,16 @@ final class StepGuard {
     WorkBudget budget = execution.getState().getBudget();
     budget.beginStep();
     isInStep = true;
+    elementKey = element.getKey();
     if (++stepCount < maxStepCount) {
       return;
     }
     budget.close();
-    if (knownFailure == null || stepCount > maxStepCount) {
+    KnownFailure known = knownFailures.get(stepCount);
+    if (known == null || known.elementKey() != elementKey) {
       return;
     }
-    if (knownFailure instanceof LimitExceededException limit) {
+    if (known.cause() instanceof LimitExceededException limit) {
       throw new StepFailure(
           ErrorType.MESSAGE_SIZE_EXCEEDED,
           "Expected to continue " + element + ", but " + limit.getMessage());
@@ -57,8 +68,8 @@ final class StepGuard {
     String description = "A step of " + element + " failed";
     execution
         .getTransaction()
-        .runAfterSuccess(() -> LOG.error("{}, and raised an incident", description, knownFailure));
-    throw new StepFailure(ErrorType.UNKNOWN, description + ": " + knownFailure);
+        .runAfterSuccess(() -> LOG.error("{}, and raised an incident", description, known.cause()));
+    throw new StepFailure(ErrorType.UNKNOWN, description + ": " + known.cause());
   }
 
   void endStep() {
@@ -67,11 +78,17 @@ final class StepGuard {
 
   /** Returns the guard of the run after this one has failed, or null if no step is the cause. */
   @Nullable StepGuard planNextRun(Throwable failure) {
-    boolean hasRaisedIncident = knownFailure != null && stepCount >= maxStepCount;
-    if (!hasRaisedIncident && stepCount <= maxStepCount && (isInStep || stepCount == 1)) {
-      return new StepGuard(stepCount, failure);
+    if (knownFailures.containsKey(stepCount) || !(isInStep || stepCount == 1)) {
+      int halvedCount = Math.min(stepCount, maxStepCount) / 2;
+      return halvedCount > 0 ? new StepGuard(halvedCount, Map.of()) : null;
     }
-    int halvedCount = Math.min(stepCount, maxStepCount) / 2;
-    return halvedCount > 0 ? new StepGuard(halvedCount, null) : null;
+    if (stepCount > 1
+        && stepCount <= maxStepCount
+        && !(failure instanceof LimitExceededException)) {
+      return new StepGuard(stepCount - 1, Map.of());
+    }
+    Map<Integer, KnownFailure> failures = new HashMap<>(knownFailures);
+    failures.put(stepCount, new KnownFailure(elementKey, failure));
+    return new StepGuard(Math.min(stepCount, maxStepCount), failures);
   }
 }

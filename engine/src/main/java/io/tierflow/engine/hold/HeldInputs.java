@@ -104,7 +104,11 @@ public final class HeldInputs {
       if (entries.containsKey(source)) {
         keepsWaiting |= isRunning(source);
       } else if (source instanceof GatewayCall call) {
-        Runnable onExpiry = () -> removeEntry(source);
+        Runnable onExpiry =
+            () -> {
+              removeEntry(source);
+              submitFirst();
+            };
         entries.put(
             source, new Entry(input, calls.registerCall(call, input.sizeBytes(), onExpiry)));
       } else {
