@@ -93,7 +93,7 @@ public final class NodeCore implements Network.Listener {
     clusterHealth = new ClusterHealthTracker(context);
     healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
     diskId = disk.log().getDiskId();
-    statusCollector = new StatusCollector(context, control);
+    statusCollector = new StatusCollector(context, control, this::getMetadata);
   }
 
   public void start() {
@@ -173,7 +173,7 @@ public final class NodeCore implements Network.Listener {
   }
 
   public void collectClusterView(ClusterViewRequest request, Consumer<ClusterView> callback) {
-    statusCollector.collectClusterView(metadata, request, callback);
+    statusCollector.collectClusterView(request, callback);
   }
 
   @Override

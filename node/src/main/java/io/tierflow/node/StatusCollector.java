@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Asks every member for its replicas and engines, and the control leader for its operations. */
 final class StatusCollector {
@@ -28,27 +29,21 @@ final class StatusCollector {
 
   private final LoopContext context;
   private final ControlPlane control;
+  private final Supplier<Metadata> metadataSource;
   private final Map<Long, PendingView> pendingByQueryId = new HashMap<>();
 
-  StatusCollector(LoopContext context, ControlPlane control) {
+  StatusCollector(LoopContext context, ControlPlane control, Supplier<Metadata> metadataSource) {
     this.context = context;
     this.control = control;
+    this.metadataSource = metadataSource;
   }
 
-  void collectClusterView(
-      Metadata metadata, ClusterViewRequest request, Consumer<ClusterView> callback) {
+  void collectClusterView(ClusterViewRequest request, Consumer<ClusterView> callback) {
     long queryId = context.random().nextLong();
     PendingView pending = new PendingView(queryId, callback);
+    pending.queriedNodeIds.addAll(request.getSkippedNodeIdsList());
     pendingByQueryId.put(queryId, pending);
-    pending.view.setMetadata(metadata.toBuilder().clearDeployments());
-    Envelope query =
-        Envelope.newBuilder().setStatusQuery(StatusQuery.newBuilder().setQueryId(queryId)).build();
-    for (Member member : metadata.getMembersList()) {
-      if (!request.getSkippedNodeIdsList().contains(member.getNodeId())) {
-        pending.awaitedNodeIds.add(member.getNodeId());
-        context.network().send(member.getNodeId(), query);
-      }
-    }
+    pending.queryMembers();
     context.loop().schedule(TIMEOUT_MILLIS * 1_000_000, pending::completeCollection);
     control.submitRequest(
         ControlRequest.newBuilder()
@@ -58,6 +53,7 @@ final class StatusCollector {
         response -> {
           if (response.getStatus() == ControlResponse.Status.OK) {
             pending.view.setControlStatus(response.getControlStatus());
+            pending.queryMembers();
             pending.completeIfAnswered();
           }
         });
@@ -113,11 +109,26 @@ final class StatusCollector {
     final long queryId;
     final Consumer<ClusterView> callback;
     final ClusterView.Builder view = ClusterView.newBuilder();
+    final Set<Integer> queriedNodeIds = new HashSet<>();
     final Set<Integer> awaitedNodeIds = new HashSet<>();
 
     PendingView(long queryId, Consumer<ClusterView> callback) {
       this.queryId = queryId;
       this.callback = callback;
+    }
+
+    /** Queries each member once. The metadata that the control group confirms may add members. */
+    void queryMembers() {
+      Envelope query =
+          Envelope.newBuilder()
+              .setStatusQuery(StatusQuery.newBuilder().setQueryId(queryId))
+              .build();
+      for (Member member : metadataSource.get().getMembersList()) {
+        if (queriedNodeIds.add(member.getNodeId())) {
+          awaitedNodeIds.add(member.getNodeId());
+          context.network().send(member.getNodeId(), query);
+        }
+      }
     }
 
     void completeIfAnswered() {
@@ -128,7 +139,9 @@ final class StatusCollector {
 
     void completeCollection() {
       if (pendingByQueryId.remove(queryId) != null) {
-        callback.accept(view.build());
+        // The control group's answer confirms only a copy that is read after its arrival.
+        callback.accept(
+            view.setMetadata(metadataSource.get().toBuilder().clearDeployments()).build());
       }
     }
   }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.core.Requests;
+import io.tierflow.node.admin.StatusDocument;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
@@ -150,6 +154,34 @@ final class Scenario {
     List<ControlResponse> responses = new ArrayList<>();
     workload.getClient().sendControlUntilAnswered(request.build(), responses::add);
     return waitForResult(responses);
+  }
+
+  /** Starts {@code tierflow status} on {@code machine}. The list receives its result. */
+  List<ClusterView> startStatusCall(Machine machine) {
+    List<ClusterView> views = new ArrayList<>();
+    RunningNode node = machine.getNode();
+    node.loop()
+        .execute(() ->
+            node.core().collectClusterView(ClusterViewRequest.getDefaultInstance(), views::add));
+    return views;
+  }
+
+  String getStatusProblems(Machine machine) {
+    return StatusDocument.renderJson(waitForResult(startStatusCall(machine)))
+        .get("problems")
+        .toString();
+  }
+
+  Group getGroup(int groupId) {
+    return cluster.getNewestMetadata().getGroups(groupId);
+  }
+
+  /** Starts a new machine and adds it to the cluster. */
+  Machine addNewNode() {
+    Machine machine = cluster.addMachine();
+    machine.start();
+    addNode(machine);
+    return machine;
   }
 
   void addNode(Machine machine) {

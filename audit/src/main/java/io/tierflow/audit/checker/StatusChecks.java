@@ -77,7 +77,8 @@ final class StatusChecks {
 
   /**
    * Every node shows a copy of some state of the record. A lower term is therefore a violation in
-   * any copy that has a higher term for another group, and in the current control leader's copy.
+   * any copy that has a higher term for another group, and in any later answer of any node that the
+   * control group has confirmed.
    */
   private void checkMonotonicity(StatusSample sample, ClusterStatus.Partition partition) {
     RecordedTerm highest = highestTermByPartition.get(partition.id());
@@ -86,7 +87,7 @@ final class StatusChecks {
       boolean isCurrent = partition.recordedTerm() >= highest.term();
       boolean isOlderCopy =
           !isCurrent
-              && !isLaterControlLeaderAnswer(sample, earlier)
+              && !isLaterConfirmedAnswer(sample, earlier)
               && !sample.status().hasHigherTermThan(earlier.status());
       report.addCount("older copies of a leader record", isOlderCopy ? 1 : 0);
       report.addCheck(
@@ -103,12 +104,8 @@ final class StatusChecks {
     }
   }
 
-  private static boolean isLaterControlLeaderAnswer(StatusSample sample, StatusSample earlier) {
-    ClusterStatus status = sample.status();
-    return status.hasControlAnswered()
-        && sample.gatewayIndex() == status.findControlLeader()
-        && earlier.endMicros() < sample.startMicros()
-        && earlier.status().getControlTerm() <= status.getControlTerm();
+  private static boolean isLaterConfirmedAnswer(StatusSample sample, StatusSample earlier) {
+    return sample.status().hasControlAnswered() && earlier.endMicros() < sample.startMicros();
   }
 
   private void checkLeader(

@@ -95,12 +95,12 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void reportsRecordThatGoesBackOnTheControlLeader() throws IOException {
+  void reportsRecordThatGoesBackInAnyConfirmedAnswer() throws IOException {
     addRecords(1, 0, new ClusterStatus.Partition(1, 1, 2, List.of()));
     addSamples(3, -1);
     addSamples(3, 2);
     addSamples(1, 0);
-    assertThat(checkHistory().getTally(Promise.RECORD_MONOTONIC).violationCount).isEqualTo(1);
+    assertThat(checkHistory().getTally(Promise.RECORD_MONOTONIC).violationCount).isEqualTo(4);
   }
 
   @Test
@@ -181,6 +181,7 @@ class HistoryCheckerTest {
 
   @Test
   void reportsLowerTermInCopyWithHigherTermOfAnotherPartition() throws IOException {
+    problems = List.of(new TextNode("The control group did not answer"));
     addRecords(1, 2, createRecord(1, 2), createRecord(2, 1));
     addRecords(1, 2, createRecord(1, 1), createRecord(2, 1));
     addRecords(1, 2, createRecord(1, 1), createRecord(2, 2));
