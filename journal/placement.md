@@ -69,7 +69,7 @@ In the rare second case, the report of the committed voters makes the planner is
 planner restored a voter only one epoch behind the target, because after two unfinished changes the group may have
 dropped it without a new epoch. The leader's report shows such a removal, so the planner now reads that too, and always
 restores. The step with two voters remains only if a superseded change commits while its report is delayed, and a
-further change returns to its new node before that report arrives.
+further change returns to its new node before that report arrives. [Closed later](bugs/unreported-voters.md).
 
 ## A destination that was down and nearly full
 

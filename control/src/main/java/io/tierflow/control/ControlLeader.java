@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,6 +148,11 @@ final class ControlLeader {
       planReplicas();
     }
     heartbeat.getReportsList().forEach(report -> applyReport(nodeId, report));
+    state.recordLedPartitions(
+        nodeId,
+        heartbeat.getReportsList().stream()
+            .map(tagged -> tagged.getReport().getGroupId())
+            .collect(Collectors.toSet()));
     requestProposal();
     publisher.answerHeartbeat(
         nodeId,
@@ -234,6 +240,8 @@ final class ControlLeader {
             .setTerm(session.getTerm())
             .setCommitted(session.getCommittedAssignment())
             .build();
+    // The planner reads the removals of intermediate steps. Term 0 keeps it out of the status.
+    statistics.offerReport(report.toBuilder().clearTerm().build());
     state.putGroup(
         LeaderRecord.mergeReport(
             state.getGroup(CONTROL_GROUP_ID), channel.context.nodeId(), report));

@@ -15,6 +15,9 @@ final class LeaderRecord {
     if (report.getCommitted().getEpoch() > group.getCommitted().getEpoch()) {
       merged.setCommitted(report.getCommitted());
     }
+    if (merged.getCommitted().getEpoch() >= group.getTarget().getEpoch()) {
+      merged.clearSuperseded();
+    }
     return merged
         .setDeploymentSequence(
             Math.max(group.getDeploymentSequence(), report.getDeploymentSequence()))

@@ -247,8 +247,17 @@ final class ReplicaLayout {
       node.ledPartitionIds.remove(groupId);
       node.incomingGroupIds.remove(groupId);
     }
+    List<ReplicaId> superseded =
+        Groups.streamPossibleVoters(group)
+            .filter(replica ->
+                !replicas.contains(replica)
+                    && !group.getCommitted().getReplicasList().contains(replica))
+            .distinct()
+            .toList();
     Group updated =
         group.toBuilder()
+            .clearSuperseded()
+            .addAllSuperseded(superseded)
             .setTarget(Assignment.newBuilder().setEpoch(epoch).addAllReplicas(replicas))
             .build();
     state.putGroup(updated);

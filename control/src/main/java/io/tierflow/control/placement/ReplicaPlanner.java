@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the next few steps from the current targets toward the right ones. It keeps no state, so a
@@ -55,27 +54,43 @@ public final class ReplicaPlanner {
     return nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
   }
 
-  /** Replaces the replicas of lost disks, and restored voters that their group had removed. */
+  /**
+   * Replaces the replicas of lost disks, and restored voters that their group had removed. A disk
+   * that returns keeps the replica that it has.
+   */
   private void renewIdentities(Group group) {
     List<ReplicaId> kept = new ArrayList<>();
     List<ReplicaId> renewed = new ArrayList<>();
-
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
       Node node = layout.getNode(replica);
-      // Only the report shows a removal by an intermediate step, which keeps the epoch.
-      boolean isRemoved =
-          isRemovedFrom(group.getCommitted(), replica)
-              || isRemovedFrom(statistics.getReport(group.getGroupId()).getCommitted(), replica);
-      if (isRemoved || replica.getDiskId() != node.member.getDiskId()) {
-        renewed.add(ReplicaLayout.createNextReplica(group, node));
-      } else {
+      ReplicaId expected = selectIdentity(group, node);
+      if (expected.equals(replica)) {
         kept.add(replica);
+      } else {
+        renewed.add(expected);
       }
     }
     if (!renewed.isEmpty()) {
       kept.addAll(renewed);
       layout.setReplicas(group, kept);
     }
+  }
+
+  /**
+   * Returns the replica that the node's disk may already have, or else a new one. A disk holds one
+   * replica of a group, so a second identity would make the group run with one voter less first.
+   */
+  private ReplicaId selectIdentity(Group group, Node node) {
+    // Only the report shows a removal by an intermediate step, which keeps the epoch.
+    Assignment reported = statistics.getReport(group.getGroupId()).getCommitted();
+    return Groups.streamPossibleVoters(group)
+        .filter(replica ->
+            replica.getNodeId() == node.getId()
+                && replica.getDiskId() == node.member.getDiskId()
+                && !isRemovedFrom(group.getCommitted(), replica)
+                && !isRemovedFrom(reported, replica))
+        .findFirst()
+        .orElseGet(() -> ReplicaLayout.createNextReplica(group, node));
   }
 
   private static boolean isRemovedFrom(Assignment committed, ReplicaId replica) {
@@ -127,9 +142,11 @@ public final class ReplicaPlanner {
 
   private void evacuateReplica(Group group) {
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
-      // A change that waits for a learner on a dead node never finishes, so it is superseded.
+      // A change that depends on a dead node may never finish, so it is superseded.
       boolean mayChange =
-          Groups.isSettled(group) || !group.getCommitted().getReplicasList().contains(replica);
+          Groups.isSettled(group)
+              || !group.getCommitted().getReplicasList().contains(replica)
+              || !state.isNodeUp(replica.getNodeId());
       if (!mustLeave(replica) || !mayChange || !state.hasQuorum(group)) {
         continue;
       }
@@ -138,22 +155,9 @@ public final class ReplicaPlanner {
       if (destination == null || destination.incomingGroupIds.size() >= MAX_REPAIRS_PER_NODE) {
         continue;
       }
-      ReplicaId outgoingVoter = findCommittedReplica(group, destination);
-      // A new identity on that disk would make the group run with one voter less first.
-      if (outgoingVoter != null) {
-        layout.replaceReplica(group, replica, outgoingVoter);
-      } else {
-        layout.replaceReplica(group, replica, destination);
-      }
+      layout.replaceReplica(group, replica, selectIdentity(group, destination));
       return;
     }
-  }
-
-  private static @Nullable ReplicaId findCommittedReplica(Group group, Node node) {
-    return group.getCommitted().getReplicasList().stream()
-        .filter(replica -> replica.getDiskId() == node.member.getDiskId())
-        .findFirst()
-        .orElse(null);
   }
 
   private boolean mustLeave(ReplicaId replica) {

@@ -14,9 +14,11 @@ import io.tierflow.protocol.schema.SlotRange;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,10 @@ public final class ClusterState {
   private final NavigableMap<Integer, SlotAssignment> ownerByStart = new TreeMap<>();
   private final NavigableMap<Long, SlotMove> moveByEpoch = new TreeMap<>();
   private final Map<Integer, BitSet> slotsByPartition = new HashMap<>();
+
+  /** The groups whose recorded leader no longer reports. Not part of the metadata. */
+  private final Set<Integer> leaderlessGroupIds = new HashSet<>();
+
   private boolean changed;
 
   public ClusterState(Metadata metadata) {
@@ -111,13 +117,33 @@ public final class ClusterState {
         && member.getDiskId() == replica.getDiskId();
   }
 
+  /**
+   * Only a group's log knows its demoted and resumed voters, so a leader proves a quorum whatever
+   * the record counts. Without one, a majority of the recorded replicas is expected to elect one.
+   */
   public boolean hasQuorum(Group group) {
     List<ReplicaId> voters = group.getCommitted().getReplicasList();
-    return voters.stream().filter(this::isReplicaUp).count() > voters.size() / 2;
+    return hasLeader(group)
+        || voters.stream().filter(this::isReplicaUp).count() > voters.size() / 2;
   }
 
   public boolean hasLeader(Group group) {
-    return group.getLeaderTerm() > 0 && isNodeUp(group.getLeaderNodeId());
+    return group.getLeaderTerm() > 0
+        && isNodeUp(group.getLeaderNodeId())
+        && !leaderlessGroupIds.contains(group.getGroupId());
+  }
+
+  /** A leader that loses its quorum resigns, and its node's heartbeats then lack its report. */
+  public void recordLedPartitions(int nodeId, Set<Integer> reportedGroupIds) {
+    for (Group group : groupById.values()) {
+      if (Groups.isLivePartition(group) && group.getLeaderNodeId() == nodeId) {
+        if (reportedGroupIds.contains(group.getGroupId())) {
+          leaderlessGroupIds.remove(group.getGroupId());
+        } else {
+          leaderlessGroupIds.add(group.getGroupId());
+        }
+      }
+    }
   }
 
   /** Returns the control group and all partitions that are not retired, in id order. */

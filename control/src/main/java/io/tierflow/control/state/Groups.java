@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.MoveReport;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotMove;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Queries on groups and their assignments. */
@@ -24,11 +25,21 @@ public final class Groups {
     return group.getCommitted().getEpoch() == group.getTarget().getEpoch();
   }
 
-  /** Returns whether the node has a replica of the group now, or is about to get one. */
+  /**
+   * Returns whether the node has a replica of the group now, may have one, or is about to get one.
+   */
   public static boolean isHostedBy(Group group, int nodeId) {
     return !group.getRetired()
-        && (getNodeIds(group.getTarget()).contains(nodeId)
-            || getNodeIds(group.getCommitted()).contains(nodeId));
+        && streamPossibleVoters(group).anyMatch(replica -> replica.getNodeId() == nodeId);
+  }
+
+  /** Returns every replica that the group's log can have as a voter, with repetitions. */
+  public static Stream<ReplicaId> streamPossibleVoters(Group group) {
+    return Stream.of(
+            group.getCommitted().getReplicasList(),
+            group.getSupersededList(),
+            group.getTarget().getReplicasList())
+        .flatMap(List::stream);
   }
 
   public static List<Integer> getNodeIds(Assignment assignment) {

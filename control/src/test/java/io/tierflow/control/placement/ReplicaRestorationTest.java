@@ -77,6 +77,20 @@ class ReplicaRestorationTest {
         .containsExactlyInAnyOrder(createReplica(0, 1), createReplica(1, 1), createReplica(2, 4));
   }
 
+  @Test
+  void changeThatReturnsToTheNodeOfAnUnreportedVoterKeepsItsIdentity() {
+    ReplicaId unreported = createReplica(DEAD_NODE_ID, 2);
+    ClusterState state = createState(createAssignment(2, unreported));
+    assertThat(planTarget(state)).doesNotContain(unreported);
+    state.putMember(state.findMember(DEAD_NODE_ID).toBuilder().setState(Member.State.UP).build());
+    state.putMember(state.findMember(2).toBuilder().setState(Member.State.DOWN).build());
+
+    ReplicaPlanner.planReplicas(state, statistics, nodeId -> nodeId == 2);
+
+    assertThat(state.getGroup(1).getTarget().getReplicasList())
+        .containsExactlyInAnyOrder(createReplica(0, 1), createReplica(1, 1), unreported);
+  }
+
   private List<ReplicaId> planTarget(ClusterState state) {
     ReplicaPlanner.planReplicas(state, statistics, nodeId -> nodeId == DEAD_NODE_ID);
     return state.getGroup(1).getTarget().getReplicasList();

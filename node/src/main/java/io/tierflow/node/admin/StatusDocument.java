@@ -51,7 +51,8 @@ public final class StatusDocument {
       problems.add(
           "This node has not joined a cluster: it waits for all initial members, or for 'tierflow node add'");
     } else if (!view.hasControlStatus()) {
-      problems.add("The control group did not answer; deployments and topology changes wait");
+      problems.add(
+          "The control group did not answer; deployments and topology changes wait, and this node's copy of the record may be outdated");
     }
     metadata.getMembersList().forEach(member -> renderMember(member, nodes.addObject()));
     for (Group group : metadata.getGroupsList()) {
@@ -287,12 +288,18 @@ public final class StatusDocument {
     }
   }
 
-  /** Returns a node that has not answered, and without which the group has no quorum. */
+  /** Returns a node that has not answered, and whose exclusion would give the group a quorum. */
   private @Nullable Integer findLostPartner(NodeStatus.Replica replica) {
-    return replica.getRequiredNodeIdsList().stream()
-        .filter(nodeId -> !statusByNodeId.containsKey(nodeId))
-        .findFirst()
-        .orElse(null);
+    List<Integer> voterIds = replica.getVoterNodeIdsList();
+    long presentCount =
+        voterIds.stream()
+            .filter(statusByNodeId::containsKey)
+            .flatMap(nodeId -> statusByNodeId.get(nodeId).getReplicasList().stream())
+            .filter(other -> other.getGroupId() == replica.getGroupId() && other.getAdmitted())
+            .count();
+    boolean isTie = replica.getAdmitted() && 2 * presentCount == voterIds.size();
+    return (isTie ? voterIds : replica.getRequiredNodeIdsList())
+        .stream().filter(nodeId -> !statusByNodeId.containsKey(nodeId)).findFirst().orElse(null);
   }
 
   /** Adds the progress of {@code replica} to the document, and returns its description. */

@@ -51,14 +51,28 @@ public final class Configurations {
     return configuration.getOutgoingVotersCount() > 0;
   }
 
-  /** Orders by epoch and step. A joint configuration precedes the final one of its step. */
+  /**
+   * Orders by epoch and step. A joint configuration precedes the final one of its step. The result
+   * of {@link #fromAssignment} lacks any demotion, so it precedes a final one that has one.
+   */
   public static boolean isNewer(Configuration configuration, Configuration other) {
     if (configuration.getEpoch() != other.getEpoch()) {
       return configuration.getEpoch() > other.getEpoch();
     }
-    return configuration.getStep() != other.getStep()
-        ? configuration.getStep() > other.getStep()
-        : isJoint(other) && !isJoint(configuration);
+    if (configuration.getStep() != other.getStep()) {
+      return configuration.getStep() > other.getStep();
+    }
+    return !isJoint(configuration)
+        && (isJoint(other)
+            || (beginsEpoch(other, configuration.getEpoch())
+                && configuration.getMembersCount() > other.getMembersCount()));
+  }
+
+  /** A committed joint configuration determines this one, so all logs that have it agree on it. */
+  static boolean beginsEpoch(Configuration configuration, long epoch) {
+    return configuration.getEpoch() == epoch
+        && configuration.getStep() == 0
+        && !isJoint(configuration);
   }
 
   public static Configuration selectNewer(Configuration first, Configuration second) {
@@ -101,31 +115,35 @@ public final class Configurations {
 
   /** Whether every quorum contains {@code replica}. */
   static boolean isInEveryQuorum(Configuration configuration, ReplicaId replica) {
-    return isVoter(configuration, replica)
-        && !hasQuorum(configuration, voter -> !voter.equals(replica));
+    return isVoter(configuration, replica) && blocksEveryQuorum(configuration, replica::equals);
+  }
+
+  /** Whether every quorum contains a voter that satisfies {@code isMissing}. */
+  static boolean blocksEveryQuorum(Configuration configuration, Predicate<ReplicaId> isMissing) {
+    return !hasQuorum(configuration, isMissing.negate());
   }
 
   /**
-   * Demotes node {@code nodeId} in each set of two voters. The other voter of such a set has taken
-   * part in all its quorums, so it can decide alone without losing an entry or repeating a term.
+   * Demotes node {@code nodeId} in each set with an even number of voters. A majority of the others
+   * is half of such a set and intersects all its quorums, so it loses no entry and repeats no term.
    */
-  static Configuration excludeFromPairs(Configuration configuration, int nodeId) {
+  static Configuration excludeFromEvenSets(Configuration configuration, int nodeId) {
     Configuration.Builder next = configuration.toBuilder();
-    List<ReplicaId> excluded = findInPair(configuration.getVotersList(), nodeId);
+    List<ReplicaId> excluded = findInEvenSet(configuration.getVotersList(), nodeId);
     setMembers(
         next,
         getRankedMembers(configuration),
         Stream.concat(getDemoted(configuration).stream(), excluded.stream()).toList());
     List<ReplicaId> outgoing = new ArrayList<>(configuration.getOutgoingVotersList());
-    outgoing.removeAll(findInPair(outgoing, nodeId));
+    outgoing.removeAll(findInEvenSet(outgoing, nodeId));
     next.clearOutgoingVoters().addAllOutgoingVoters(outgoing);
     return next.build().equals(configuration)
         ? configuration
         : next.setStep(configuration.getStep() + 1).clearAnnounced().build();
   }
 
-  private static List<ReplicaId> findInPair(List<ReplicaId> voters, int nodeId) {
-    return getNodeIds(voters).size() == 2 && voters.size() == 2
+  private static List<ReplicaId> findInEvenSet(List<ReplicaId> voters, int nodeId) {
+    return getNodeIds(voters).size() == voters.size() && voters.size() % 2 == 0
         ? voters.stream().filter(voter -> voter.getNodeId() == nodeId).toList()
         : List.of();
   }

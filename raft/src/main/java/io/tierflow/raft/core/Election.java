@@ -42,6 +42,9 @@ final class Election {
   private final long timeoutNanos;
   private final long startTerm;
 
+  /** The voters whose nodes have reported their loss since the last contact with a leader. */
+  private final Set<ReplicaId> absentVoters = new HashSet<>();
+
   /**
    * The timer starts or repeats a campaign. It is off while the replica leads or follows a leader.
    */
@@ -106,6 +109,7 @@ final class Election {
   /** The replica has received a message from the leader of its term, or has become that leader. */
   void onLeaderContact() {
     replica.lostNodeId = null;
+    absentVoters.clear();
     restartTimeout();
     consecutiveElectionCount = 0;
     deferralEndNanos = 0;
@@ -268,7 +272,10 @@ final class Election {
    */
   void onAbsence(ReplicaId voter, Absence absence) {
     Configuration configuration = replica.getConfiguration();
-    if (canCampaign() && Configurations.isInEveryQuorum(configuration, voter)) {
+    absentVoters.add(voter);
+    if (canCampaign()
+        && Configurations.isVoter(configuration, voter)
+        && Configurations.blocksEveryQuorum(configuration, absentVoters::contains)) {
       replica.output.sendMessage(
           replica
               .createMessage(voter)

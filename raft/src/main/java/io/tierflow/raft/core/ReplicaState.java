@@ -91,7 +91,7 @@ final class ReplicaState {
   Configuration getElectionConfiguration() {
     return lostNodeId == null
         ? getConfiguration()
-        : Configurations.excludeFromPairs(getConfiguration(), lostNodeId);
+        : Configurations.excludeFromEvenSets(getConfiguration(), lostNodeId);
   }
 
   boolean isVoter() {

@@ -106,11 +106,19 @@ final class VoterRecovery {
 
   /** Returns the newest committed configuration, and all that may follow it. */
   private List<Configuration> getPossibleConfigurations() {
-    Configuration committed = getNewestCommitted();
-    Stream<Configuration> successors =
+    List<Configuration> uncommitted =
         Stream.concat(
                 log.getConfigurations().getUncommitted().stream(),
                 uncommittedByReporter.values().stream().flatMap(List::stream))
+            .toList();
+    // The metadata reports the commit of an epoch, but only a log has that epoch's demotion.
+    Configuration committed =
+        uncommitted.stream()
+            .filter(configuration ->
+                Configurations.beginsEpoch(configuration, getNewestCommitted().getEpoch()))
+            .reduce(getNewestCommitted(), Configurations::selectNewer);
+    Stream<Configuration> successors =
+        uncommitted.stream()
             .filter(configuration -> Configurations.isNewer(configuration, committed));
     return Stream.concat(Stream.of(committed), successors).toList();
   }
@@ -178,7 +186,13 @@ final class VoterRecovery {
     return answer != null
         && !(answer.getAbsent()
             && getPossibleConfigurations().stream()
-                .anyMatch(configuration -> Configurations.isInEveryQuorum(configuration, member)));
+                .anyMatch(configuration ->
+                    Configurations.isVoter(configuration, member)
+                        && Configurations.blocksEveryQuorum(configuration, this::isAbsent)));
+  }
+
+  private boolean isAbsent(ReplicaId member) {
+    return answers.getOrDefault(member, AdmissionAnswer.getDefaultInstance()).getAbsent();
   }
 
   /** A demoted replica may know a later configuration, in which an awaited one is demoted. */

@@ -318,7 +318,7 @@ final class ReplicaLifecycle {
 
   /**
    * Replaces any learner of this disk, which is created again once the group has removed {@code
-   * id}. The learner has never voted, since no promotion commits without {@code id}.
+   * id}. The learner has never voted, since no promotion commits without an absent voter.
    */
   private void resumeReplica(ReplicaId id) {
     LOG.warn(

@@ -127,6 +127,11 @@ public record ClusterSettings(
             tuning.loopPeriodNanos));
   }
 
+  public ClusterSettings withReplicationFactor(int factor) {
+    return new ClusterSettings(
+        nodeCount, partitionCount, factor, zoneCount, networkLatency, diskLatency, tuning);
+  }
+
   public static String getClusterAddress(int nodeId) {
     return "node" + nodeId + ":26502";
   }
