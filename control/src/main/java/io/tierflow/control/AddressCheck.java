@@ -84,7 +84,7 @@ final class AddressCheck {
       throw new IdentityConflictException(conflict);
     }
     conflictingAddresses.forEach((nodeId, address) -> {
-      channel.setPeerAddress(nodeId, address);
+      channel.setUnrecordedPeerAddress(nodeId, address);
       bootstrap.sendProbe(nodeId);
     });
     bootstrap.sendProbe(channel.selectPeer());

@@ -58,6 +58,11 @@ final class ControlChannel {
     }
   }
 
+  void setUnrecordedPeerAddress(int nodeId, String address) {
+    addressByNode.remove(nodeId);
+    context.network().setUnrecordedPeerAddress(nodeId, address);
+  }
+
   void setMetadata(Metadata newest) {
     if (!newest.getMembersList().equals(metadata.getMembersList())) {
       newest

@@ -16,6 +16,14 @@ public interface Network {
    */
   void setPeerAddress(int nodeId, String address);
 
+  /**
+   * As {@link #setPeerAddress}, for an address that the cluster has not recorded. The process that
+   * listens there does not replace the peer's process at another address for good.
+   */
+  default void setUnrecordedPeerAddress(int nodeId, String address) {
+    setPeerAddress(nodeId, address);
+  }
+
   /** From now on, peers that have another non-zero cluster id are rejected. */
   void setClusterId(long clusterId);
 

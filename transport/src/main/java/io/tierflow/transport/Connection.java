@@ -209,7 +209,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         () -> {
           if (channel.isActive() && candidate.process.isCurrent(identity.incarnation())) {
             establishConnection(candidate, identity);
-            channel.config().setAutoRead(true);
           } else if (channel.isActive()) {
             refuseProcess(
                 candidate.getNodeId(),
@@ -234,9 +233,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void receiveRefusal(Refusal refusal) {
     closeChannel();
-    if (peer != null) {
-      peer.onRefused();
-      network.onRefused(peer.getNodeId(), refusal);
+    if (dial != null && peerIdentity != null) {
+      network.getPeer(dial.nodeId()).onRefused();
+      network.onRefused(dial.nodeId(), refusal);
     }
   }
 
@@ -248,14 +247,32 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /**
+   * An answer to a process can admit it. A crash must not then make this node forget that process,
+   * or accept its predecessor again.
+   */
   private void establishConnection(Peer verified, ProcessIdentity identity) {
     network.mergeSuperseded(verified.getNodeId(), identity.supersededIncarnations());
+    channel.config().setAutoRead(false);
+    network.incarnations.runWhenSaved(
+        verified.getNodeId(),
+        () -> {
+          if (channel.isActive() && verified.process.isCurrent(identity.incarnation())) {
+            startMessages(verified);
+          } else {
+            closeChannel();
+          }
+        });
+  }
+
+  private void startMessages(Peer verified) {
     handshakeTimer.cancel();
     network.onEstablished(this);
     peer = verified;
     verified.addConnection(this);
     heldEnvelopes.forEach(envelope -> network.deliverEnvelope(verified.getNodeId(), envelope));
     heldEnvelopes.clear();
+    channel.config().setAutoRead(true);
   }
 
   private static @Nullable String findMismatch(Handshake local, Handshake remote) {

@@ -1,9 +1,11 @@
 package io.tierflow.transport;
 
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,26 +24,57 @@ final class Incarnations {
   private final long localIncarnation = new SecureRandom().nextLong() | 1;
   private final SequencedSet<Long> superseded = new LinkedHashSet<>();
   private final Map<Integer, VerifiedProcess> processesByNodeId = new TreeMap<>();
-  private Consumer<Snapshot> changeListener = _ -> {};
+  private final List<Waiter> waiters = new ArrayList<>();
+  private Map<Integer, VerifiedProcess> savedProcessesByNodeId = Map.of();
+  private Consumer<Snapshot> changeListener = this::onSaved;
+
+  private record Waiter(int nodeId, Runnable action) {}
 
   void restoreSnapshot(Snapshot snapshot) {
     processesByNodeId.putAll(snapshot.processesByNodeId());
     snapshot.superseded().forEach(this::addSuperseded);
   }
 
+  /** {@code listener} must pass each snapshot that it has made durable to {@link #onSaved}. */
   void setChangeListener(Consumer<Snapshot> listener) {
     changeListener = listener;
+    savedProcessesByNodeId = Map.of();
   }
 
-  /** Supersedes the node's previous process, if that had the same address. */
-  void recordVerified(int nodeId, VerifiedProcess process) {
-    VerifiedProcess previous = processesByNodeId.put(nodeId, process);
-    if (previous != null
-        && previous.address().equals(process.address())
-        && previous.incarnation() != process.incarnation()) {
-      addSuperseded(previous.incarnation());
+  /**
+   * Supersedes the node's previous process. Only an address that the cluster has recorded can
+   * supersede a process at another one, since a copy of the node may listen at any other.
+   */
+  void recordVerified(int nodeId, VerifiedProcess process, boolean isAddressRecorded) {
+    VerifiedProcess previous = processesByNodeId.getOrDefault(nodeId, process);
+    if (isAddressRecorded || previous.address().equals(process.address())) {
+      processesByNodeId.put(nodeId, process);
+      if (previous.incarnation() != process.incarnation()) {
+        addSuperseded(previous.incarnation());
+      }
     }
-    reportChange();
+  }
+
+  boolean isLastProcess(int nodeId, long incarnation) {
+    VerifiedProcess process = processesByNodeId.get(nodeId);
+    return process != null && process.incarnation() == incarnation;
+  }
+
+  /** Runs {@code action} once no crash can make this node forget the last process of the node. */
+  void runWhenSaved(int nodeId, Runnable action) {
+    if (Objects.equals(savedProcessesByNodeId.get(nodeId), processesByNodeId.get(nodeId))) {
+      action.run();
+    } else {
+      waiters.add(new Waiter(nodeId, action));
+      reportChange();
+    }
+  }
+
+  void onSaved(Snapshot snapshot) {
+    savedProcessesByNodeId = snapshot.processesByNodeId();
+    List<Waiter> resumed = List.copyOf(waiters);
+    waiters.clear();
+    resumed.forEach(waiter -> runWhenSaved(waiter.nodeId(), waiter.action()));
   }
 
   ProcessIdentity createIdentity(boolean isVerification) {

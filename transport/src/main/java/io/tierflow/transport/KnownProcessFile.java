@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Preserves a node's {@link Incarnations} across its restarts. Without it, a process that outlives
  * the restarts of its peers could take its address back from its successor, and vote without
- * admission. The peers know the same, so a lost or failed write costs only redundancy.
+ * admission. No message passes to or from a new process before this file names it.
  */
 public final class KnownProcessFile {
   private static final Logger LOG = LoggerFactory.getLogger(KnownProcessFile.class);
@@ -50,12 +50,12 @@ public final class KnownProcessFile {
     }
     network.incarnations.setChangeListener(snapshot -> {
       if (unsavedSnapshot.getAndSet(snapshot) == null) {
-        executor.execute(this::saveSnapshot);
+        executor.execute(() -> saveSnapshot(network));
       }
     });
   }
 
-  private synchronized void saveSnapshot() {
+  private synchronized void saveSnapshot(NettyNetwork network) {
     Incarnations.Snapshot snapshot = unsavedSnapshot.getAndSet(null);
     if (snapshot == null) {
       return;
@@ -68,7 +68,9 @@ public final class KnownProcessFile {
       }
       files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
       files.syncDirectory();
+      network.getLoop().execute(() -> network.incarnations.onSaved(snapshot));
     } catch (UncheckedIOException e) {
+      // The next connection of a new process repeats the write.
       LOG.warn("Cannot write the file '{}': {}", FILE_NAME, e.getMessage());
     }
   }

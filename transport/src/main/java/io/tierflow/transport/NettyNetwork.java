@@ -139,9 +139,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
   /** Ignores, with a warning, an address that is not HOST:PORT: it may come from another node. */
   @Override
   public void setPeerAddress(int nodeId, String address) {
+    setAddress(nodeId, address, true);
+  }
+
+  @Override
+  public void setUnrecordedPeerAddress(int nodeId, String address) {
+    setAddress(nodeId, address, false);
+  }
+
+  private void setAddress(int nodeId, String address, boolean isFromMetadata) {
     runOnLoop(() -> {
       try {
-        getPeer(nodeId).process.setRecordedAddress(PeerAddress.parseAddress(address));
+        getPeer(nodeId)
+            .process
+            .setRecordedAddress(PeerAddress.parseAddress(address), isFromMetadata);
       } catch (IllegalArgumentException e) {
         logWarning("Ignoring the address of node " + nodeId + ": " + e.getMessage());
       }

@@ -14,6 +14,7 @@ final class PeerProcess {
   private final NettyNetwork network;
   private final int nodeId;
   private @Nullable PeerAddress recordedAddress;
+  private boolean isAddressFromMetadata;
   private @Nullable PeerAddress verifiedAddress;
 
   /** 0 while no process is verified. */
@@ -53,16 +54,26 @@ final class PeerProcess {
     return candidate == incarnation && !network.incarnations.isSuperseded(candidate);
   }
 
-  void setRecordedAddress(PeerAddress address) {
+  void setRecordedAddress(PeerAddress address, boolean isFromMetadata) {
     recordedAddress = address;
+    isAddressFromMetadata = isFromMetadata;
     discardIfAtOtherAddress();
   }
 
-  /** Discards a process that was verified at another address than the recorded one. */
+  private boolean hasRecordedAddress() {
+    return isAddressFromMetadata && network.hasClusterId();
+  }
+
+  /**
+   * Discards a process that was verified at another address than the recorded one, or that has not
+   * replaced its predecessor because its address was not recorded then.
+   */
   void discardIfAtOtherAddress() {
     if (recordedAddress != null
         && verifiedAddress != null
-        && !recordedAddress.equals(verifiedAddress)) {
+        && (!recordedAddress.equals(verifiedAddress)
+            || (hasRecordedAddress()
+                && !network.incarnations.isLastProcess(nodeId, incarnation)))) {
       setProcess(null, 0);
     }
   }
@@ -79,7 +90,9 @@ final class PeerProcess {
       return false;
     }
     network.incarnations.recordVerified(
-        nodeId, new Incarnations.VerifiedProcess(dial.address(), answeringIncarnation));
+        nodeId,
+        new Incarnations.VerifiedProcess(dial.address(), answeringIncarnation),
+        hasRecordedAddress());
     setProcess(dial.address(), answeringIncarnation);
     return true;
   }

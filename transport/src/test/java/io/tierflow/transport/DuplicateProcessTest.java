@@ -15,6 +15,8 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,7 @@ class DuplicateProcessTest {
     assertThat(takeEvent(observer.resets)).isEqualTo(2);
     assertThat(original.sendUntilReceived(1, observer, FEW_ATTEMPTS)).isFalse();
     assertThat(observer.sendUntilReceived(2, copy, MANY_ATTEMPTS)).isTrue();
+    original.close(IdentityConflictException.class);
   }
 
   @Test
@@ -132,6 +135,49 @@ class DuplicateProcessTest {
   }
 
   @Test
+  void processThatAMoveHasReplacedIsNotAcceptedWhenTheNodeMovesBack() throws Exception {
+    observer.addPeer(original);
+    assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    observer.addPeer(copy);
+    assertThat(observer.sendUntilReceived(2, copy, MANY_ATTEMPTS)).isTrue();
+    original.messages.clear();
+
+    observer.addPeer(original);
+
+    assertThat(observer.sendUntilReceived(2, original, FEW_ATTEMPTS)).isFalse();
+    original.close(IdentityConflictException.class);
+  }
+
+  @Test
+  void processAtAnUnrecordedAddressDoesNotReplaceTheOriginal() throws Exception {
+    observer.addPeer(original);
+    assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    observer.network.setUnrecordedPeerAddress(2, copy.network.getAdvertisedAddress());
+    assertThat(observer.sendUntilReceived(2, copy, MANY_ATTEMPTS)).isTrue();
+    original.messages.clear();
+
+    observer.addPeer(original);
+
+    assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+  }
+
+  @Test
+  void newProcessReceivesNothingUntilItIsStored() throws Exception {
+    BlockingQueue<Runnable> writes = new LinkedBlockingQueue<>();
+    KnownProcessFile file =
+        new KnownProcessFile(new SimulatedFileStore(new Random(1)), writes::add);
+    try (TestNode stalled = new TestNode(1, 0, null, file::attachNetwork)) {
+      stalled.network.setClusterId(7);
+      stalled.addPeer(original);
+      assertThat(stalled.sendUntilReceived(2, original, FEW_ATTEMPTS)).isFalse();
+
+      takeEvent(writes).run();
+
+      assertThat(stalled.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
+    }
+  }
+
+  @Test
   void damagedFileOfKnownProcessesIsIgnored() throws Exception {
     SimulatedFileStore files = new SimulatedFileStore(new Random(1));
     try (FileStore.File file = files.openFile("known-processes")) {
@@ -156,6 +202,7 @@ class DuplicateProcessTest {
 
     assertThat(empty.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
     assertThat(copy.sendUntilReceived(4, empty, FEW_ATTEMPTS)).isFalse();
+    copy.close(IdentityConflictException.class);
   }
 
   private void assertCopyIsEnded() throws InterruptedException {
