@@ -292,9 +292,9 @@ public final class StatusDocument {
   private @Nullable Integer findLostPartner(NodeStatus.Replica replica) {
     List<Integer> voterIds = replica.getVoterNodeIdsList();
     long presentCount =
-        voterIds.stream()
-            .filter(statusByNodeId::containsKey)
-            .flatMap(nodeId -> statusByNodeId.get(nodeId).getReplicasList().stream())
+        statusByNodeId.values().stream()
+            .filter(status -> voterIds.contains(status.getNodeId()))
+            .flatMap(status -> status.getReplicasList().stream())
             .filter(other -> other.getGroupId() == replica.getGroupId() && other.getAdmitted())
             .count();
     boolean isTie = replica.getAdmitted() && 2 * presentCount == voterIds.size();
