@@ -5,12 +5,14 @@ import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * What a partition offers its engine. No method calls the engine before it returns.
+ * What a partition offers its engine. Only {@link #finishDateReview} calls the engine before it
+ * returns.
  *
  * <p>The send methods are effects: call them from {@link Transaction#runAfterSuccess} or outside
  * any transaction. The host releases an effect, in call order, once all transactions that succeeded
@@ -29,6 +31,14 @@ public interface EngineHost {
   default long getTimeOffsetMillis(int slot) {
     return 0;
   }
+
+  /** Returns whether the offset of {@code slot} has shrunk since its date timers were scheduled. */
+  default boolean needsDateReview(int slot) {
+    return false;
+  }
+
+  /** Call it outside any transaction. {@link Engine#onTimeOffsetsChanged} follows at once. */
+  default void finishDateReview(BitSet slots) {}
 
   /** For resend intervals and expiry of volatile state, which must not follow clock jumps. */
   long getMonotonicMillis();

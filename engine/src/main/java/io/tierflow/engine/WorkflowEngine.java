@@ -10,6 +10,7 @@ import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.background.SlotProbe;
 import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
+import io.tierflow.engine.execution.DateTimerReview;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.LeaseShortening;
@@ -54,6 +55,7 @@ public final class WorkflowEngine implements Engine {
   private final List<Outbox> outboxes;
   private final SlotProbe slotProbe;
   private final StartTimerTasks startTimerTasks;
+  private final DateTimerReview dateTimerReview;
   private final InstallationPlanner installations;
   private final FailedGatewayLeases failedGatewayLeases;
 
@@ -111,6 +113,7 @@ public final class WorkflowEngine implements Engine {
             new Holds(host),
             new RequestRecords(host));
     this.startTimerTasks = new StartTimerTasks(services);
+    this.dateTimerReview = new DateTimerReview(services);
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
@@ -183,6 +186,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
+    dateTimerReview.restartReview();
     scanStartTimers(RecordKind.TIMER_START.startDefinitionKey().buildRange(), slots);
   }
 
@@ -196,6 +200,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
+    dateTimerReview.restartReview();
   }
 
   @Override
@@ -218,6 +223,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().onTick();
     services.holds().onTick();
     startTimerTasks.onTick();
+    dateTimerReview.onTick();
   }
 
   @Override
@@ -230,6 +236,7 @@ public final class WorkflowEngine implements Engine {
   public void onTimeOffsetsChanged() {
     dueIndexes.forEach(DueIndex::onTimeOffsetsChanged);
     outboxes.forEach(Outbox::recomputePurgeBound);
+    dateTimerReview.restartReview();
   }
 
   @Override

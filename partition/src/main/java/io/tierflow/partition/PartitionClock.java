@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.WallClock;
+import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -17,9 +18,10 @@ import org.slf4j.LoggerFactory;
  * monotonic clock while there is none, so that one wrong clock cannot fire timers or expire
  * messages.
  *
- * <p>A slot's time is the calendar time plus the slot's offset. It never goes back and never stands
- * still for long: when the calendar time must go back, or a slot comes from a partition with
- * another calendar time, the offset takes the difference. See journal/clock-errors.md.
+ * <p>A slot's time is the calendar time plus the slot's offset. It never goes back, never stands
+ * still for long and never jumps under a leader: when the calendar time steps, or a slot comes from
+ * a partition with another calendar time, the offset takes the difference. See
+ * journal/clock-errors.md.
  */
 final class PartitionClock {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionClock.class);
@@ -30,6 +32,9 @@ final class PartitionClock {
 
   /** A delayed sample understates a voter's clock, but is no longer used after this time. */
   private static final long SAMPLE_LIFETIME_MILLIS = 2500;
+
+  /** Covers the age of an idle partition's stored time, a demotion and an election. */
+  private static final long MAX_FAILOVER_MILLIS = 30_000;
 
   private static final long MAX_START_DELAY_MILLIS = 200;
   private static final long WARNING_DELAY_MILLIS = 3000;
@@ -46,6 +51,9 @@ final class PartitionClock {
 
   /** Until it is set, the calendar time lacks the time for which the partition had no leader. */
   private boolean isSynchronized;
+
+  /** False while no duration depends on the time: in a partition that has no slots yet. */
+  private boolean hasSlotTimes;
 
   private boolean warned;
 
@@ -71,7 +79,9 @@ final class PartitionClock {
    */
   boolean tryStart(boolean ownsSlots, long lowerBoundMillis) {
     long waitedMillis = wallClock.getUptimeMillis() - creationMillis;
-    if (session.getAgreedWallClockMillis().isEmpty()) {
+    OptionalLong agreed = session.getAgreedWallClockMillis();
+    hasSlotTimes = ownsSlots && counters.timeMillis != 0;
+    if (agreed.isEmpty()) {
       if (counters.timeMillis == 0) {
         if (ownsSlots) {
           warnOfDisagreement(waitedMillis);
@@ -83,8 +93,12 @@ final class PartitionClock {
           && waitedMillis < MAX_START_DELAY_MILLIS) {
         return false;
       }
+      addDowntime(session.getWallClockLowerBoundMillis());
+    } else if (!counters.isTimeUnconfirmed) {
+      addDowntime(findEndOfDowntime(agreed.getAsLong()));
     }
     advanceTime();
+    hasSlotTimes = ownsSlots;
     return true;
   }
 
@@ -106,6 +120,16 @@ final class PartitionClock {
       moveCalendarForward(agreedMillis, agreedMillis - expectedMillis);
     }
     isSynchronized |= agreed.isPresent();
+    counters.isTimeUnconfirmed = !isSynchronized;
+  }
+
+  /** Records that the date timers of {@code slots} are scheduled for their current offsets. */
+  void finishDateReview(BitSet slots) {
+    TimeOffsets offsets = counters.timeOffsets;
+    setOffsets(slot ->
+        slots.get(slot)
+            ? offsets.getOffset(slot).toBuilder().clearNeedsDateReview().build()
+            : offsets.getOffset(slot));
   }
 
   /**
@@ -131,6 +155,7 @@ final class PartitionClock {
     if (!isSourceAhead) {
       moveCalendarForward(source.getTimeMillis(), leadMillis);
     }
+    hasSlotTimes = true;
     long differenceMillis =
         isSourceAhead ? leadMillis : Math.clamp(leadMillis, -sourceLagMillis, 0);
     TimeOffsets sourceOffsets = new TimeOffsets(source.getTimeOffsetsList());
@@ -155,19 +180,52 @@ final class PartitionClock {
   }
 
   /**
-   * A step forward returns from an earlier step back, so the slots that did not go back do not go
-   * forward. The first step of a term may be downtime instead, unless it covers a whole offset.
+   * Only the start of a term counts a step as elapsed time. Durations may have begun since, so a
+   * later step changes dates only, and the offsets take the difference.
    */
   private void moveCalendarForward(long timeMillis, long stepMillis) {
     counters.timeMillis = Math.max(counters.timeMillis, timeMillis);
-    TimeOffsets offsets = counters.timeOffsets;
-    if (stepMillis <= TOLERANCE_MILLIS || offsets.equals(TimeOffsets.NONE)) {
+    if (stepMillis > TOLERANCE_MILLIS && hasSlotTimes) {
+      LOG.warn(
+          "Partition {} was {} ms behind its voters' clocks. Dates follow the clocks again, and durations continue",
+          session.getGroupId(),
+          stepMillis);
+      TimeOffsets offsets = counters.timeOffsets;
+      setOffsets(slot -> addToOffset(offsets.getOffset(slot), -stepMillis));
+    }
+  }
+
+  /**
+   * A clock that shows an ordinary failover since the stored time contradicts a long downtime. The
+   * majority may instead have followed a step between the terms, as in a rolling restart.
+   */
+  private long findEndOfDowntime(long agreedMillis) {
+    long earliestMillis =
+        session
+            .findEarliestWallClockMillis(counters.timeMillis - TOLERANCE_MILLIS)
+            .orElse(agreedMillis);
+    boolean isContradicted =
+        earliestMillis <= counters.timeMillis + MAX_FAILOVER_MILLIS
+            && earliestMillis < agreedMillis - TOLERANCE_MILLIS;
+    return isContradicted ? earliestMillis : agreedMillis;
+  }
+
+  /**
+   * Counts the time up to {@code nowMillis} as time without a leader. A step that covers a whole
+   * offset returns from an earlier step back, so the slots that did not go back do not go forward.
+   */
+  private void addDowntime(long nowMillis) {
+    long uptimeMillis = wallClock.getUptimeMillis();
+    long stepMillis = nowMillis - (counters.timeMillis + uptimeMillis - lastAdvanceMillis);
+    if (stepMillis <= TOLERANCE_MILLIS) {
       return;
     }
+    counters.timeMillis = nowMillis;
+    lastAdvanceMillis = uptimeMillis;
+    TimeOffsets offsets = counters.timeOffsets;
     setOffsets(slot -> {
       TimeOffset offset = offsets.getOffset(slot);
-      boolean isReturn = isSynchronized || offset.getMillis() <= stepMillis + TOLERANCE_MILLIS;
-      return isReturn
+      return offset.getMillis() <= stepMillis + TOLERANCE_MILLIS
           ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
           : offset;
     });
@@ -175,7 +233,13 @@ final class PartitionClock {
 
   private TimeOffset addToOffset(TimeOffset offset, long changeMillis) {
     TimeOffset.Builder changed = offset.toBuilder().setMillis(offset.getMillis() + changeMillis);
-    return (changeMillis > 0 ? changed.setCorrectedAtMillis(counters.timeMillis) : changed).build();
+    if (changeMillis > 0) {
+      changed.setCorrectedAtMillis(counters.timeMillis);
+    } else if (changeMillis < 0 && changed.getMillis() < 0) {
+      // While an offset is positive, date timers check the calendar by themselves.
+      changed.setNeedsDateReview(true);
+    }
+    return changed.build();
   }
 
   /** Also removes the offsets that only the skew of correct clocks leaves. No time goes back. */
@@ -203,7 +267,7 @@ final class PartitionClock {
     if (!warned && waitedMillis >= WARNING_DELAY_MILLIS) {
       warned = true;
       LOG.warn(
-          "Partition {} cannot start for the first time until two of its voters' clocks agree within {} ms",
+          "Partition {} cannot start for the first time until a majority of its voters' clocks agree within {} ms",
           session.getGroupId(),
           AGREEMENT_MILLIS);
     }

@@ -19,6 +19,9 @@ final class PartitionCounters {
 
   TimeOffsets timeOffsets = TimeOffsets.NONE;
 
+  /** The calendar time may lack a period in which the partition had no leader. */
+  boolean isTimeUnconfirmed;
+
   long deploymentSequence;
   int deploymentPosition;
 
@@ -28,6 +31,7 @@ final class PartitionCounters {
   void loadTime(PartitionHeader stored) {
     timeMillis = stored.getTimeMillis();
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
+    isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
   }
 
   /** Merges what may only grow, except the deployments, from a stored or foreign header. */
@@ -42,6 +46,7 @@ final class PartitionCounters {
         .setNextKeyCounter(nextKeyCounter)
         .setTimeMillis(timeMillis)
         .addAllTimeOffsets(timeOffsets.ranges())
+        .setIsTimeUnconfirmed(isTimeUnconfirmed)
         .setDeploymentSequence(deploymentSequence)
         .setDeploymentPosition(deploymentPosition)
         .setFeatureLevel(featureLevel)

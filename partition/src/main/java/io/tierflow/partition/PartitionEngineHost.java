@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.SlotCommand;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import io.tierflow.runtime.KeyValueReader;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +43,16 @@ final class PartitionEngineHost implements EngineHost {
   @Override
   public long getTimeOffsetMillis(int slot) {
     return state.counters.timeOffsets.getOffsetMillis(slot);
+  }
+
+  @Override
+  public boolean needsDateReview(int slot) {
+    return state.counters.timeOffsets.getOffset(slot).getNeedsDateReview();
+  }
+
+  @Override
+  public void finishDateReview(BitSet slots) {
+    state.clock.finishDateReview(slots);
   }
 
   @Override

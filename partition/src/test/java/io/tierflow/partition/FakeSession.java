@@ -113,6 +113,16 @@ final class FakeSession implements LeaderSession {
     return OptionalLong.of(loop.getWallClockMillis());
   }
 
+  @Override
+  public OptionalLong findEarliestWallClockMillis(long minMillis) {
+    return getAgreedWallClockMillis().stream().filter(clock -> clock >= minMillis).findFirst();
+  }
+
+  @Override
+  public long getWallClockLowerBoundMillis() {
+    return loop.getWallClockMillis();
+  }
+
   private void commitSteps() {
     for (int count = uncommittedSteps.size(); count > 0 && !held && !ended; count--) {
       uncommittedSteps.removeFirst().run();

@@ -7,9 +7,11 @@ import io.tierflow.gateway.core.CallResult;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.WallClock;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.invariant.LeakCheck;
 import io.tierflow.simulation.workload.Commands;
@@ -140,6 +142,155 @@ class ClockErrorTest {
     verifyTimersAndMessages();
     assertElement(waiting, "delay");
     verifyLoadAndCleanup(waiting);
+  }
+
+  /** The follower with the right clock cannot know whether a clock that is behind is wrong. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PT3S", "P365D", "-PT1H"})
+  void outageBesideOneWrongClockDoesNotShortenLaterDurations(Duration error) {
+    scenario = new Scenario(1, 3, 1);
+    Machine absent = scenario.getLeader(1);
+    List<Machine> followers = scenario.getFollowers(1);
+    followers.getFirst().getClock().setSkewMillis(error.toMillis());
+    long startMillis = getTrueMillis();
+    List<Long> dates = createTimers(Duration.ZERO, Duration.ofSeconds(150));
+    List.of(absent, followers.getLast())
+        .forEach(machine -> machine.getNode().process().setPaused(true));
+    scenario.runForMillis(60_000);
+    followers.getLast().getNode().process().setPaused(false);
+    scenario.runForMillis(4_000);
+
+    verifyDurationsAcross(
+        () -> absent.getNode().process().setPaused(false), Duration.ofSeconds(55));
+
+    assertElement(dates, "due");
+    runUntilMillis(startMillis + 153_000);
+    assertElement(dates, "report");
+  }
+
+  @Test
+  void outageBesideOneClockThatIsAheadLeavesTheCalendarRight() {
+    scenario = new Scenario(1, 3, 1);
+    List<Machine> followers = scenario.getFollowers(1);
+    followers.getFirst().getClock().setSkewMillis(3_000);
+    List.of(scenario.getLeader(1), followers.getLast())
+        .forEach(each -> each.getNode().process().setPaused(true));
+    scenario.runForMillis(60_000);
+    followers.getLast().getNode().process().setPaused(false);
+    scenario.runForMillis(15_000);
+    long startMillis = getTrueMillis();
+
+    assertThat(readInstances(createTimers(Duration.ofHours(1), Duration.ZERO)))
+        .allSatisfy(timer ->
+            assertThat(timer.getStartTimeMillis()).isBetween(startMillis - 1_000, getTrueMillis()));
+  }
+
+  @Test
+  void newLeaderDoesNotCountTheLagOfItsPredecessorAsDowntime() {
+    scenario = new Scenario(1, 3, 1);
+    Machine absent = scenario.getLeader(1);
+    List<Machine> followers = scenario.getFollowers(1);
+    followers.getFirst().getClock().setSkewMillis(-3_600_000);
+    List.of(absent, followers.getLast())
+        .forEach(machine -> machine.getNode().process().setPaused(true));
+    scenario.runForMillis(60_000);
+    followers.getLast().getNode().process().setPaused(false);
+    scenario.runForMillis(4_000);
+
+    verifyDurationsAcross(
+        () -> restartMachines(scenario.cluster.getMachines(), Duration.ZERO),
+        Duration.ofSeconds(40));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT2H,2", "-PT2H,1"})
+  void twoWrongClocksOfFiveDoNotSetTheTime(Duration error, int stoppedCount) {
+    ClusterSettings defaults = ClusterSettings.createDefault(5, 1);
+    scenario =
+        new Scenario(
+            1,
+            new ClusterSettings(
+                5, 1, 5, 0, defaults.networkLatency(), defaults.diskLatency(), defaults.tuning()));
+    List<Machine> followers = scenario.getFollowers(1);
+    followers.subList(0, 2).forEach(each -> each.getClock().setSkewMillis(error.toMillis()));
+    List<Long> waiting = createTimers(Duration.ofHours(1), Duration.ZERO);
+
+    followers.subList(2, 2 + stoppedCount).forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(15_000);
+
+    assertElement(waiting, "delay");
+    verifyTimersAndMessages();
+  }
+
+  @Test
+  void correctionOfClocksThatWereBehindAfterAnOutageDoesNotRepeatTheOutage() {
+    scenario = new Scenario(1, 3, 3);
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(80_000);
+    restartMachines(scenario.cluster.getMachines(), Duration.ofHours(-1));
+
+    verifyDurationsAcross(() -> restartInTurn(Duration.ZERO), Duration.ofSeconds(90));
+
+    verifyTimersAndMessages();
+    verifyLoadAndCleanup();
+  }
+
+  /** The same as the correction of clocks that were behind when the cluster was created. */
+  @Test
+  void rollingRestartThatFollowsAForwardStepShortensNoDuration() {
+    scenario = new Scenario(1, 3, 3);
+    scenario.cluster.tolerateClockError(Duration.ofHours(2));
+    List<Long> dates = createTimers(Duration.ZERO, Duration.ofHours(1));
+
+    verifyDurationsAcross(() -> restartInTurn(Duration.ofHours(2)), Duration.ofSeconds(90));
+
+    assertElement(dates, "report");
+    scenario.startResize(5);
+    scenario.waitForConvergence();
+    verifyDurationsAcross(() -> restartInTurn(Duration.ZERO), Duration.ofSeconds(90));
+    verifyTimersAndMessages();
+    verifyLoadAndCleanup(dates);
+  }
+
+  @Test
+  @ExpectedFailure(message = "receivers of unexpired messages")
+  void messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive() {
+    scenario = new Scenario(1, 3, 1);
+    scenario.cluster.tolerateClockError(Duration.ofSeconds(60));
+
+    verifyDurationsAcross(
+        () -> {
+          restartMachines(scenario.cluster.getMachines(), Duration.ofSeconds(60));
+          restartMachines(scenario.cluster.getMachines(), Duration.ZERO);
+        },
+        Duration.ofSeconds(120));
+  }
+
+  /** Timers and TTLs that begin before {@code fault} last for {@code duration}. */
+  private void verifyDurationsAcross(Runnable fault, Duration duration) {
+    long endMillis = getTrueMillis() + duration.toMillis();
+    String prefix = "key-" + nextId++ + "-";
+    ObjectNode variables = Commands.createVariables("").put("value", 1).put("last", true);
+    List<Long> timers = createTimers(duration, Duration.ofDays(1));
+    callAll(
+        index -> Commands.publishMessage("event", prefix + index, duration.toMillis(), variables));
+
+    fault.run();
+
+    runUntilMillis(endMillis - 3_000);
+    List<Long> receivers = createReceivers(prefix);
+    assertThat(readInstances(receivers))
+        .as("receivers of unexpired messages")
+        .extracting(instance -> instance.getActiveElementsList().getLast().getElementId())
+        .containsOnly("report");
+    assertElement(timers, "delay");
+    scenario.runForMillis(15_000);
+    assertElement(timers, "due");
+    List.of(timers, receivers).forEach(this::cancelInstances);
+  }
+
+  private void restartInTurn(Duration skew) {
+    scenario.cluster.getMachines().forEach(machine -> restartMachines(List.of(machine), skew));
   }
 
   private void restartMachines(List<Machine> machines, Duration skew) {

@@ -114,6 +114,20 @@ public final class StartTimers {
     execution.getLifecycle().startInstance(definition, eventIndex, "", ByteString.EMPTY);
   }
 
+  /** See {@link DateTimerReview}. */
+  void moveTimersToDates() {
+    List<TimerRecord> timers = List.copyOf(record.getTimersList());
+    for (TimerRecord timer : timers) {
+      TimerRecord moved = new Timers(execution.getTransaction()).tryMoveToDate(timer);
+      if (moved != null) {
+        execution.getDueTasks().cancelTimer(TimerEntries.createId(record.getOwnerKey(), timer));
+        record.removeTimers(record.getTimersList().indexOf(timer));
+        addTimer(moved);
+        saveTimers();
+      }
+    }
+  }
+
   private void startTimer(StartEvent event) throws EvaluationException {
     if (event.getDefinition() instanceof EventDefinition.Timer timer) {
       TimerSchedule schedule =

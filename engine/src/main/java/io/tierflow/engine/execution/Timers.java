@@ -61,6 +61,18 @@ final class Timers {
         : null;
   }
 
+  /**
+   * Returns the replacement of a date timer that a larger offset has scheduled too late, or null.
+   */
+  @Nullable TimerRecord tryMoveToDate(TimerRecord timer) {
+    if (!timer.getHasDates() || timer.getCalendarOffsetMillis() <= offset.getMillis()) {
+      return null;
+    }
+    // The index orders only positive times.
+    long dueMillis = Math.max(getCalendarDueMillis(timer), 1 - offset.getMillis());
+    return setDueTime(timer.toBuilder(), dueMillis, true);
+  }
+
   /** Returns the timer after the firing that was due. */
   TimerRecord advanceTimer(TimerRecord timer) {
     TimerRecord.Builder next = timer.toBuilder().setFiredCount(timer.getFiredCount() + 1);

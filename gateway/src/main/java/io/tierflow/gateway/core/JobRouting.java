@@ -110,5 +110,10 @@ final class JobRouting implements JobHost {
     public long getPartitionTimeMillis() {
       return channel.clock.getMillis(context.getNanos());
     }
+
+    @Override
+    public long getEarliestSlotTimeMillis() {
+      return channel.clock.getEarliestSlotMillis(context.getNanos());
+    }
   }
 }

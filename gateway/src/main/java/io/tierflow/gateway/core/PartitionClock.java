@@ -47,6 +47,14 @@ final class PartitionClock {
     return getMillis(nowNanos) + slotOffsets.getOffsetMillis(slot);
   }
 
+  /** Returns a time that no slot is behind. Requires a sample. */
+  long getEarliestSlotMillis(long nowNanos) {
+    return getMillis(nowNanos)
+        + slotOffsets.ranges().stream()
+            .mapToLong(range -> range.getOffset().getMillis())
+            .reduce(0, Math::min);
+  }
+
   /** Returns the calendar time. Requires a sample. */
   long getMillis(long nowNanos) {
     return Math.max(currentOffsetMillis, previousOffsetMillis) + NANOSECONDS.toMillis(nowNanos);

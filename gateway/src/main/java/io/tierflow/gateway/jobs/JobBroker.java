@@ -422,7 +422,7 @@ public final class JobBroker {
         requestUpdate();
       }
       if (session.link.hasPartitionTime()) {
-        earliestTimeMillis = Math.min(earliestTimeMillis, session.link.getPartitionTimeMillis());
+        earliestTimeMillis = Math.min(earliestTimeMillis, session.link.getEarliestSlotTimeMillis());
       }
     }
     if (earliestTimeMillis != Long.MAX_VALUE) {

@@ -106,7 +106,7 @@ final class LeaseLedger {
     received.remove(new Entry(lease));
   }
 
-  /** No slot's time is behind {@code partitionTimeMillis}, which is calendar time. */
+  /** No slot's time is behind {@code partitionTimeMillis}. */
   void removeExpiredLeases(long partitionTimeMillis) {
     while (!received.isEmpty() && received.getFirst().deadlineMillis <= partitionTimeMillis) {
       evictEarliestDelivery();

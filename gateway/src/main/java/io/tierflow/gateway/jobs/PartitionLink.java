@@ -24,4 +24,9 @@ public interface PartitionLink {
 
   /** Estimates the partition's calendar time. Requires {@link #hasPartitionTime}. */
   long getPartitionTimeMillis();
+
+  /**
+   * Estimates a time that no slot of the partition is behind. Requires {@link #hasPartitionTime}.
+   */
+  long getEarliestSlotTimeMillis();
 }

@@ -42,9 +42,15 @@ public interface LeaderSession {
 
   /**
    * Returns the median of the voters' wall clocks as recently sampled by heartbeats, or nothing if
-   * no two voters' clocks agree within one second. A sole voter's clock agrees with itself.
+   * no majority of all voters' clocks agrees within one second.
    */
   OptionalLong getAgreedWallClockMillis();
+
+  /** Returns the latest time that a majority of the voters' wall clocks has reached, or 0. */
+  long getWallClockLowerBoundMillis();
+
+  /** Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. */
+  OptionalLong findEarliestWallClockMillis(long minMillis);
 
   /** Receives the events of one session. */
   interface Listener {

@@ -27,13 +27,46 @@ final class PeerClocks {
   }
 
   /**
-   * Returns the lower median of the clocks of {@code nodeIds}, if a second clock agrees with it.
-   * One wrong clock can therefore shift the result by at most {@link #AGREEMENT_MILLIS}.
+   * Returns the lower median of the sampled clocks, if a majority of all {@code nodeIds} agree.
+   * Wrong clocks on fewer than half can therefore shift it by at most {@link #AGREEMENT_MILLIS}.
    *
    * <p>A sample lacks its transit time, so this node's own clock replaces a slightly lower median.
    * Otherwise the time would lag during a link delay, and timers would fire early when it ends.
    */
   OptionalLong getAgreedMillis(List<Integer> nodeIds) {
+    long[] clocks = readSortedClocks(nodeIds);
+    int majority = getMajority(nodeIds);
+    for (int first = 0; first + majority <= clocks.length; first++) {
+      if (clocks[first + majority - 1] - clocks[first] <= AGREEMENT_MILLIS) {
+        long medianMillis = clocks[(clocks.length - 1) / 2];
+        long leadMillis = context.loop().getWallClockMillis() - medianMillis;
+        return OptionalLong.of(
+            medianMillis + (leadMillis > 0 && leadMillis <= AGREEMENT_MILLIS ? leadMillis : 0));
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Returns the latest time that the clocks of a majority of {@code nodeIds} have reached, or 0.
+   */
+  long getLowerBoundMillis(List<Integer> nodeIds) {
+    long[] clocks = readSortedClocks(nodeIds);
+    int index = clocks.length - getMajority(nodeIds);
+    return index < 0 ? 0 : clocks[index];
+  }
+
+  /** Returns the earliest clock of {@code nodeIds} that has reached {@code minMillis}. */
+  OptionalLong findEarliestMillis(List<Integer> nodeIds, long minMillis) {
+    return Arrays.stream(readSortedClocks(nodeIds)).filter(clock -> clock >= minMillis).findFirst();
+  }
+
+  private static int getMajority(List<Integer> nodeIds) {
+    return nodeIds.size() / 2 + 1;
+  }
+
+  /** Omits the nodes without a recent sample. */
+  private long[] readSortedClocks(List<Integer> nodeIds) {
     long nowNanos = context.loop().getMonotonicNanos();
     long[] clocks = new long[nodeIds.size()];
     int count = 0;
@@ -50,16 +83,6 @@ final class PeerClocks {
       }
     }
     Arrays.sort(clocks, 0, count);
-    int median = (count - 1) / 2;
-    boolean agreed =
-        nodeIds.size() == 1
-            || (median > 0 && clocks[median] - clocks[median - 1] <= AGREEMENT_MILLIS)
-            || (median + 1 < count && clocks[median + 1] - clocks[median] <= AGREEMENT_MILLIS);
-    if (!agreed) {
-      return OptionalLong.empty();
-    }
-    long leadMillis = context.loop().getWallClockMillis() - clocks[median];
-    return OptionalLong.of(
-        clocks[median] + (leadMillis > 0 && leadMillis <= AGREEMENT_MILLIS ? leadMillis : 0));
+    return count == clocks.length ? clocks : Arrays.copyOf(clocks, count);
   }
 }

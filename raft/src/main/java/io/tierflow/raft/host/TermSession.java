@@ -136,11 +136,25 @@ final class TermSession implements LeaderSession {
 
   @Override
   public OptionalLong getAgreedWallClockMillis() {
+    return host.peerClocks.getAgreedMillis(getClockNodeIds());
+  }
+
+  @Override
+  public long getWallClockLowerBoundMillis() {
+    return host.peerClocks.getLowerBoundMillis(getClockNodeIds());
+  }
+
+  @Override
+  public OptionalLong findEarliestWallClockMillis(long minMillis) {
+    return host.peerClocks.findEarliestMillis(getClockNodeIds(), minMillis);
+  }
+
+  private List<Integer> getClockNodeIds() {
     Configuration configuration = core.getConfiguration();
     if (!configuration.equals(cachedConfiguration)) {
       cachedConfiguration = configuration;
       voterNodeIds = Configurations.getNodeIds(Configurations.getAllMembers(configuration));
     }
-    return host.peerClocks.getAgreedMillis(voterNodeIds);
+    return voterNodeIds;
   }
 }

@@ -1,0 +1,47 @@
+# A step of the calendar shortened TTLs, leases and timers
+
+## Found by
+
+Independent model testers of client histories and of messages, with libfaketime. The cases of a wrong majority were documented limits.
+
+## Symptom
+
+Acknowledged messages expired, leases ended and timers fired early:
+
+- a partition served for a while with one right and one wrong clock after an outage, and the third node returned;
+- clocks that were behind, at the cluster's creation or after an outage, were corrected;
+- a rolling restart made the nodes follow a brief step forward.
+
+## Cause
+
+A slot's offset compensated only steps back. Every step forward beyond that offset counted as elapsed time, also for durations that had begun a second before.
+
+## Fix
+
+One rule in `PartitionClock`: only the start of a term counts a step as downtime. Every later step goes into the offsets, which may be negative.
+
+- Without agreement, a new leader starts from the latest time that a majority of clocks has reached. Beside a clock that is ahead, that is the right time.
+- The header records whether a majority has confirmed its time. Otherwise the next leader would take its predecessor's lag for downtime.
+- A negative offset would make date timers late by the whole error, which is why an earlier design had rejected it. `DateTimerReview` now reads each affected slot's
+  timers once, and the offset itself records which slots remain. A second index in calendar time would have needed a migration of all stored timers.
+- The gateway's lease ledger assumed that no slot's time is behind the calendar.
+
+Wrong guess: that a rolling restart always changes the majority within a term. With kills, the simulator had the second node return before the election had ended.
+A voter whose clock shows an ordinary failover since the stored time now limits the downtime.
+
+## Cost
+
+A duration that began before an outage that the clocks could not confirm lasts longer by that outage. A clock that is a few seconds behind can lengthen running
+durations by its error at each failover of an idle partition. Each absorbed step costs one read of the partition's timers and their instances.
+
+## Not fixed
+
+After a full stop, a majority that is ahead cannot be told from downtime: every node has the same disk and reads the same clocks in both cases. What was due is lost.
+A message or lease that outlived such an error could in principle be restored, as timers are, but it does not record whether it began before the error.
+Letting slot time go back would make every lease from the error late by its size, and stopping slot time would do so to all later ones.
+
+## Tests
+
+`ClockErrorTest`: `outageBesideOneWrongClockDoesNotShortenLaterDurations`, `outageBesideOneClockThatIsAheadLeavesTheCalendarRight`, `newLeaderDoesNotCountTheLagOfItsPredecessorAsDowntime`,
+`correctionOfClocksThatWereBehindAfterAnOutageDoesNotRepeatTheOutage` and `rollingRestartThatFollowsAForwardStepShortensNoDuration` failed before the fix.
+`messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive` is expected to fail.
