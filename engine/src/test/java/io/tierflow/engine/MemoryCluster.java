@@ -82,10 +82,14 @@ final class MemoryCluster {
   int minDelayMillis;
   int maxDelayMillis;
 
+  /** Commands to these slots are lost. */
+  final Set<Integer> blockedSlots = new HashSet<>();
+
   /** Applies from a partition's next term. */
   long failedGatewayLeaseMillis;
 
   long maxScanBytes;
+  long maxUnreservedPageBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
 
   /** The other gateways answer pings at once. */
@@ -461,6 +465,9 @@ final class MemoryCluster {
     @Override
     public void sendSlotCommand(int slot, ByteString payload) {
       statistics.slotCommandCount++;
+      if (blockedSlots.contains(slot)) {
+        return;
+      }
       int copyCount = random.nextDouble() < lossProbability ? 0 : 1;
       copyCount += random.nextDouble() < duplicationProbability ? 1 : 0;
       for (int copy = 0; copy < copyCount; copy++) {

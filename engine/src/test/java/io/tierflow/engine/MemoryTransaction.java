@@ -1,7 +1,9 @@
 package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.KeyRange;
 import java.util.ArrayList;
@@ -26,6 +28,9 @@ final class MemoryTransaction implements Transaction {
   boolean hasMissed;
   private final WorkMeter workMeter = new WorkMeter();
   private long writtenBytes;
+  private long reservedBytes;
+  private long pageBytes;
+  private final Set<ByteString> pageKeys = new LinkedHashSet<>();
 
   private final MemoryCluster cluster;
   private final int slot;
@@ -72,6 +77,7 @@ final class MemoryTransaction implements Transaction {
     if (!tryLoad(key)) {
       throw new StateMiss();
     }
+    recordLoad(key);
     return countRead(cluster.values.get(key));
   }
 
@@ -104,6 +110,12 @@ final class MemoryTransaction implements Transaction {
   @Override
   public void prefetchKey(ByteString key) {
     loadedKeys.add(key);
+    recordLoad(key);
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    reservedBytes = Math.max(reservedBytes, workMeter.getReadBytes() + byteCount);
   }
 
   @Override
@@ -144,8 +156,21 @@ final class MemoryTransaction implements Transaction {
     actions.add(action);
   }
 
+  /** Measures the message pages that a parked transaction would pin beyond its reservation. */
+  private void recordLoad(ByteString key) {
+    if (RecordKind.MESSAGE_PAGE.isKindOf(key) && pageKeys.add(key)) {
+      pageBytes += cluster.values.getOrDefault(key, ByteString.EMPTY).size();
+      cluster.maxUnreservedPageBytes =
+          Math.max(cluster.maxUnreservedPageBytes, pageBytes - reservedBytes);
+    }
+  }
+
   private ByteString countRead(ByteString value) {
     workMeter.addRead(value == null ? 0 : value.size());
+    if (workMeter.getReadBytes() > Limits.MAX_TRANSACTION_READ_BYTES
+        && slot != StorageKeys.DEFINITION_NAMESPACE) {
+      throw new IllegalStateException("The step reads " + workMeter.getReadBytes() + " bytes");
+    }
     return value;
   }
 

@@ -63,7 +63,7 @@ class StoredOutboxTest {
     cluster.assertNoRecordRemains();
   }
 
-  private static MemoryCluster loadCluster(Properties fixture, long seed) {
+  static MemoryCluster loadCluster(Properties fixture, long seed) {
     MemoryCluster cluster = new MemoryCluster(seed);
     cluster.nowMillis = Long.parseLong(fixture.getProperty("time"));
     cluster.nextCounter = Long.parseLong(fixture.getProperty("counter"));

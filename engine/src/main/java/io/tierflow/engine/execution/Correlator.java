@@ -271,7 +271,13 @@ public final class Correlator {
         continue;
       }
       Deliveries.Outcome outcome = deliveries.deliverNext(first);
-      if (outcome != Deliveries.Outcome.DELIVERED) {
+      // The budget may have ended the first search just before the second one found no message.
+      boolean mayDrain =
+          outcome == Deliveries.Outcome.WAITING
+              && group.hasUndrainedKeys()
+              && group.getCursor().getPendingSubscriberKey() == 0
+              && deliveries.isBufferEmpty(first);
+      if (outcome != Deliveries.Outcome.DELIVERED && !mayDrain) {
         return outcome == Deliveries.Outcome.WAITING;
       }
     }
@@ -329,7 +335,7 @@ public final class Correlator {
             message ->
                 message.getKey() == publishedKey
                     ? publishedStarts.containsKey(processId)
-                    : (message.getExpiryMillis() > nowMillis
+                    : (log.getExpiryMillis(message) > nowMillis
                             || (livePosition != 0 && message.getPosition() >= livePosition))
                         && message.getStartProcessIds().contains(processId));
     BufferedMessage message = result.message();
@@ -363,7 +369,8 @@ public final class Correlator {
       Channel channel, SubscriberGroup group, BufferedMessage message) {
     MessageLog log = channel.getLog();
     long firstPosition = log.searchMessages(group.getCursor().getPosition(), _ -> true).position();
-    long skippedExpiryMillis = firstPosition < message.getPosition() ? log.getMaxExpiryMillis() : 0;
+    long skippedExpiryMillis =
+        firstPosition < message.getPosition() ? log.getExpiryBoundMillis(message.getPosition()) : 0;
     channel.getCursor(group).consumeMessage(message.getPosition(), skippedExpiryMillis);
   }
 

@@ -166,7 +166,7 @@ final class Deliveries {
     List<DeliveredMessage> applied = messages.subList(0, appliedCount);
     applied.forEach(message -> consumeMessage(cursor, subscriber, message));
     if (delivery.getIsLive() && appliedCount > 0) {
-      keepMessageIds(applied);
+      UnconfirmedConsumers.confirmSubscription(channel, subscriber.getKey());
     }
     if (hasEnded || appliedCount == messages.size()) {
       cursor.setPendingSubscriberKey(0);
@@ -177,16 +177,6 @@ final class Deliveries {
           Delivery.newBuilder()
               .setIsLive(delivery.getIsLive())
               .addAllMessages(messages.subList(appliedCount, messages.size())));
-    }
-  }
-
-  /** The client of a publication that an outage has held repeats it, and relies on its id. */
-  private void keepMessageIds(List<DeliveredMessage> messages) {
-    long nowMillis = execution.getTimeMillis();
-    if (!channel.isSignal()
-        && nowMillis - messages.getFirst().getMatchTimeMillis() >= Outages.MIN_DELAY_MILLIS) {
-      long endPosition = messages.getLast().getPosition() + 1;
-      channel.getLog().restartTimeToLive(messages.getFirst().getPosition(), endPosition, nowMillis);
     }
   }
 
@@ -321,6 +311,9 @@ final class Deliveries {
   private void consumeMessage(
       MessageCursor cursor, Subscriber subscriber, DeliveredMessage message) {
     cursor.consumeMessage(message.getPosition(), message.getSkippedExpiryMillis());
+    if (message.getPosition() < subscriber.getOpenPosition()) {
+      UnconfirmedConsumers.addConsumer(channel, subscriber, message.getPosition());
+    }
     new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
     PendingCorrelations.onApplied(channel, message.getKey(), subscriber.getProcessInstanceKey());
     PendingSignals.onApplied(channel, subscriber, message.getPosition());

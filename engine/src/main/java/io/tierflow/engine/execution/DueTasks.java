@@ -117,6 +117,7 @@ public final class DueTasks {
       case PAGE_RUN_EXPIRY ->
           new Retention(execution)
               .expirePageRun(getChannel(task.getPageRunExpiry()), task.getIndex());
+      case PAGE_REPAIR -> PageRepair.continueRepair(execution, getChannel(task.getPageRepair()));
       case RECORD_EXPIRY -> execution.getTransaction().delete(task.getRecordExpiry());
       case START_TIMER_PROCESS_ID ->
           new StartTimers(execution, task.getStartTimerProcessId()).fireTimer(eventIndex);

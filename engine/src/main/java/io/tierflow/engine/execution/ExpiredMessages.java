@@ -57,6 +57,9 @@ final class ExpiredMessages {
     }
     long nowMillis = execution.getTimeMillis();
     if (attributes.getUnconsumedExpiryMillis() <= nowMillis) {
+      if (!channel.getLog().getPages().hasReadCapacity()) {
+        return nowMillis;
+      }
       MessageLog.SearchResult result = countUntil(message -> message.getExpiryMillis() > nowMillis);
       moveToPosition(
           result.position(),

@@ -54,6 +54,29 @@ public final class LiveMessages {
     }
   }
 
+  /**
+   * Starts the TTLs of the held messages that are no longer live. After a delay shorter than an
+   * outage they count from the publication, which saves rewriting pages. Must follow all matching.
+   */
+  static void releaseHeldMessages(Execution execution, Channel channel) {
+    long heldPosition = channel.getAttributes().getFirstHeldPosition();
+    if (heldPosition == 0) {
+      return;
+    }
+    MessageLog log = channel.getLog();
+    long livePosition = Math.min(channel.getGroups().getFirstLivePosition(), log.getEndPosition());
+    if (livePosition <= heldPosition) {
+      return;
+    }
+    BufferedMessage first = log.findMessage(heldPosition);
+    long nowMillis = execution.getTimeMillis();
+    if (first != null && nowMillis - first.getPublishTimeMillis() >= Outages.MIN_DELAY_MILLIS) {
+      log.restartTimeToLive(heldPosition, livePosition, nowMillis);
+    }
+    boolean isAnyLive = log.findMessage(livePosition) != null;
+    channel.getAttributes().setFirstHeldPosition(isAnyLive ? livePosition : 0);
+  }
+
   /** Returns a value above every key if no message is live. */
   public static long getFirstLiveKey(Channel channel) {
     BufferedMessage message = findFirstLive(channel);

@@ -6,6 +6,7 @@ import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.MessageLog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purges expired messages. A channel with a subscriber is purged by its next publish, at no extra
@@ -28,12 +29,14 @@ final class Retention {
    */
   void purgeMessages(Channel channel) {
     long limitMillis = getPurgeLimitMillis(channel);
-    long unconsumedPosition = channel.getAttributes().getUnconsumedPosition();
-    if (unconsumedPosition != 0) {
-      new ExpiredMessages(execution, channel)
-          .onPurged(channel.getLog().listPurgeable(unconsumedPosition, limitMillis));
+    ExpiredMessages expired = new ExpiredMessages(execution, channel);
+    if (!channel
+        .getLog()
+        .purgeMessages(limitMillis, getUncountedPosition(channel), expired::onPurged)) {
+      scheduleCleanup(channel, execution.getTimeMillis());
     }
-    channel.purgeMessages(limitMillis);
+    channel.purgeRanges(limitMillis);
+
     if (channel.getAttributes().getRequestRecordsUntilMillis() <= execution.getTimeMillis()) {
       channel.getAttributes().clearRequestRecordsUntilMillis();
     }
@@ -58,14 +61,14 @@ final class Retention {
 
   void expirePageRun(Channel channel, long id) {
     long limitMillis = getPurgeLimitMillis(channel);
-    long unconsumedPosition = channel.getAttributes().getUnconsumedPosition();
+
     long purgeTimeMillis =
         channel
             .getLog()
             .expireRun(
                 id,
                 limitMillis,
-                unconsumedPosition == 0 ? Long.MAX_VALUE : unconsumedPosition,
+                getUncountedPosition(channel),
                 new ExpiredMessages(execution, channel)::onPurged);
     if (purgeTimeMillis != 0) {
       scheduleRunExpiry(
@@ -80,13 +83,16 @@ final class Retention {
   /** Seals a full tail and schedules the tasks that the channel needs. */
   void prepareForSave(Channel channel) {
     MessageLog log = channel.getLog();
-    long expiryMillis = new ExpiredMessages(execution, channel).countExpired();
-    MessageLog.ExpiryTask task = log.sealFullTail();
-    if (task != null && task.isRun()) {
-      scheduleRunExpiry(channel, task.id(), computeDueMillis(task.purgeTimeMillis()));
-    } else if (task != null) {
-      schedulePageExpiry(channel, task.id(), task.purgeTimeMillis());
+    channel.completeUpgrade();
+    if (channel.hasNewRepair()) {
+      PageRepair.scheduleRepair(execution, channel);
+      scheduleExpiry(channel, log.sealHiddenTail());
     }
+    LiveMessages.releaseHeldMessages(execution, channel);
+    UnconfirmedConsumers.removeSettled(execution, channel);
+    long expiryMillis = new ExpiredMessages(execution, channel).countExpired();
+    scheduleExpiry(channel, log.sealFullTail());
+
     ChannelAttributes.Builder record = channel.getAttributes();
     if (expiryMillis != 0
         && (record.getCleanupDueMillis() == 0
@@ -101,6 +107,22 @@ final class Retention {
         Math.max(log.getPurgeTimeMillis(), record.getRequestRecordsUntilMillis());
     if (purgeTimeMillis != 0) {
       scheduleCleanup(channel, computeDueMillis(purgeTimeMillis));
+    }
+  }
+
+  private static long getUncountedPosition(Channel channel) {
+    long position = channel.getAttributes().getUnconsumedPosition();
+    return position == 0 ? Long.MAX_VALUE : position;
+  }
+
+  private void scheduleExpiry(Channel channel, MessageLog.@Nullable ExpiryTask task) {
+    if (task != null && task.isRun()) {
+      scheduleRunExpiry(channel, task.id(), computeDueMillis(task.purgeTimeMillis()));
+    } else if (task != null) {
+      // A page without messages has no purge time.
+      long purgeTimeMillis =
+          task.purgeTimeMillis() == 0 ? execution.getTimeMillis() : task.purgeTimeMillis();
+      schedulePageExpiry(channel, task.id(), purgeTimeMillis);
     }
   }
 
@@ -133,7 +155,8 @@ final class Retention {
    * that has just become pending. A live message never expires.
    */
   private long getPurgeLimitMillis(Channel channel) {
-    if (channel.getAttributes().getMatchScheduled()) {
+    if (channel.getAttributes().getMatchScheduled()
+        || channel.getAttributes().getRepairPosition() != 0) {
       return 0;
     }
     EngineServices services = execution.getServices();

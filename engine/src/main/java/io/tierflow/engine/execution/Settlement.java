@@ -106,7 +106,7 @@ public final class Settlement {
     instance
         .getAttributes()
         .removeHeldCloses(instance.getAttributes().getHeldClosesList().indexOf(close));
-    execution.getSubscriptions().sendClose(close);
+    execution.getSubscriptions().sendClose(close, false);
   }
 
   /** Stores what unsettled instances hold, and wakes what waited for the others. */

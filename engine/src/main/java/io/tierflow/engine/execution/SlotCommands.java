@@ -46,7 +46,12 @@ public final class SlotCommands {
       case OPEN -> registerSubscriber(command);
       case OPENED -> new SubscriptionCommands(execution, command).confirmOpen();
       case REFRESH_OPEN -> new SubscriptionCommands(execution, command).refreshOpen();
-      case CONFIRMED -> removeOpened(address, key -> key == command.getRegistrationKey());
+      case CONFIRMED -> {
+        removeOpened(address, key -> key == command.getRegistrationKey());
+        if (command.getHasConsumed()) {
+          confirmConsumer(command);
+        }
+      }
       case DELIVERY -> new SubscriptionCommands(execution, command).applyDelivery();
       case ENDED_AFTER_MESSAGE_KEY ->
           correlator.onEnded(address, command.getEndedAfterMessageKey());
@@ -54,6 +59,7 @@ public final class SlotCommands {
       case CLOSE_AFTER_MESSAGE_KEY -> {
         removeOpened(address, _ -> true);
         correlator.removeSubscriber(address, command.getCloseAfterMessageKey());
+        confirmConsumer(command);
         acknowledgeEntry(address.getKey());
       }
       case UNKNOWN -> {
@@ -101,6 +107,15 @@ public final class SlotCommands {
               open.getWaitStartMillis(), command.getSentAtMillis(), nowMillis));
     }
     addresses.forEach(opened -> execution.getCorrelator().addSubscriber(opened, open.build()));
+  }
+
+  private void confirmConsumer(SlotCommand command) {
+    SubscriptionAddress address = command.getSubscription();
+    if (!command.getIsUnsettled()) {
+      Mailbox mailbox = execution.getState().getMailbox(address.getCorrelationKey());
+      UnconfirmedConsumers.confirmSubscription(
+          mailbox.getChannel(address.getName()), address.getKey());
+    }
   }
 
   private void removeOpened(SubscriptionAddress address, LongPredicate matchesRegistration) {

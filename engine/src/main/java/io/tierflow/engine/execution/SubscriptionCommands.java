@@ -43,6 +43,8 @@ final class SubscriptionCommands {
     sendAnswer(
         SlotCommand.newBuilder()
             .setConfirmed(true)
+            .setIsUnsettled(!execution.getSettlement().isSettled(instance))
+            .setHasConsumed(subscription.getLastAppliedMessageKey() != 0)
             .setRegistrationKey(command.getRegistrationKey()));
   }
 

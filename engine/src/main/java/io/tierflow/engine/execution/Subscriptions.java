@@ -210,7 +210,7 @@ public final class Subscriptions {
       if (record.isDrained() || shouldHoldUndrained(instance, close.getSubscription())) {
         instance.getAttributes().addHeldCloses(close);
       } else {
-        sendClose(close);
+        sendClose(close, false);
       }
     }
     detached.clear();
@@ -222,7 +222,7 @@ public final class Subscriptions {
     for (Instance instance : execution.getState().getLoadedInstances()) {
       InstanceAttributes.Builder attributes = instance.getAttributes();
       if (attributes.getHeldClosesCount() > 0 && execution.getSettlement().isSettled(instance)) {
-        attributes.getHeldClosesList().forEach(this::sendClose);
+        attributes.getHeldClosesList().forEach(close -> sendClose(close, true));
         attributes.clearHeldCloses();
       }
     }
@@ -282,7 +282,7 @@ public final class Subscriptions {
         && !subscription.record().getName().equals(Channel.SIGNAL_NAME);
   }
 
-  void sendClose(HeldClose close) {
+  void sendClose(HeldClose close, boolean isSettled) {
     SubscriptionAddress address = close.getSubscription();
     if (execution.getState().ownsCorrelationKey(address.getCorrelationKey())) {
       execution.getCorrelator().removeSubscriber(address, close.getLastAppliedMessageKey());
@@ -290,6 +290,7 @@ public final class Subscriptions {
       putOutboxEntry(
           SlotCommand.newBuilder()
               .setSubscription(address)
+              .setIsUnsettled(!isSettled)
               .setCloseAfterMessageKey(close.getLastAppliedMessageKey()));
     }
   }

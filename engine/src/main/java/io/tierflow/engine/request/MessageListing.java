@@ -2,12 +2,14 @@ package io.tierflow.engine.request;
 
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.LiveMessages;
+import io.tierflow.engine.execution.UnconfirmedConsumers;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Mailbox;
+import io.tierflow.engine.state.MessageCursor;
 import io.tierflow.engine.state.MessageLog;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.SubscriberGroup;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ListMessages;
 import io.tierflow.protocol.schema.MessagePosition;
@@ -18,6 +20,7 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,10 @@ final class MessageListing {
   private final ListMessages query;
   private final Mailbox mailbox;
   private final Page.Builder page = Page.newBuilder();
+
+  /** The instances whose steps the page shows, and which the gateway must find settled. */
+  private final Set<Long> unconfirmedKeys = new TreeSet<>();
+
   private int byteCount;
 
   MessageListing(Execution execution, SearchCall call) {
@@ -92,30 +99,34 @@ final class MessageListing {
       if (page.hasNextMessage()) {
         break;
       }
+      if (!name.equals(start.getName())
+          && !mailbox.getChannel(name).getLog().getPages().hasReadCapacity()) {
+        page.getNextMessageBuilder().setName(name);
+        break;
+      }
       addMessages(mailbox.getChannel(name), name.equals(start.getName()) ? start.getPosition() : 0);
     }
+    unconfirmedKeys.forEach(key -> page.addUnconfirmedHitsBuilder().setKey(key));
     return page;
   }
 
   /** Sets the page's continuation if it is full or the work budget is spent. */
   private void addMessages(Channel channel, long startPosition) {
     MessageLog log = channel.getLog();
-    long firstLiveKey = LiveMessages.getFirstLiveKey(channel);
+
     long nowMillis = execution.getTimeMillis();
     long position = startPosition;
     while (position < log.getEndPosition()) {
       MessageLog.SearchResult result =
           log.searchMessages(
-              position,
-              next -> next.getExpiryMillis() > nowMillis || next.getKey() >= firstLiveKey);
+              position, next -> next.getExpiryMillis() > nowMillis || log.isHeld(next));
       BufferedMessage message = result.message();
       if (message == null || !hasRoomFor(message)) {
         position = result.position();
         break;
       }
-      page.addMessages(
-          describeMessage(channel, message).setIsLive(message.getKey() >= firstLiveKey));
-      byteCount += message.getVariables().size();
+      page.addMessages(describeMessage(channel, message));
+      byteCount += message.getVariableBytes();
       position = message.getPosition() + 1;
     }
     if (position < log.getEndPosition()) {
@@ -126,7 +137,7 @@ final class MessageListing {
   private boolean hasRoomFor(BufferedMessage message) {
     return page.getMessagesCount() == 0
         || (page.getMessagesCount() < SearchCall.clampLimit(query.getLimit())
-            && byteCount + message.getVariables().size() <= Limits.BATCH_BYTES
+            && byteCount + message.getVariableBytes() <= Limits.BATCH_BYTES
             && execution.getState().getBudget().allowsDelivery());
   }
 
@@ -141,9 +152,34 @@ final class MessageListing {
             .setExpiryTimeMillis(
                 Math.max(message.getExpiryMillis(), message.getPublishTimeMillis()) - offsetMillis)
             .setVariables(message.getVariables());
-    channel.getGroups().loadAll().stream()
-        .filter(group -> group.getCursor().hasConsumed(message.getPosition()))
-        .forEach(group -> view.addConsumerProcessIds(group.getProcessId()));
+    view.setIsLive(channel.getLog().isHeld(message));
+    addConsumers(view, channel, message);
+    UnconfirmedConsumers.findInstanceKeys(channel, message.getPosition())
+        .forEach(unconfirmedKeys::add);
     return view;
+  }
+
+  /** While the outcome for a process is open, the message is on its way and omits that process. */
+  private void addConsumers(MessageView.Builder view, Channel channel, BufferedMessage message) {
+    boolean isStarting = isStarting(message);
+    for (SubscriberGroup group : channel.getGroups().loadAll()) {
+      MessageCursor cursor = channel.getCursor(group);
+      if (!cursor.hasConsumed(message.getPosition())) {
+        view.setIsLive(view.getIsLive() || cursor.getPendingSubscriberKey() != 0);
+      } else if ((isStarting && message.getStartProcessIds().contains(group.getProcessId()))
+          || (group.isAwaitingStart() && channel.getLog().isHeld(message))) {
+        view.setIsLive(true);
+      } else {
+        view.addConsumerProcessIds(group.getProcessId());
+      }
+    }
+  }
+
+  private boolean isStarting(BufferedMessage message) {
+    if (message.getStartProcessIds().isEmpty()) {
+      return false;
+    }
+    execution.getState().getBudget().chargeRead();
+    return execution.getPendingStarts().isPending(message.getKey());
   }
 }

@@ -4,9 +4,14 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** A message or signal in a {@link MessageLog}. It does not change once it is appended. */
+/**
+ * A message or signal in a {@link MessageLog}. Only the start of its TTL changes once it is
+ * appended.
+ */
 public final class BufferedMessage {
   private static final ByteString MESSAGE_ID_TAG = ByteString.copyFromUtf8("M");
   private static final ByteString REQUEST_ID_TAG = ByteString.copyFromUtf8("R");
@@ -17,7 +22,15 @@ public final class BufferedMessage {
   private final long publishTimeMillis;
   private final long timeToLiveMillis;
   private final ByteString messageId;
-  private final ByteString variables;
+
+  /** Empty while {@link #variableLoader} is set. */
+  private ByteString variables;
+
+  private @Nullable Supplier<ByteString> variableLoader;
+
+  /** The size of the variables if they have a record of their own, and otherwise 0. */
+  private int externalVariableBytes;
+
   private ByteString requestId = ByteString.EMPTY;
 
   /** Relative to {@link #publishTimeMillis}. */
@@ -27,8 +40,8 @@ public final class BufferedMessage {
   long key;
   long position;
 
-  /** By how much the start of the TTL follows the publication. The log derives it. */
-  long restartDelayMillis;
+  /** By how much the start of the TTL follows the publication. */
+  private long restartDelayMillis;
 
   /** {@code messageId} is UTF-8, and empty if the message has none. */
   public BufferedMessage(
@@ -67,8 +80,40 @@ public final class BufferedMessage {
     return messageId;
   }
 
+  /** May read a record of megabytes, so the caller must check the budget first. */
   public ByteString getVariables() {
+    if (variableLoader != null) {
+      variables = variableLoader.get();
+      variableLoader = null;
+    }
     return variables;
+  }
+
+  /** Returns the size of the variables without reading them. */
+  public int getVariableBytes() {
+    return hasExternalVariables() ? externalVariableBytes : variables.size();
+  }
+
+  boolean hasExternalVariables() {
+    return externalVariableBytes > 0;
+  }
+
+  /** Omits the variables from the message's encoding. The caller stores them. */
+  void markVariablesExternal() {
+    externalVariableBytes = variables.size();
+  }
+
+  void setVariableLoader(Supplier<ByteString> loader) {
+    variableLoader = loader;
+  }
+
+  /** Makes the TTL count from {@code timeMillis}, if later. Returns whether the expiry changed. */
+  boolean restartTimeToLive(long timeMillis) {
+    boolean isLater = timeToLiveMillis > 0 && timeMillis > publishTimeMillis + restartDelayMillis;
+    if (isLater) {
+      restartDelayMillis = timeMillis - publishTimeMillis;
+    }
+    return isLater;
   }
 
   public ByteString getRequestId() {
@@ -117,11 +162,19 @@ public final class BufferedMessage {
     return (int) crc.getValue();
   }
 
+  static long computePurgeTimeMillis(List<BufferedMessage> messages) {
+    long timeMillis = 0;
+    for (BufferedMessage message : messages) {
+      timeMillis = Math.max(timeMillis, message.getPurgeTimeMillis());
+    }
+    return timeMillis;
+  }
+
   static int estimateSizeBytes(List<BufferedMessage> messages) {
     int sizeBytes = 0;
     for (BufferedMessage message : messages) {
       sizeBytes += OVERHEAD_BYTES + message.messageId.size() + message.requestId.size();
-      sizeBytes += message.variables.size();
+      sizeBytes += message.getInlineVariables().size();
       for (String processId : message.startProcessIds) {
         sizeBytes += processId.length();
       }
@@ -145,6 +198,10 @@ public final class BufferedMessage {
       message.startProcessIds = reader.readStrings();
       message.key = reader.readKey();
       message.position = reader.readLong();
+      if (reader.getVersion() >= 3) {
+        message.restartDelayMillis = reader.readLong();
+        message.externalVariableBytes = reader.readInt();
+      }
       messages.add(message);
     }
     return messages;
@@ -156,12 +213,18 @@ public final class BufferedMessage {
       writer.writeLong(message.publishTimeMillis);
       writer.writeLong(message.timeToLiveMillis);
       writer.writeByteString(message.messageId);
-      writer.writeByteString(message.variables);
+      writer.writeByteString(message.getInlineVariables());
       writer.writeByteString(message.requestId);
       writer.writeLong(message.requestRetentionMillis);
       writer.writeStrings(message.startProcessIds);
       writer.writeKey(message.key);
       writer.writeLong(message.position);
+      writer.writeLong(message.restartDelayMillis);
+      writer.writeLong(message.externalVariableBytes);
     }
+  }
+
+  private ByteString getInlineVariables() {
+    return hasExternalVariables() ? ByteString.EMPTY : variables;
   }
 }

@@ -25,6 +25,7 @@ public final class Channel {
           (_, reader) -> Subscriber.decode(reader),
           (_, subscriber, writer) -> subscriber.encode(writer));
 
+  private final WorkflowState state;
   private final Mailbox mailbox;
   private final String name;
   private final ChannelAttributes.Builder attributes;
@@ -36,7 +37,15 @@ public final class Channel {
   /** The stored log's {@link #getRetainedPosition}, if the groups are in pages. */
   private final long storedRetainedPosition;
 
+  /** The stored record has version 1 or 2. */
+  private final boolean isUpgraded;
+
+  /** {@link #completeUpgrade} has run in this transaction. */
+  private boolean isUpgradeComplete;
+
   Channel(WorkflowState state, Mailbox mailbox, String name, RecordReader reader) {
+    this.state = state;
+    this.isUpgraded = reader.getVersion() < 3;
     this.mailbox = mailbox;
     this.name = name;
     this.rangePages = new RangePages(state, mailbox);
@@ -77,6 +86,29 @@ public final class Channel {
 
   public ChannelAttributes.Builder getAttributes() {
     return attributes;
+  }
+
+  /** Returns whether this transaction has begun a repair, which needs a task. */
+  public boolean hasNewRepair() {
+    return isUpgraded && attributes.getRepairPosition() != 0;
+  }
+
+  public HiddenPages getHiddenPages() {
+    return new HiddenPages(state, this);
+  }
+
+  /** Does the part of an upgrade that reads other records. Must precede any change. */
+  public void completeUpgrade() {
+    if (isUpgradeComplete) {
+      return;
+    }
+    isUpgradeComplete = true;
+    if (isUpgraded && groups.getFirstLivePosition() < log.getEndPosition()) {
+      attributes.setFirstHeldPosition(groups.getFirstLivePosition());
+    }
+    if (attributes.getRepairPosition() != 0) {
+      getHiddenPages().revealUnpassedPages();
+    }
   }
 
   public MessageLog getLog() {
@@ -130,11 +162,18 @@ public final class Channel {
     return new MessageCursor(this, group.getCursor());
   }
 
-  /** Removes the messages and skipped ranges that are not needed from {@code limitMillis} on. */
-  public void purgeMessages(long limitMillis) {
-    log.purgeMessages(limitMillis);
+  /**
+   * Returns whether {@code message} is for {@code subscriber}, unless its group has consumed it.
+   */
+  public boolean isMatch(Subscriber subscriber, BufferedMessage message) {
+    return message.getPosition() >= subscriber.getOpenPosition()
+        || log.getExpiryMillis(message) > subscriber.getWaitStartMillis();
+  }
+
+  /** Removes the skipped ranges that are not needed from {@code limitMillis} on. */
+  public void purgeRanges(long limitMillis) {
     for (SubscriberGroup group : groups.loadAll()) {
-      rangePages.purgeRanges(group.getCursor(), limitMillis);
+      rangePages.purgeRanges(group.getCursor(), limitMillis, log.getFirstPosition());
     }
   }
 
@@ -194,17 +233,22 @@ public final class Channel {
       groups.loadAll();
     }
     long firstPosition = log.getFirstPosition();
+    if (attributes.getRepairPosition() == 0
+        && attributes.getLargePageEnd() <= firstPosition >>> MessageLog.PAGE_BITS) {
+      attributes.clearLargePageEnd();
+    }
     for (Iterator<SubscriberGroup> iterator = groups.getLoaded().iterator(); iterator.hasNext(); ) {
       SubscriberGroup group = iterator.next();
       if (!group.hasSubscribers()
           && !group.isAwaitingStart()
           && (log.isEmpty() || isAtOrBefore(group, firstPosition))) {
-        rangePages.purgeRanges(group.getCursor(), Long.MAX_VALUE);
+        rangePages.purgeRanges(group.getCursor(), Long.MAX_VALUE, Long.MAX_VALUE);
         iterator.remove();
       }
     }
     return groups.isEmpty()
         && log.isEmpty()
+        && attributes.getRepairPosition() == 0
         && attributes.getRequestRecordsUntilMillis() == 0
         && attributes.getPendingCorrelationsCount() == 0
         && attributes.getPendingSignalsCount() == 0;

@@ -25,15 +25,6 @@ public final class ConsumerCursor {
     return pendingSubscriberKey;
   }
 
-  /** A message in the span of a range page counts as unconsumed. */
-  public boolean hasConsumed(long messagePosition) {
-    return messagePosition < position
-        && skippedRanges.stream()
-            .noneMatch(range ->
-                messagePosition >= range.getStartPosition()
-                    && messagePosition < range.getEndPosition());
-  }
-
   void decode(RecordReader reader) {
     position = reader.readLong();
     pendingSubscriberKey = reader.readKey();

@@ -27,6 +27,12 @@ public final class MessageCursor {
     record.pendingSubscriberKey = key;
   }
 
+  /** Valid for a message that is held or has not expired. The cursor forgets the others. */
+  public boolean hasConsumed(long position) {
+    return position < record.getPosition()
+        && !channel.getRangePages().containsPosition(record.skippedRanges, position);
+  }
+
   /** Searches for the oldest unconsumed message that matches {@code subscriber}. */
   public SearchResult searchFirst(Subscriber subscriber) {
     int index = 0;
@@ -51,7 +57,11 @@ public final class MessageCursor {
     long position = record.getPosition();
     return position >= subscriber.getOpenPosition()
         ? log.searchMessages(position, _ -> true)
-        : searchRange(subscriber, position, log.getEndPosition(), log.getMaxExpiryMillis());
+        : searchRange(
+            subscriber,
+            position,
+            log.getEndPosition(),
+            log.getExpiryBoundMillis(subscriber.getOpenPosition()));
   }
 
   /** Searches for the next match behind {@code position} in the same range. Consumes nothing. */
@@ -93,7 +103,8 @@ public final class MessageCursor {
     SearchResult result =
         channel
             .getLog()
-            .searchMessages(start, next -> next.getPosition() >= end || isMatch(subscriber, next));
+            .searchMessages(
+                start, next -> next.getPosition() >= end || channel.isMatch(subscriber, next));
     return result.position() < end
         ? result
         : new SearchResult(null, end, result.skippedExpiryMillis());
@@ -157,10 +168,5 @@ public final class MessageCursor {
       return findRangeIndex(position);
     }
     return index;
-  }
-
-  private static boolean isMatch(Subscriber subscriber, BufferedMessage message) {
-    return message.getPosition() >= subscriber.getOpenPosition()
-        || message.getExpiryMillis() > subscriber.getWaitStartMillis();
   }
 }

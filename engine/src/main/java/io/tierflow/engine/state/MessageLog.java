@@ -1,17 +1,13 @@
 package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.PageRun;
-import io.tierflow.runtime.KeyRange;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class MessageLog {
-  private static final int PAGE_BITS = 8;
+  static final int PAGE_BITS = 8;
   private static final long FIRST_POSITION = 1L << PAGE_BITS;
   private static final int MAX_TAIL_BYTES = 800;
   private static final int MAX_SUMMARY_COUNT = 24;
@@ -37,6 +33,9 @@ public final class MessageLog {
   private static final int EXPIRED_PAGES_PER_TASK = 32;
   private static final int PREFETCHED_PAGE_COUNT = 8;
   private static final int RECENT_PAGE_COUNT = 16;
+
+  /** Covers a batch of deliveries, so only a mass return adds to {@link TimeToLiveRestarts}. */
+  private static final int MAX_REWRITTEN_PAGE_COUNT = 128;
 
   /** The point deletes of a shorter run cost less than its two range deletions. */
   private static final int MIN_RANGE_DELETED_PAGE_COUNT = 64;
@@ -51,7 +50,8 @@ public final class MessageLog {
   private final List<PageSummary> summaries = new ArrayList<>();
 
   private final PageRuns runs;
-  private final Map<Long, List<BufferedMessage>> loadedPages = new HashMap<>();
+  private final MessagePages pages;
+  private final DedupRecords dedupRecords;
   private final TimeToLiveRestarts restarts = new TimeToLiveRestarts();
 
   /** A position is the page number times 256 plus the index in the page. 0 means none. */
@@ -66,7 +66,11 @@ public final class MessageLog {
   /** Earlier pages beyond the limit of summaries, each with dedup records and an expiry task. */
   private int indexedPageCount;
 
+  /** At or before every indexed page, except {@link HiddenPages}, and never after the tail. */
   private long firstIndexedPage;
+
+  /** The tail of an older record version that was hidden, until it is written as a page. */
+  private List<BufferedMessage> hiddenTail = List.of();
 
   /**
    * The outcome of {@link #searchMessages}.
@@ -88,6 +92,8 @@ public final class MessageLog {
     this.state = state;
     this.runs = new PageRuns(channel.getAttributes());
     this.channel = channel;
+    this.dedupRecords = new DedupRecords(state.getTransaction(), channel);
+    this.pages = new MessagePages(state, channel, restarts);
     this.endPosition = FIRST_POSITION + reader.readLong();
     this.sealedEndPosition = reader.readLong();
     this.maxPageExpiryMillis = reader.readLong();
@@ -101,6 +107,13 @@ public final class MessageLog {
       restarts.decode(reader);
       restarts.applyRestarts(tail);
     }
+    if (reader.getVersion() < 3 && hasPages()) {
+      upgradePages();
+    }
+  }
+
+  public MessagePages getPages() {
+    return pages;
   }
 
   public boolean isEmpty() {
@@ -112,7 +125,24 @@ public final class MessageLog {
     return endPosition;
   }
 
-  /** Returns a time at which every retained message has expired. */
+  /** Returns whether the publication of {@code message} is unanswered because it is still live. */
+  public boolean isHeld(BufferedMessage message) {
+    return hasHeldMessageBefore(message.getPosition() + 1);
+  }
+
+  /** Returns the earliest possible expiry. The TTL of a held message has not started. */
+  public long getExpiryMillis(BufferedMessage message) {
+    return message.getTimeToLiveMillis() > 0 && isHeld(message)
+        ? state.getTransaction().getTimeMillis() + message.getTimeToLiveMillis()
+        : message.getExpiryMillis();
+  }
+
+  /** Returns a time at which the messages before {@code position} have expired, if held or not. */
+  public long getExpiryBoundMillis(long position) {
+    return hasHeldMessageBefore(position) ? Long.MAX_VALUE : getMaxExpiryMillis();
+  }
+
+  /** Returns a time at which every retained message that is not held has expired. */
   public long getMaxExpiryMillis() {
     long expiryMillis = maxPageExpiryMillis;
     for (BufferedMessage message : tail) {
@@ -126,7 +156,7 @@ public final class MessageLog {
    * none.
    */
   public long getPurgeTimeMillis() {
-    long timeMillis = computePurgeTimeMillis(tail);
+    long timeMillis = BufferedMessage.computePurgeTimeMillis(tail);
     for (PageSummary summary : summaries) {
       timeMillis = Math.max(timeMillis, summary.purgeTimeMillis);
     }
@@ -146,6 +176,9 @@ public final class MessageLog {
   public void appendMessage(long key, BufferedMessage message) {
     message.key = key;
     message.position = endPosition++;
+    if (!channel.isSignal() && !hasHeldMessageBefore(endPosition)) {
+      channel.getAttributes().setFirstHeldPosition(message.position);
+    }
     tail.add(message);
   }
 
@@ -167,10 +200,15 @@ public final class MessageLog {
         if (filter.test(message)) {
           return new SearchResult(message, message.getPosition(), skippedExpiryMillis);
         }
-        skippedExpiryMillis = Math.max(skippedExpiryMillis, message.getExpiryMillis());
+        // A cursor must remember a held message without a TTL, which a list still shows.
+        long expiryMillis =
+            isHeld(message)
+                ? Math.max(getExpiryMillis(message), message.getPublishTimeMillis())
+                : message.getExpiryMillis();
+        skippedExpiryMillis = Math.max(skippedExpiryMillis, expiryMillis);
       }
       position = Math.min(getEndPosition(), (page + 1) << PAGE_BITS);
-      if (!state.getBudget().allowsDelivery()) {
+      if (!pages.allowsRead()) {
         break;
       }
     }
@@ -188,23 +226,27 @@ public final class MessageLog {
 
   /** Makes the TTLs of the messages from {@code start} to {@code end} exclusive count from now. */
   public void restartTimeToLive(long start, long end, long nowMillis) {
-    BufferedMessage first = findMessage(start);
-    long maxDelayMillis = first == null ? 0 : nowMillis - first.getPublishTimeMillis();
-    if (maxDelayMillis == 0) {
-      return;
-    }
-    restarts.addRestart(start, end, nowMillis);
-    restarts.applyRestarts(tail);
-    loadedPages.values().forEach(restarts::applyRestarts);
-    if (start < sealedEndPosition) {
-      maxPageExpiryMillis += maxDelayMillis;
-      runs.postponePurge(start >>> PAGE_BITS, maxDelayMillis);
-      summaries.replaceAll(summary ->
-          summary.page >= start >>> PAGE_BITS ? summary.postponePurge(maxDelayMillis) : summary);
+    restartMessages(tail, start, end, nowMillis);
+    long endPage = Math.min(getTailPage(), Math.ceilDiv(end, 1L << PAGE_BITS));
+    long page = start < sealedEndPosition ? findRetainedPage(start >>> PAGE_BITS) : endPage;
+    for (int count = 0; page < endPage; count++, page = findRetainedPage(page + 1)) {
+      if (count == MAX_REWRITTEN_PAGE_COUNT || pages.mayBeLarge(page)) {
+        restartRange(Math.max(start, page << PAGE_BITS), end, nowMillis);
+        return;
+      }
+      prefetchPagesAfter(page);
+      List<BufferedMessage> messages = readPage(page);
+      if (restartMessages(messages, start, end, nowMillis)) {
+        pages.putPage(page, messages);
+        long purgeTimeMillis = BufferedMessage.computePurgeTimeMillis(messages);
+        postponePurge(page, page, timeMillis -> Math.max(timeMillis, purgeTimeMillis));
+      }
     }
   }
 
-  /** Returns messages that include all those with the message id or request id of {@code probe}. */
+  /**
+   * Returns messages that include the latest with the message id or request id of {@code probe}.
+   */
   public List<BufferedMessage> findDuplicateCandidates(BufferedMessage probe) {
     List<BufferedMessage> candidates = new ArrayList<>(tail);
     if (!hasPages()) {
@@ -213,29 +255,16 @@ public final class MessageLog {
     List<ByteString> tokens = probe.getTokens();
     for (ByteString token : tokens) {
       int fingerprint = BufferedMessage.computeFingerprint(token);
-      for (PageSummary summary : summaries) {
-        if (summary.containsFingerprint(fingerprint)) {
+      for (PageSummary summary : summaries.reversed()) {
+        if (summary.containsFingerprint(fingerprint)
+            && DedupRecords.getTokens(readPage(summary.page)).contains(token)) {
           candidates.addAll(readPage(summary.page));
+          break;
         }
       }
     }
-    List<ByteString> dedupKeys = new ArrayList<>();
-    for (ByteString token : tokens) {
-      if (indexedPageCount > 0) {
-        dedupKeys.add(createDedupKey(token));
-      }
-      for (PageRun run : runs.getRuns()) {
-        dedupKeys.add(createDedupKey(run, token));
-      }
-    }
-    for (ByteString dedupKey : dedupKeys) {
-      state.getTransaction().prefetchKey(dedupKey);
-    }
-    for (ByteString dedupKey : dedupKeys) {
-      ByteString pageNumber = state.getTransaction().get(dedupKey);
-      if (pageNumber != null) {
-        candidates.addAll(readPage(KeyBuilder.readLastLong(pageNumber)));
-      }
+    for (long page : dedupRecords.findPages(tokens, hasIndexedPages(), runs.getRuns())) {
+      candidates.addAll(readPage(page));
     }
     return candidates;
   }
@@ -243,7 +272,7 @@ public final class MessageLog {
   /** Returns the message of a request if it is in one of the last few pages. */
   public @Nullable BufferedMessage findRecentMessage(ByteString requestId) {
     long minPage = Math.max(findRetainedPage(0), getTailPage() - RECENT_PAGE_COUNT);
-    for (long page = getTailPage(); page >= minPage; page--) {
+    for (long page = getTailPage(); page >= minPage && pages.hasReadCapacity(); page--) {
       for (BufferedMessage message : readPage(page)) {
         if (message.getRequestId().equals(requestId)) {
           return message;
@@ -253,68 +282,62 @@ public final class MessageLog {
     return null;
   }
 
-  /** Removes the tail's messages and the summarized pages with a purge time before the limit. */
-  public void purgeMessages(long limitMillis) {
+  /**
+   * Removes the tail's messages and the summarized pages with a purge time before the limit.
+   * Returns false if it has left pages that were too large to read.
+   *
+   * @param minReportedPosition {@code onPurged} gets at least the messages from this position on
+   */
+  public boolean purgeMessages(
+      long limitMillis, long minReportedPosition, Consumer<List<BufferedMessage>> onPurged) {
     for (int index = tail.size() - 1; index >= 0; index--) {
       if (tail.get(index).getPurgeTimeMillis() < limitMillis) {
-        tail.remove(index);
+        onPurged.accept(List.of(tail.remove(index)));
       }
     }
     for (Iterator<PageSummary> iterator = summaries.iterator(); iterator.hasNext(); ) {
       PageSummary summary = iterator.next();
-      if (summary.purgeTimeMillis < limitMillis) {
-        deletePage(summary.page);
-        iterator.remove();
+      if (summary.purgeTimeMillis >= limitMillis) {
+        continue;
       }
-    }
-  }
-
-  /**
-   * Returns what {@link #purgeMessages} removes from the pages that reach {@code startPosition}.
-   */
-  public List<BufferedMessage> listPurgeable(long startPosition, long limitMillis) {
-    List<BufferedMessage> messages = new ArrayList<>();
-    for (PageSummary summary : summaries) {
-      if (summary.purgeTimeMillis < limitMillis && summary.page >= startPosition >>> PAGE_BITS) {
-        messages.addAll(readPage(summary.page));
+      if (summary.page >= minReportedPosition >>> PAGE_BITS) {
+        if (!pages.hasReadCapacity()) {
+          return false;
+        }
+        onPurged.accept(readPage(summary.page));
       }
+      pages.deletePage(
+          summary.page, summary.sizeKibibytes >= MessagePages.MAX_INLINE_VARIABLE_KIBIBYTES);
+      iterator.remove();
     }
-    tail.stream().filter(next -> next.getPurgeTimeMillis() < limitMillis).forEach(messages::add);
-    return messages;
+    return true;
   }
 
   /** Removes the message at {@code position}, if it is retained. */
   public void removeMessage(long position) {
     long page = position >>> PAGE_BITS;
-    List<BufferedMessage> messages = page == getTailPage() ? tail : new ArrayList<>(readPage(page));
-    if (messages.removeIf(message -> message.getPosition() == position) && page != getTailPage()) {
-      putPage(page, messages);
+    if (page == getTailPage()) {
+      tail.removeIf(message -> message.getPosition() == position);
+    } else {
+      pages.removeMessage(page, position);
     }
   }
 
-  /** Deletes the page if its purge time is before the limit and returns 0, or else that time. */
+  /** Deletes the page if it is empty or due before the limit, and returns 0, or else when it is. */
   public long expireIndexedPage(long page, long limitMillis) {
     List<BufferedMessage> messages = readPage(page);
-    long purgeTimeMillis = computePurgeTimeMillis(messages);
-    if (purgeTimeMillis >= limitMillis) {
+    long purgeTimeMillis = BufferedMessage.computePurgeTimeMillis(messages);
+    if (!messages.isEmpty() && purgeTimeMillis >= limitMillis) {
       return purgeTimeMillis;
     }
-    Transaction transaction = state.getTransaction();
-    List<ByteString> dedupKeys = getTokens(messages).stream().map(this::createDedupKey).toList();
-    dedupKeys.forEach(transaction::prefetchKey);
-    for (ByteString dedupKey : dedupKeys) {
-      // A later message may have reused the expired message id.
-      if (encodePageNumber(page).equals(transaction.get(dedupKey))) {
-        transaction.delete(dedupKey);
-      }
+    if (pages.hasRecord(page)) {
+      deleteIndexedPage(page);
     }
-    deletePage(page);
-    indexedPageCount--;
-    for (int step = 0; step < MAX_SKIPPED_PAGES && indexedPageCount > 0; step++) {
-      if (!readPage(firstIndexedPage).isEmpty()) {
+    for (int step = 0; step < MAX_SKIPPED_PAGES && hasIndexedPages(); step++) {
+      long firstPage = firstIndexedPage;
+      if (firstPage == getTailPage() || skipUnindexedPage(firstPage) == firstPage) {
         break;
       }
-      firstIndexedPage++;
     }
     return 0;
   }
@@ -334,22 +357,20 @@ public final class MessageLog {
     if (run.getPurgeTimeMillis() >= limitMillis) {
       return run.getPurgeTimeMillis();
     }
-    Transaction transaction = state.getTransaction();
     long page = run.getFirstPage();
     if (PageRuns.getPageCount(run) >= MIN_RANGE_DELETED_PAGE_COUNT
         && run.getEndPage() <= minReportedPosition >>> PAGE_BITS) {
-      KeyRange dedupRange = channel.startKey(RecordKind.RUN_DEDUP).addLong(id).buildRange();
-      transaction.deleteRange(dedupRange.start(), dedupRange.end());
-      transaction.deleteRange(createPageKey(page), createPageKey(run.getEndPage()));
+      dedupRecords.deleteRun(run);
+      pages.deletePages(page, run.getEndPage());
       page = run.getEndPage();
     }
     long endPage = Math.min(run.getEndPage(), page + EXPIRED_PAGES_PER_TASK);
-    LongStream.range(page, endPage).forEach(next -> transaction.prefetchKey(createPageKey(next)));
-    while (page < endPage && (page == run.getFirstPage() || state.getBudget().allowsDelivery())) {
+    LongStream.range(page, endPage).forEach(pages::prefetchPage);
+    while (page < endPage && (page == run.getFirstPage() || pages.allowsRead())) {
       List<BufferedMessage> messages = readPage(page);
-      getTokens(messages).forEach(token -> transaction.delete(createDedupKey(run, token)));
+      dedupRecords.deleteRunPage(run, messages);
       onPurged.accept(messages);
-      deletePage(page++);
+      pages.deletePage(page++);
     }
     runs.removePagesBefore(id, page);
     return page == run.getEndPage() ? 0 : run.getPurgeTimeMillis();
@@ -363,44 +384,84 @@ public final class MessageLog {
     if (tailBytes <= MAX_TAIL_BYTES && (getEndPosition() + 1) >>> PAGE_BITS == page) {
       return null;
     }
-    Transaction transaction = state.getTransaction();
     List<BufferedMessage> messages = List.copyOf(tail);
-    long purgeTimeMillis = computePurgeTimeMillis(messages);
-    maxPageExpiryMillis = getMaxExpiryMillis();
-    sealedEndPosition = endPosition;
-    endPosition = (page + 1) << PAGE_BITS;
-    tail.clear();
-    int sizeBytes = putPage(page, messages);
-    long nowMillis = transaction.getTimeMillis();
+    long purgeTimeMillis = BufferedMessage.computePurgeTimeMillis(messages);
+
+    startNextPage();
+    int sizeBytes = pages.createPage(page, messages);
+    long nowMillis = state.getTransaction().getTimeMillis();
     PageRun extended = runs.tryExtendRun(page, purgeTimeMillis, nowMillis);
     if (extended != null) {
-      putDedupRecords(extended, page, messages);
+      dedupRecords.putRunPage(extended, page, messages);
       return null;
     }
     // Each run costs every publish a lookup, which only its range deletions can repay.
     if (runs.hasCapacity()
         && Math.max(indexedPageCount, runs.getMaxPageCount()) >= MIN_RANGE_DELETED_PAGE_COUNT) {
-      PageRun run = runs.startRun(transaction.generateKey(), page, purgeTimeMillis, nowMillis);
-      putDedupRecords(run, page, messages);
+      long id = state.getTransaction().generateKey();
+      PageRun run = runs.startRun(id, page, purgeTimeMillis, nowMillis);
+      dedupRecords.putRunPage(run, page, messages);
       return new ExpiryTask(true, run.getId(), run.getMaxPurgeTimeMillis());
     }
     if (summaries.size() < MAX_SUMMARY_COUNT) {
-      List<ByteString> tokens = getTokens(messages);
+      List<ByteString> tokens = DedupRecords.getTokens(messages);
       int[] fingerprints = new int[tokens.size()];
       Arrays.setAll(fingerprints, index -> BufferedMessage.computeFingerprint(tokens.get(index)));
       summaries.add(new PageSummary(page, purgeTimeMillis, sizeBytes / 1024, fingerprints));
       return null;
     }
-    getTokens(messages).forEach(id -> transaction.put(createDedupKey(id), encodePageNumber(page)));
-    if (indexedPageCount == 0) {
-      firstIndexedPage = page;
+    return indexPage(page, messages);
+  }
+
+  /** Writes the hidden tail of an older record version, if any, and returns the task it needs. */
+  public @Nullable ExpiryTask sealHiddenTail() {
+    if (hiddenTail.isEmpty()) {
+      return null;
     }
-    indexedPageCount++;
-    return new ExpiryTask(false, page, purgeTimeMillis);
+    long page = hiddenTail.getFirst().getPosition() >>> PAGE_BITS;
+    List<BufferedMessage> messages = hiddenTail;
+    hiddenTail = List.of();
+    pages.createPage(page, messages);
+    return indexPage(page, messages);
+  }
+
+  boolean hasIndexedPages() {
+    return indexedPageCount > 0;
+  }
+
+  boolean isHidden(long page) {
+    return page < firstIndexedPage;
+  }
+
+  void revealPages(long firstPage) {
+    firstIndexedPage = Math.min(firstIndexedPage, firstPage);
+  }
+
+  /**
+   * Returns {@code page}, which precedes the tail, if it is indexed, and otherwise the next one
+   * that may be. The first indexed page moves along.
+   */
+  long skipUnindexedPage(long page) {
+    long nextPage = runs.skipRun(page);
+    if (nextPage == page
+        && (summaries.stream().anyMatch(summary -> summary.page == page)
+            || !pages.hasRecord(page))) {
+      nextPage++;
+    }
+    if (firstIndexedPage >= page && firstIndexedPage < nextPage) {
+      firstIndexedPage = nextPage;
+    }
+    return nextPage;
+  }
+
+  void deleteIndexedPage(long page) {
+    dedupRecords.deleteIndexedPage(page, readPage(page));
+    pages.deletePage(page);
+    indexedPageCount--;
   }
 
   /** Returns a position at or before the first retained message. */
-  long getFirstPosition() {
+  public long getFirstPosition() {
     long page = findRetainedPage(0);
     return page == getTailPage() && !tail.isEmpty()
         ? tail.getFirst().getPosition()
@@ -424,18 +485,84 @@ public final class MessageLog {
     restarts.encode(writer);
   }
 
+  /** A hidden tail stays hidden, as an indexed page, so that new messages are visible at once. */
+  private void upgradePages() {
+    channel.getAttributes().setLargePageEnd(getTailPage());
+    if (!hasIndexedPages() || channel.isSignal()) {
+      return;
+    }
+    channel.getAttributes().setRepairPosition(FIRST_POSITION);
+    if (firstIndexedPage > getTailPage() && !tail.isEmpty()) {
+      hiddenTail = List.copyOf(tail);
+      pages.addUnwrittenPage(getTailPage(), hiddenTail);
+      startNextPage();
+    }
+    revealPages(getTailPage());
+  }
+
+  private void startNextPage() {
+    maxPageExpiryMillis = getMaxExpiryMillis();
+    sealedEndPosition = endPosition;
+    endPosition = (getTailPage() + 1) << PAGE_BITS;
+    tail.clear();
+  }
+
+  private ExpiryTask indexPage(long page, List<BufferedMessage> messages) {
+    dedupRecords.putIndexedPage(page, messages);
+    if (indexedPageCount == 0) {
+      firstIndexedPage = page;
+    }
+    indexedPageCount++;
+    return new ExpiryTask(false, page, BufferedMessage.computePurgeTimeMillis(messages));
+  }
+
+  private boolean hasHeldMessageBefore(long position) {
+    long heldPosition = channel.getAttributes().getFirstHeldPosition();
+    return heldPosition != 0 && heldPosition < position;
+  }
+
+  /** Returns whether an expiry has changed. */
+  private boolean restartMessages(
+      List<BufferedMessage> messages, long start, long end, long nowMillis) {
+    boolean hasChanged = false;
+    for (BufferedMessage message : messages) {
+      if (message.position >= start
+          && message.position < end
+          && message.restartTimeToLive(nowMillis)) {
+        hasChanged = true;
+        if (message.position < sealedEndPosition) {
+          maxPageExpiryMillis = Math.max(maxPageExpiryMillis, message.getExpiryMillis());
+        }
+      }
+    }
+    return hasChanged;
+  }
+
+  /** Restarts TTLs without rewriting pages, so their purge times become upper bounds. */
+  private void restartRange(long start, long end, long nowMillis) {
+    BufferedMessage first = findMessage(start);
+    long maxDelayMillis = first == null ? 0 : nowMillis - first.getPublishTimeMillis();
+    if (maxDelayMillis > 0) {
+      restarts.addRestart(start, end, nowMillis);
+      pages.applyRestarts();
+      maxPageExpiryMillis += maxDelayMillis;
+      postponePurge(start >>> PAGE_BITS, end >>> PAGE_BITS, millis -> millis + maxDelayMillis);
+    }
+  }
+
+  private void postponePurge(long firstPage, long lastPage, LongUnaryOperator update) {
+    runs.postponePurge(firstPage, lastPage, update);
+    summaries.replaceAll(summary ->
+        summary.page >= firstPage && summary.page <= lastPage
+            ? summary.withPurgeTime(update.applyAsLong(summary.purgeTimeMillis))
+            : summary);
+  }
+
   private boolean hasPages() {
     return !summaries.isEmpty() || indexedPageCount > 0 || !runs.isEmpty();
   }
 
-  private void putDedupRecords(PageRun run, long page, List<BufferedMessage> messages) {
-    ByteString pageNumber = encodePageNumber(page);
-    for (ByteString token : getTokens(messages)) {
-      state.getTransaction().put(createDedupKey(run, token), pageNumber);
-    }
-  }
-
-  private long getTailPage() {
+  long getTailPage() {
     return getEndPosition() >>> PAGE_BITS;
   }
 
@@ -453,75 +580,17 @@ public final class MessageLog {
 
   /** A consumer that is behind would otherwise repeat its transaction for each page. */
   private void prefetchPagesAfter(long page) {
-    if (page == getTailPage() || loadedPages.containsKey(page)) {
+    if (page == getTailPage() || pages.isLoaded(page)) {
       return;
     }
     long next = findRetainedPage(page + 1);
     for (int count = 0; count < PREFETCHED_PAGE_COUNT && next < getTailPage(); count++) {
-      state.getTransaction().prefetchKey(createPageKey(next));
+      pages.prefetchPage(next);
       next = findRetainedPage(next + 1);
     }
   }
 
   public List<BufferedMessage> readPage(long page) {
-    return page == getTailPage() ? tail : loadedPages.computeIfAbsent(page, this::loadPage);
-  }
-
-  private List<BufferedMessage> loadPage(long page) {
-    state.getBudget().chargeRead();
-    ByteString stored = state.getTransaction().get(createPageKey(page));
-    if (stored == null) {
-      return List.of();
-    }
-    List<BufferedMessage> messages =
-        BufferedMessage.decodeList(new RecordReader(RecordSection.copyFrom(stored)));
-    restarts.applyRestarts(messages);
-    return messages;
-  }
-
-  /** Returns the size of the page's record in bytes. */
-  private int putPage(long page, List<BufferedMessage> messages) {
-    RecordWriter writer = new RecordWriter(BufferedMessage.estimateSizeBytes(messages));
-    BufferedMessage.encodeList(messages, writer);
-    ByteString bytes = writer.toSection().asByteString();
-    state.getTransaction().put(createPageKey(page), bytes);
-    loadedPages.put(page, messages);
-    return bytes.size();
-  }
-
-  private void deletePage(long page) {
-    state.getTransaction().delete(createPageKey(page));
-    loadedPages.put(page, List.of());
-  }
-
-  private static long computePurgeTimeMillis(List<BufferedMessage> messages) {
-    long timeMillis = 0;
-    for (BufferedMessage message : messages) {
-      timeMillis = Math.max(timeMillis, message.getPurgeTimeMillis());
-    }
-    return timeMillis;
-  }
-
-  private static List<ByteString> getTokens(List<BufferedMessage> messages) {
-    List<ByteString> tokens = new ArrayList<>();
-    messages.forEach(message -> tokens.addAll(message.getTokens()));
-    return tokens;
-  }
-
-  private static ByteString encodePageNumber(long page) {
-    return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(page).array());
-  }
-
-  private ByteString createPageKey(long page) {
-    return channel.startKey(RecordKind.MESSAGE_PAGE).addLong(page).build();
-  }
-
-  private ByteString createDedupKey(PageRun run, ByteString token) {
-    KeyBuilder key = channel.startKey(RecordKind.RUN_DEDUP).addLong(run.getId());
-    return key.addBytes(token.toByteArray()).build();
-  }
-
-  private ByteString createDedupKey(ByteString token) {
-    return channel.startKey(RecordKind.MESSAGE_DEDUP).addBytes(token.toByteArray()).build();
+    return page == getTailPage() ? tail : pages.readPage(page);
   }
 }

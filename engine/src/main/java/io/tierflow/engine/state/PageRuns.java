@@ -3,6 +3,7 @@ package io.tierflow.engine.state;
 import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.PageRun;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,15 +96,25 @@ final class PageRuns {
     }
   }
 
-  /** Postpones the purge of the runs with a page at or after {@code minPage}. */
-  void postponePurge(long minPage, long delayMillis) {
+  /** Updates the purge time of each run with a page from {@code firstPage} to {@code lastPage}. */
+  void postponePurge(long firstPage, long lastPage, LongUnaryOperator update) {
     for (int index = 0; index < attributes.getPageRunsCount(); index++) {
       PageRun run = attributes.getPageRuns(index);
-      if (run.getEndPage() > minPage) {
+      if (run.getEndPage() > firstPage && run.getFirstPage() <= lastPage) {
         attributes.setPageRuns(
-            index, run.toBuilder().setPurgeTimeMillis(run.getPurgeTimeMillis() + delayMillis));
+            index,
+            run.toBuilder().setPurgeTimeMillis(update.applyAsLong(run.getPurgeTimeMillis())));
       }
     }
+  }
+
+  /** Returns the page after the run that contains {@code page}, or else {@code page}. */
+  long skipRun(long page) {
+    return getRuns().stream()
+        .filter(run -> run.getFirstPage() <= page && page < run.getEndPage())
+        .mapToLong(PageRun::getEndPage)
+        .findFirst()
+        .orElse(page);
   }
 
   /** Returns the first page of any run at or after {@code minPage}, or {@link Long#MAX_VALUE}. */

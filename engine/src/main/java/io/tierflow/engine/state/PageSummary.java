@@ -14,8 +14,8 @@ final class PageSummary {
     this.fingerprints = fingerprints;
   }
 
-  PageSummary postponePurge(long delayMillis) {
-    return new PageSummary(page, purgeTimeMillis + delayMillis, sizeKibibytes, fingerprints);
+  PageSummary withPurgeTime(long timeMillis) {
+    return new PageSummary(page, timeMillis, sizeKibibytes, fingerprints);
   }
 
   boolean containsFingerprint(int fingerprint) {

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.SkippedRange;
 import io.tierflow.engine.schema.SkippedRangePage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps a cursor's record small while the purge watermark stands still. A run of skipped ranges
@@ -16,6 +18,7 @@ final class RangePages {
 
   private final WorkflowState state;
   private final Mailbox mailbox;
+  private final Map<Long, List<SkippedRange>> rangesByPageId = new HashMap<>(0);
 
   RangePages(WorkflowState state, Mailbox mailbox) {
     this.state = state;
@@ -38,23 +41,43 @@ final class RangePages {
 
   /** Replaces the range at {@code index} by those of its page. */
   void loadPage(ConsumerCursor cursor, int index) {
-    ByteString key = createKey(cursor.skippedRanges.get(index).getPageId());
-    SkippedRangePage page = requireNonNull(state.readRecord(key, SkippedRangePage.parser()));
-    state.getTransaction().delete(key);
-    replaceRanges(cursor, index, index + 1, page.getRangesList());
+    long pageId = cursor.skippedRanges.get(index).getPageId();
+    replaceRanges(cursor, index, index + 1, readPage(pageId));
+    state.getTransaction().delete(createKey(pageId));
   }
 
-  /** Drops the skipped ranges that no wait from {@code limitMillis} on can match. */
-  void purgeRanges(ConsumerCursor cursor, long limitMillis) {
+  /** Returns whether one of {@code ranges}, or of their pages, contains {@code position}. */
+  boolean containsPosition(List<SkippedRange> ranges, long position) {
+    for (SkippedRange range : ranges) {
+      if (position >= range.getStartPosition() && position < range.getEndPosition()) {
+        return range.getPageId() == 0 || containsPosition(readPage(range.getPageId()), position);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Drops the skipped ranges that no wait from {@code limitMillis} on can match, and those before
+   * {@code firstPosition}.
+   */
+  void purgeRanges(ConsumerCursor cursor, long limitMillis, long firstPosition) {
     for (int index = cursor.skippedRanges.size() - 1; index >= 0; index--) {
       SkippedRange range = cursor.skippedRanges.get(index);
-      if (range.getMaxExpiryMillis() < limitMillis) {
+      if (range.getMaxExpiryMillis() < limitMillis || range.getEndPosition() <= firstPosition) {
         cursor.skippedRanges.remove(index);
         if (range.getPageId() != 0) {
           state.getTransaction().delete(createKey(range.getPageId()));
         }
       }
     }
+  }
+
+  private List<SkippedRange> readPage(long pageId) {
+    return rangesByPageId.computeIfAbsent(
+        pageId,
+        _ ->
+            requireNonNull(state.readRecord(createKey(pageId), SkippedRangePage.parser()))
+                .getRangesList());
   }
 
   private SkippedRange writePage(List<SkippedRange> ranges) {

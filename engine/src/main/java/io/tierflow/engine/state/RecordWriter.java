@@ -20,7 +20,7 @@ import java.util.List;
  */
 final class RecordWriter {
   /** Equals the feature level that last changed a layout. See {@link RecordReader#getVersion}. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   static final int MARKER_BYTES = 2;
   static final int MAX_VARINT_BYTES = 10;

@@ -4,12 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The ranges of a log whose TTL started after their publication, because they were live until then.
- * Noting a range takes constant time, whereas rewriting its pages would not.
+ * The ranges of a log whose TTL started after their publication, and whose pages were too many to
+ * rewrite in one transaction. A range stays until its messages are purged.
  */
 final class TimeToLiveRestarts {
-  /** The TTLs of an older range count from their publication again. */
-  private static final int MAX_RANGE_COUNT = 16;
 
   private record Restart(long startPosition, long endPosition, long timeMillis) {}
 
@@ -17,9 +15,8 @@ final class TimeToLiveRestarts {
   private final List<Restart> restarts = new ArrayList<>(0);
 
   void addRestart(long startPosition, long endPosition, long timeMillis) {
-    if (restarts.size() == MAX_RANGE_COUNT) {
-      restarts.removeFirst();
-    }
+    restarts.removeIf(
+        older -> older.startPosition >= startPosition && older.endPosition <= endPosition);
     restarts.add(new Restart(startPosition, endPosition, timeMillis));
   }
 
@@ -28,7 +25,7 @@ final class TimeToLiveRestarts {
       Restart restart = restarts.get(index);
       for (BufferedMessage message : messages) {
         if (message.position >= restart.startPosition && message.position < restart.endPosition) {
-          message.restartDelayMillis = restart.timeMillis - message.getPublishTimeMillis();
+          message.restartTimeToLive(restart.timeMillis);
         }
       }
     }

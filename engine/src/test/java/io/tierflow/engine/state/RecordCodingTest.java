@@ -48,7 +48,7 @@ class RecordCodingTest {
         RecordReader reader =
             new RecordReader(new RecordSection(marked.array, 2, marked.length - 2));
 
-        assertThat(new RecordReader(marked).getVersion()).isEqualTo(2);
+        assertThat(new RecordReader(marked).getVersion()).isEqualTo(3);
         assertThat(reader.getVersion()).isEqualTo(1);
         assertThat(reader.readLong()).isEqualTo(firstField);
       }
@@ -57,11 +57,11 @@ class RecordCodingTest {
 
   @Test
   void refusesAnUnknownVersion() {
-    RecordSection record = new RecordSection(new byte[] {(byte) 0x83, 0, 7}, 0, 3);
+    RecordSection record = new RecordSection(new byte[] {(byte) 0x84, 0, 7}, 0, 3);
 
     assertThatThrownBy(() -> new RecordReader(record))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 3");
+        .hasMessageContaining("version 4");
   }
 
   @Test

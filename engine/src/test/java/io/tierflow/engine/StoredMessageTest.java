@@ -1,0 +1,102 @@
+package io.tierflow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Continues states of release 0.2.0. In one, emptied pages have hidden messages, as in {@link
+ * MessageStoreTest#emptiedPageHidesNoLaterMessage}. In the other, large messages block their keys.
+ */
+class StoredMessageTest {
+  private static final List<Integer> TEN_VALUES = IntStream.range(0, 10).boxed().toList();
+
+  private final Properties fixture = new Properties();
+  private MemoryCluster cluster;
+  private MessageClient messages;
+
+  @Test
+  void waitingInstanceGetsTheHiddenMessagesThatItHasPassed() throws IOException {
+    loadFixture("hidden-messages");
+    messages.publishRange("passed", 10, 11, 0, 1);
+    cluster.runFor(1_000);
+
+    assertThat(getSeenValues("passed")).containsExactly(6, 7, 8, 9, 10, 0, 1, 2, 3, 4, 5);
+    assertThat(messages.getSeenValues(messages.createReceiver("other", "remote", "passed", 100)))
+        .filteredOn(value -> value < 100)
+        .containsExactlyInAnyOrderElementsOf(TEN_VALUES);
+  }
+
+  @Test
+  void hiddenMessagesThatNoConsumerHasPassedKeepTheirOrder() throws IOException {
+    loadFixture("hidden-messages");
+    long instanceKey = messages.createReceiver("process", "remote", "buffered", 100);
+    cluster.runFor(1_000);
+
+    assertThat(messages.getSeenValues(instanceKey)).isEqualTo(TEN_VALUES);
+  }
+
+  @Test
+  void hiddenTailIsDelivered() throws IOException {
+    loadFixture("hidden-messages");
+    messages.listMessages("tail");
+    cluster.runFor(1_000);
+    messages.publishRange("tail", 3, 4, 0, 1);
+
+    assertThat(getSeenValues("tail")).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void repairedKeysLeaveNoRecord() throws IOException {
+    loadFixture("hidden-messages");
+    for (String key : List.of("passed", "tail")) {
+      messages.client().cancelInstance(Long.parseLong(fixture.getProperty("instance." + key)));
+    }
+
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600_000})
+  void keysWithLargePagesWorkAgain(int delayMillis) throws IOException {
+    loadFixture("large-pages");
+    cluster.advanceTime(delayMillis);
+    cluster.runFor(100);
+    for (String key : List.of("run", "summarized")) {
+      messages
+          .client()
+          .sendAndExpectOk(messages.createRequest(key, 1, MessageClient.HOUR_MILLIS, 1, "same"));
+      long instanceKey = messages.createReceiver("process", "remote", key, 100);
+
+      assertThat(messages.getSeenValues(instanceKey)).containsExactly(0, 1);
+      assertThat(messages.listMessages(key)).hasSize(2);
+      messages.client().cancelInstance(instanceKey);
+    }
+
+    cluster.assertNoRecordRemains();
+    assertThat(cluster.maxUnreservedPageBytes).isLessThan(1 << 20);
+  }
+
+  private List<Integer> getSeenValues(String key) {
+    return messages.getSeenValues(Long.parseLong(fixture.getProperty("instance." + key)));
+  }
+
+  private void loadFixture(String name) throws IOException {
+    try (InputStream input =
+        new GZIPInputStream(getClass().getResourceAsStream(name + "-0.2.0.properties.gz"))) {
+      fixture.load(input);
+    }
+    cluster = StoredOutboxTest.loadCluster(fixture, 1);
+    messages = new MessageClient(new TestClient(cluster));
+    // The fixture's requests had the first ids.
+    IntStream.range(0, 10_000).forEach(_ -> messages.client().startRequest(0));
+  }
+}

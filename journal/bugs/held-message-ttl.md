@@ -1,0 +1,16 @@
+# Held messages got the wrong TTL
+
+**Found by** an independent model tester of messages. The case of many returns was found by reading the code.
+
+**Symptom.** After an outage, all but 16 held messages of a key expired at once, and their repeats applied twice. An instance that began to wait during the outage missed a
+message that a later one received.
+
+**Cause.** The log kept 16 ranges of restarted TTLs and dropped the oldest. While a message was held, other processes compared their waits with an expiry that counted from the call.
+
+**Fix.** A channel stores the position of its first held message. A held message with a TTL matches every wait, and its TTL starts in one place: when that position passes it.
+The new start is written to the message's page, which is now small. Only a restart of more than 128 pages, or of old pages, needs a range, and no range is dropped before its messages.
+Whether a message is live could not serve as that position, because it moves back while a start is undecided.
+
+**Cost.** One put per page whose messages were held for 500 ms or returned.
+
+**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl`.
