@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelOption;
@@ -17,20 +19,21 @@ import io.tierflow.gateway.api.CoreBridge;
 import io.tierflow.gateway.api.Deployer;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.grpc.MessageLimiter;
 import io.tierflow.gateway.grpc.QueryService;
+import io.tierflow.gateway.grpc.RequestParsing;
 import io.tierflow.gateway.grpc.WriteCoalescer;
 import io.tierflow.gateway.http.AcceptBatching;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
-import io.tierflow.gateway.shedding.CallShedder;
+import io.tierflow.gateway.shedding.FrameListeners;
 import io.tierflow.protocol.DeploymentReader;
-import io.tierflow.protocol.Limits;
 import io.tierflow.runtime.FileDescriptors;
 import io.tierflow.runtime.LoopContext;
 import java.io.IOException;
@@ -46,10 +49,11 @@ import java.util.logging.Logger;
 
 /** The gRPC and HTTP listeners of a gateway. */
 public final class ClientServer {
-  /**
-   * Above the payload limit, so that an oversized payload gets a status that clients don't retry.
-   */
-  private static final int MAX_GRPC_MESSAGE_BYTES = 4 * Limits.MAX_PAYLOAD_BYTES;
+  /** A client presents its token within a few round trips, and then no longer counts. */
+  private static final int MAX_ANONYMOUS_CONNECTIONS = 4_096;
+
+  /** An idle connection holds 3 KiB with HTTP and 6.5 KiB with gRPC. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 12 << 10;
 
   /** Zeebe clients ping every 45 seconds by default, and some are configured to ping more often. */
   private static final long MIN_CLIENT_PING_SECONDS = 5;
@@ -88,8 +92,7 @@ public final class ClientServer {
     STREAM_ERROR_LOGS.forEach(logger -> logger.setLevel(Level.SEVERE));
   }
 
-  private final ConnectionLimiter connectionLimiter =
-      new ConnectionLimiter(FileDescriptors.getMaxClientConnectionCount());
+  private final ConnectionLimiter connectionLimiter;
   private final EventLoopGroup ioThreads;
   private final CoreBridge bridge;
   private final FeedService feed;
@@ -104,6 +107,10 @@ public final class ClientServer {
       ProcessCache processCache,
       DeploymentReader deployments) {
     ioThreads = settings.ioLoops();
+    connectionLimiter = createConnectionLimiter(settings.grpcAuthorizer());
+    BufferBudget uploadBudget = new BufferBudget(System::nanoTime);
+    FrameListeners frameListeners =
+        new FrameListeners(core.getAdmissionGates(), settings.grpcAuthorizer(), uploadBudget);
     bridge = new CoreBridge(core, context.loop(), ioThreads);
     BufferBudget responseBudget = new BufferBudget(System::nanoTime);
     ClientApi api =
@@ -118,7 +125,7 @@ public final class ClientServer {
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(settings.bindHost(), settings.grpcPort()))
-            .channelFactory(() -> createGrpcListener(core, settings))
+            .channelFactory(() -> createGrpcListener(frameListeners))
             .withChildOption(ChannelOption.ALLOCATOR, WriteCoalescer.ALLOCATOR)
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
@@ -129,18 +136,21 @@ public final class ClientServer {
                 new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_ITERATION))
             .directExecutor()
             .sslContext(settings.grpcSslContext())
-            .maxInboundMessageSize(MAX_GRPC_MESSAGE_BYTES)
+            // MessageLimiter and RequestParsing enforce the limit.
+            .maxInboundMessageSize(Integer.MAX_VALUE)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-            .addStreamTracerFactory(new MessageLimiter(responseBudget, connectionLimiter))
+            .addStreamTracerFactory(
+                new MessageLimiter(uploadBudget, responseBudget, connectionLimiter))
             .addStreamTracerFactory(connectionLimiter)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .permitKeepAliveTime(MIN_CLIENT_PING_SECONDS, SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .keepAliveTime(SERVER_PING_SECONDS, SECONDS)
-            .addService(new GatewayService(api, deployer, connectionLimiter).createDefinition())
-            .addService(feed.createDefinition())
-            .addService(QueryService.createDefinition(api))
-            .addServices(settings.grpcServices());
+            .keepAliveTime(SERVER_PING_SECONDS, SECONDS);
+    List<ServerServiceDefinition> services = new ArrayList<>(settings.grpcServices());
+    services.add(new GatewayService(api, deployer, connectionLimiter).createDefinition());
+    services.add(feed.createDefinition());
+    services.add(QueryService.createDefinition(api));
+    services.forEach(service -> builder.addService(RequestParsing.wrapService(service)));
     settings.grpcInterceptors().forEach(builder::intercept);
     grpcServer = builder.build();
     List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, deployer));
@@ -183,14 +193,20 @@ public final class ClientServer {
     }
   }
 
-  private ServerChannel createGrpcListener(GatewayCore core, ClientServerSettings settings) {
+  private static ConnectionLimiter createConnectionLimiter(GrpcAuthorizer authorizer) {
+    int maxCount =
+        (int)
+            Math.min(
+                FileDescriptors.getMaxClientConnectionCount(),
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
+    boolean requiresToken = !authorizer.checkCall(GatewayGrpc.SERVICE_NAME, null).isOk();
+    return new ConnectionLimiter(maxCount, requiresToken ? MAX_ANONYMOUS_CONNECTIONS : maxCount);
+  }
+
+  private ServerChannel createGrpcListener(FrameListeners frameListeners) {
     ServerChannel listener = WriteCoalescer.createServerChannel();
     listener.pipeline().addFirst(connectionLimiter.createAcceptHandler());
-    listener
-        .pipeline()
-        .addLast(
-            CallShedder.createAcceptHandler(
-                core.getAdmissionGates(), settings.isClientAuthorization()));
+    listener.pipeline().addLast(frameListeners.createAcceptHandler());
     return listener;
   }
 

@@ -6,10 +6,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpRoute;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param httpSslContext must not offer h2; null for plaintext
  * @param grpcServices run on the I/O threads, so they must not block
  * @param grpcInterceptors apply to all services
- * @param isClientAuthorization whether the interceptors accept a publication or creation with this
- *     Authorization header, which is empty if absent
+ * @param grpcAuthorizer precedes the interceptors
  * @param httpRoutes are matched in order, after the routes of REST v2
  */
 public record ClientServerSettings(
@@ -35,7 +34,7 @@ public record ClientServerSettings(
     @Nullable SslContext httpSslContext,
     List<ServerServiceDefinition> grpcServices,
     List<ServerInterceptor> grpcInterceptors,
-    Predicate<String> isClientAuthorization,
+    GrpcAuthorizer grpcAuthorizer,
     List<HttpRoute> httpRoutes,
     HttpFilter httpFilter) {
 
@@ -50,7 +49,7 @@ public record ClientServerSettings(
         null,
         List.of(),
         List.of(),
-        _ -> true,
+        GrpcAuthorizer.ALLOW_ALL,
         List.of(),
         call -> null);
   }

@@ -113,7 +113,7 @@ class CallSheddingTest {
         null,
         List.of(),
         List.of(tokenCheck),
-        TOKEN::equals,
+        (_, authorization) -> TOKEN.equals(authorization) ? Status.OK : Status.UNAUTHENTICATED,
         List.of(),
         _ -> null);
   }

@@ -28,7 +28,7 @@ class ConnectionLimiterTest {
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final BlockingQueue<HttpCall> calls = new LinkedBlockingQueue<>();
-  private final ConnectionLimiter limiter = new ConnectionLimiter(2);
+  private final ConnectionLimiter limiter = new ConnectionLimiter(2, 2);
   private final HttpServer server =
       new HttpServer(
           threads,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -64,7 +67,7 @@ class HttpServerTest {
                 null,
                 List.of(),
                 List.of(),
-                _ -> true,
+                GrpcAuthorizer.ALLOW_ALL,
                 List.of(echo),
                 filter));
   }
@@ -199,6 +202,87 @@ class HttpServerTest {
                 formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}")
                     + formatRequest("GET /echo/a/b/c?d", HOST + "Connection: close\r\n", "")))
         .containsSubsequence("messageKey", "a|b/c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Content-Length: 9000000, 413", "Expect: other, 417", "Content-Length: x, 400"})
+  void refusesAPipelinedRequestAfterTheEarlierResponse(String header, int status)
+      throws IOException {
+    assertThat(
+            exchangeText(
+                formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}")
+                    + PUBLISH
+                    + " HTTP/1.1\r\nConnection: close\r\n"
+                    + header
+                    + "\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .contains("HTTP/1.1 " + status);
+  }
+
+  @Test
+  void refusesAnOversizedChunkedBodyInOrderAndServesTheNextRequest() throws IOException {
+    String chunks = ("100000\r\n" + "x".repeat(1 << 20) + "\r\n").repeat(9) + "0\r\n\r\n";
+    assertThat(
+            exchangeText(
+                formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}")
+                    + (PUBLISH + " HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunks)
+                    + formatRequest("GET /echo/a/b", "Connection: close\r\n", "")))
+        .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 413", "HTTP/1.1 200", "a|b");
+  }
+
+  @Test
+  void refusesARequestBeforeItAsksForTheBody() throws IOException {
+    assertThat(
+            exchangeText(
+                PUBLISH
+                    + " HTTP/1.1\r\nx-deny: 1\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n"))
+        .startsWith("HTTP/1.1 401");
+  }
+
+  @Test
+  void doesNotBufferTheBodiesOfRefusedRequests() throws IOException {
+    String request = formatRequest(PUBLISH, "x-deny: 1\r\n", "x".repeat(8 << 20));
+    List<Socket> sockets = new ArrayList<>();
+    // These bodies are twice the budget for partly received requests.
+    for (int index = 0; index < 16; index++) {
+      sockets.add(writeRequests(request.substring(0, request.length() - 1)));
+    }
+    for (Socket socket : sockets) {
+      try (socket) {
+        socket.getOutputStream().write('x');
+        assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 401");
+      }
+    }
+  }
+
+  @Test
+  void limitsTheNumberOfHeaders() throws IOException {
+    assertThat(sendRequest("GET /echo/a/b", "a:\r\n".repeat(98), "")).startsWith("HTTP/1.1 200");
+    assertThat(sendRequest("GET /echo/a/b", "a:\r\n".repeat(99), ""))
+        .startsWith("HTTP/1.1 400")
+        .contains("100 headers");
+  }
+
+  @Test
+  void limitsTheFieldsAndListsOfABody() throws IOException {
+    assertThat(sendRequest(PUBLISH, HOST, "{" + "\"a\":null,".repeat(10_000) + "\"name\":\"m\"}"))
+        .contains("exceeds the limit of 10000");
+    assertThat(
+            sendRequest(
+                "POST /v2/jobs/activation",
+                HOST,
+                "{\"tenantIds\":[" + "\"\",".repeat(10_000) + "\"\"]}"))
+        .contains("tenantIds must be an array of at most 10000 strings");
+  }
+
+  @Test
+  void answersHeadAndOptionsWithTheStatusOfGet() throws IOException {
+    assertThat(sendRequest("HEAD /echo/a/b", HOST, ""))
+        .startsWith("HTTP/1.1 200")
+        .contains("content-length: 3")
+        .endsWith("\r\n\r\n");
+    assertThat(sendRequest("OPTIONS /echo/a/b", HOST, "")).startsWith("HTTP/1.1 200");
+    assertThat(sendRequest("HEAD /v2/messages/publication", HOST, "")).startsWith("HTTP/1.1 404");
   }
 
   @Test

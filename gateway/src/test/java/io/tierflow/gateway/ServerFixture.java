@@ -4,8 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.GatewaySettings;
@@ -23,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -171,5 +177,24 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
     List<Throwable> failures = List.copyOf(loopFailures);
     thread.shutdownNow();
     assertThat(failures).isEmpty();
+  }
+
+  /** As a streaming call, it sends each request without waiting for the half-close. */
+  <Q, R> ClientCall<Q, R> openStreamingCall(
+      MethodDescriptor<Q, R> method, CallOptions options, CompletableFuture<Status> result) {
+    ClientCall<Q, R> call =
+        channel.newCall(
+            method.toBuilder().setType(MethodDescriptor.MethodType.BIDI_STREAMING).build(),
+            options);
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            result.complete(status);
+          }
+        },
+        new Metadata());
+    call.request(1);
+    return call;
   }
 }

@@ -8,15 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.BufferBudget;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
@@ -112,7 +110,7 @@ class UploadLimitTest {
             null,
             List.of(),
             List.of(),
-            _ -> true,
+            GrpcAuthorizer.ALLOW_ALL,
             List.of(silentRoute),
             _ -> null);
     // One array, so that no read ends exactly between two requests.
@@ -183,22 +181,7 @@ class UploadLimitTest {
 
   private static ClientCall<PublishMessageRequest, ?> openCall(
       ServerFixture fixture, CompletableFuture<Status> result) {
-    // As a streaming call, it sends each request without waiting for the half-close.
-    ClientCall<PublishMessageRequest, PublishMessageResponse> call =
-        fixture.channel.newCall(
-            GatewayGrpc.getPublishMessageMethod().toBuilder()
-                .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
-                .build(),
-            CallOptions.DEFAULT);
-    call.start(
-        new ClientCall.Listener<>() {
-          @Override
-          public void onClose(Status status, Metadata trailers) {
-            result.complete(status);
-          }
-        },
-        new Metadata());
-    call.request(1);
-    return call;
+    return fixture.openStreamingCall(
+        GatewayGrpc.getPublishMessageMethod(), CallOptions.DEFAULT, result);
   }
 }

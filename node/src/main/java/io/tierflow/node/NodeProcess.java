@@ -5,6 +5,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.ClientServer;
 import io.tierflow.gateway.ClientServerSettings;
 import io.tierflow.gateway.ControlClient;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.console.ConsoleFiles;
@@ -194,7 +195,7 @@ public final class NodeProcess {
             List.of(
                 AdminService.createService(context.loop(), core), monitoring.getHealthService()),
             security == null ? List.of() : List.of(security.accessControl()),
-            security == null ? _ -> true : security.accessControl()::hasClientRole,
+            security == null ? GrpcAuthorizer.ALLOW_ALL : security.accessControl(),
             Stream.concat(monitoring.createRoutes().stream(), ConsoleFiles.createRoutes().stream())
                 .toList(),
             security == null ? _ -> null : security.accessControl());

@@ -10,6 +10,7 @@ import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.IdempotencyKeys;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.core.ResultCallback;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
@@ -159,7 +160,8 @@ public final class ClientApi {
         ResultCallback.create(
             responseLimiter.wrapCallback(request, bridge.getReplyQueue(), callback),
             options.isCancelled());
-    if (!bridge.offerCall(request.getSerializedSize(), core -> operation.accept(core, reply))) {
+    if (!bridge.offerCall(
+        Requests.estimateHeapBytes(request), core -> operation.accept(core, reply))) {
       callback.accept(QUEUE_FULL);
     }
   }
@@ -228,7 +230,10 @@ public final class ClientApi {
         callback.accept(hasTime ? QUEUE_FULL : failure);
         return;
       }
-      int sizeBytes = creation.getSerializedSize() + CREATION_OVERHEAD_BYTES;
+      int sizeBytes =
+          creation.getSerializedSize()
+              + Requests.estimateListOverheadBytes(creation)
+              + CREATION_OVERHEAD_BYTES;
       waitingCreationBytes.addAndGet(sizeBytes);
       bridge
           .getReplyQueue()

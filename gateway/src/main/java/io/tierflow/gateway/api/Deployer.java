@@ -28,6 +28,7 @@ public final class Deployer {
   private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
   private static final int MAX_PENDING_BYTES = 8 * Limits.MAX_PAYLOAD_BYTES;
   private static final int DEPLOYMENT_OVERHEAD_BYTES = 32 << 10;
+  private static final int RESOURCE_OVERHEAD_BYTES = 256;
   private static final int MAX_RESOURCES = 1000;
 
   public static final String RESOURCE_COUNT_LIMIT =
@@ -69,6 +70,7 @@ public final class Deployer {
         request.getResourcesCount() > 0 && request.getResourcesCount() <= MAX_RESOURCES,
         RESOURCE_COUNT_LIMIT);
     int contentBytes = 0;
+    int nameBytes = 0;
     for (GatewayOuterClass.Resource resource : request.getResourcesList()) {
       Checks.requireName("A resource's name", resource.getName());
       Checks.requireCondition(
@@ -76,9 +78,10 @@ public final class Deployer {
           "Resource '%s': decisions and forms are not supported. Deploy only BPMN files"
               .formatted(resource.getName()));
       contentBytes += resource.getContent().size();
+      nameBytes += RESOURCE_OVERHEAD_BYTES + Character.BYTES * resource.getName().length();
     }
     Checks.checkPayloadSize("The deployment", contentBytes);
-    int reservedBytes = contentBytes + DEPLOYMENT_OVERHEAD_BYTES;
+    int reservedBytes = contentBytes + nameBytes + DEPLOYMENT_OVERHEAD_BYTES;
     if (!freeBytes.tryAcquire(reservedBytes)) {
       callback.accept(new Result(ClientApi.QUEUE_FULL, Deployment.getDefaultInstance()));
       return;

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Counts the calls in progress on one accepted connection. Thread-safe. */
 public final class ClientConnection {
@@ -11,11 +12,29 @@ public final class ClientConnection {
       AttributeKey.valueOf(ClientConnection.class, "connection");
 
   private final Channel channel;
+  private final Consumer<ClientConnection> authenticationListener;
   private final AtomicInteger callCount = new AtomicInteger();
   private volatile long idleSinceNanos = System.nanoTime();
+  private volatile boolean isAuthenticated;
 
-  private ClientConnection(Channel channel) {
+  private ClientConnection(Channel channel, Consumer<ClientConnection> authenticationListener) {
     this.channel = channel;
+    this.authenticationListener = authenticationListener;
+  }
+
+  /** Records that a call on {@code channel} had a valid token. Call on the channel's loop. */
+  public static void markAuthenticated(Channel channel) {
+    ClientConnection connection = channel.attr(KEY).get();
+    if (connection != null && !connection.isAuthenticated) {
+      connection.isAuthenticated = true;
+      connection.authenticationListener.accept(connection);
+    }
+  }
+
+  /** Returns whether a limiter has admitted {@code channel}, and no call has had a valid token. */
+  public static boolean isAnonymous(Channel channel) {
+    ClientConnection connection = channel.attr(KEY).get();
+    return connection != null && !connection.isAuthenticated;
   }
 
   /** Adds {@code difference} to the calls of {@code channel}, if a limiter has admitted it. */
@@ -26,8 +45,9 @@ public final class ClientConnection {
     }
   }
 
-  static ClientConnection attachTo(Channel channel) {
-    ClientConnection connection = new ClientConnection(channel);
+  static ClientConnection attachTo(
+      Channel channel, Consumer<ClientConnection> authenticationListener) {
+    ClientConnection connection = new ClientConnection(channel, authenticationListener);
     channel.attr(KEY).set(connection);
     return connection;
   }
@@ -39,8 +59,12 @@ public final class ClientConnection {
   }
 
   /** A connection that is not registered with an event loop yet cannot be closed. */
+  boolean isClosable() {
+    return channel.isRegistered();
+  }
+
   boolean isIdle() {
-    return callCount.get() == 0 && channel.isRegistered();
+    return callCount.get() == 0 && isClosable();
   }
 
   long getIdleSinceNanos() {
@@ -54,8 +78,13 @@ public final class ClientConnection {
   }
 
   /** Bypasses TLS and HTTP/2, which would keep the descriptor while they wait for the client. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public void closeChannel() {
+    closeChannel(channel);
+  }
+
+  /** Like {@link #closeChannel()}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void closeChannel(Channel channel) {
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first != null) {
       first.close();

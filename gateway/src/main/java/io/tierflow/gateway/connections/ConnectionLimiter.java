@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Limits the connections of the gRPC and HTTP listeners together. At the limit, a new connection
  * replaces an idle one, so idle connections lock nobody out. It is refused only if the others have
- * calls in progress. Thread-safe.
+ * calls in progress. Connections that have not presented a token have a lower limit, at which a new
+ * one replaces the oldest. Thread-safe.
  */
 public final class ConnectionLimiter extends ServerStreamTracer.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimiter.class);
@@ -34,14 +35,17 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
   private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
   private final int maxCount;
+  private final int maxAnonymousCount;
   private final Map<Addresses, ClientConnection> connectionByAddresses = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final SequencedSet<ClientConnection> connections = new LinkedHashSet<>();
+  private final SequencedSet<ClientConnection> anonymousConnections = new LinkedHashSet<>();
   private long nextWarningNanos = System.nanoTime();
 
-  public ConnectionLimiter(int maxCount) {
+  public ConnectionLimiter(int maxCount, int maxAnonymousCount) {
     this.maxCount = maxCount;
+    this.maxAnonymousCount = maxAnonymousCount;
   }
 
   public int getMaxCount() {
@@ -104,10 +108,17 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
       if (idle == null) {
         return false;
       }
-      connections.remove(idle);
-      idle.closeChannel();
+      evictConnection(idle);
     }
-    ClientConnection connection = ClientConnection.attachTo(channel);
+    if (anonymousConnections.size() >= maxAnonymousCount) {
+      ClientConnection oldest = anonymousConnections.getFirst();
+      if (!oldest.isClosable()) {
+        return false;
+      }
+      evictConnection(oldest);
+    }
+    ClientConnection connection = ClientConnection.attachTo(channel, this::removeAnonymous);
+    anonymousConnections.add(connection);
     Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
     connections.add(connection);
     connectionByAddresses.put(addresses, connection);
@@ -115,7 +126,18 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
     return true;
   }
 
+  private void evictConnection(ClientConnection connection) {
+    connections.remove(connection);
+    removeAnonymous(connection);
+    connection.closeChannel();
+  }
+
+  private synchronized void removeAnonymous(ClientConnection connection) {
+    anonymousConnections.remove(connection);
+  }
+
   private synchronized void removeConnection(Addresses addresses, ClientConnection connection) {
+    removeAnonymous(connection);
     connections.remove(connection);
     connectionByAddresses.remove(addresses, connection);
   }
@@ -139,7 +161,7 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
     if (nowNanos - nextWarningNanos >= 0) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       LOG.warn(
-          "The limit of {} client connections, half of the descriptor limit (ulimit -n), is reached."
+          "The limit of {} client connections, which follows from the descriptor limit (ulimit -n) and the heap, is reached."
               + " A new connection replaces an idle one, or is closed if none is idle",
           maxCount);
     }

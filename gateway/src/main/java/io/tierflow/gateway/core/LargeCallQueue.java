@@ -61,7 +61,7 @@ final class LargeCallQueue {
       refuseCall(callback);
       return;
     }
-    waitingBytes += request.getSerializedSize();
+    waitingBytes += Requests.estimateHeapBytes(request);
     waitingCalls.add(
         new WaitingCall(
             request, context.getNanos() + MILLISECONDS.toNanos(timeoutMillis), callback));
@@ -77,15 +77,15 @@ final class LargeCallQueue {
   private void startCalls() {
     while (!waitingCalls.isEmpty()
         && (activeBytes == 0
-            || activeBytes + waitingCalls.element().request.getSerializedSize()
+            || activeBytes + Requests.estimateHeapBytes(waitingCalls.element().request)
                 <= MAX_ACTIVE_BYTES)) {
       WaitingCall call = waitingCalls.remove();
-      waitingBytes -= call.request.getSerializedSize();
+      waitingBytes -= Requests.estimateHeapBytes(call.request);
       long timeoutMillis = NANOSECONDS.toMillis(call.deadlineNanos - context.getNanos());
       if (timeoutMillis <= 0 || call.callback.isCancelled()) {
         refuseCall(call.callback);
       } else {
-        ActiveCall active = new ActiveCall(call.request.getSerializedSize());
+        ActiveCall active = new ActiveCall(Requests.estimateHeapBytes(call.request));
         ResultCallback callback = call.callback;
         starter.startCall(
             call.request,

@@ -71,7 +71,7 @@ final class RequestRouter {
 
   /** Starts a client's call, or refuses it at once. */
   void submitCall(Request request, long timeoutMillis, ResultCallback callback) {
-    if (request.getSerializedSize() >= LargeCallQueue.MIN_CALL_BYTES
+    if (Requests.estimateHeapBytes(request) >= LargeCallQueue.MIN_CALL_BYTES
         && Priority.getPriority(request) != Priority.COMPLETION) {
       largeCalls.submitCall(request, timeoutMillis, callback);
     } else {
@@ -122,7 +122,7 @@ final class RequestRouter {
     return new Call(
         number,
         builder,
-        request.getSerializedSize(),
+        Requests.estimateHeapBytes(request),
         nowNanos,
         nowNanos + MILLISECONDS.toNanos(retryMillis),
         callback,

@@ -2,12 +2,25 @@ package io.tierflow.gateway.core;
 
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestOrBuilder;
 
 /** Addresses commands to slots. Thread-safe. */
 public final class Requests {
+  private static final int LIST_ITEM_OVERHEAD_BYTES = 64;
+
   private Requests() {}
+
+  /** Returns what a budget charges for {@code request}, besides a fixed overhead per call. */
+  public static int estimateHeapBytes(Request request) {
+    return request.getSerializedSize() + estimateListOverheadBytes(request.getCreateInstance());
+  }
+
+  /** Returns the memory that the items of lists need beyond their serialized size. */
+  public static int estimateListOverheadBytes(CreateInstance creation) {
+    return LIST_ITEM_OVERHEAD_BYTES * (creation.getFetchVariablesCount() + creation.getTagsCount());
+  }
 
   /** Sets the slot that the command belongs to. {@link InstancePlacement} addresses creations. */
   public static Request addressToSlot(Request.Builder request) {

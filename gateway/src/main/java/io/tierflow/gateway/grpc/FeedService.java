@@ -38,10 +38,9 @@ public final class FeedService {
   }
 
   public ServerServiceDefinition createDefinition() {
-    return RequestParsing.parseMalformedToNull(
-        ServerServiceDefinition.builder(SERVICE_NAME)
-            .addMethod(PUBLISH_MESSAGES, (call, headers) -> openStream(call))
-            .build());
+    return ServerServiceDefinition.builder(SERVICE_NAME)
+        .addMethod(PUBLISH_MESSAGES, (call, headers) -> openStream(call))
+        .build();
   }
 
   /** Each stream answers the batches that it has read, and then ends with UNAVAILABLE. */

@@ -98,7 +98,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
   public void onMessage(@Nullable MessageBatch messages) {
     isReading = false;
     if (messages == null) {
-      endStream(Status.INVALID_ARGUMENT.withDescription(RequestParsing.MALFORMED));
+      endStream(Status.INVALID_ARGUMENT.withDescription(RequestParsing.INVALID_STREAM_REQUEST));
       return;
     }
     if (messages.getMessagesCount() > MAX_BATCH_MESSAGES) {

@@ -81,7 +81,7 @@ public final class GatewayService {
         GatewayGrpc.getDeployResourceMethod(),
         (request, options, call) ->
             deployResources(request, options, call, Responses::describeDeployment));
-    return RequestParsing.parseMalformedToNull(service.build());
+    return service.build();
   }
 
   private void addJobMethods() {

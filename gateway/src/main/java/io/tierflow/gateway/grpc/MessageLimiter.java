@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.connections.ConnectionLimiter;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  * single response until the client has read it.
  */
 public final class MessageLimiter extends ServerStreamTracer.Factory {
+  private static final String HEALTH_METHOD_PREFIX = GrpcAuthorizer.HEALTH_SERVICE_NAME + "/";
   private static final Context.Key<BufferBudget.Transfer> UPLOAD = Context.key("upload");
 
-  private final BufferBudget uploads = new BufferBudget(System::nanoTime);
+  private final BufferBudget uploads;
   private final BufferBudget responses;
   private final ConnectionLimiter connections;
 
-  public MessageLimiter(BufferBudget responses, ConnectionLimiter connections) {
+  public MessageLimiter(
+      BufferBudget uploads, BufferBudget responses, ConnectionLimiter connections) {
+    this.uploads = uploads;
     this.responses = responses;
     this.connections = connections;
   }
@@ -35,14 +39,26 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
 
   @Override
   public ServerStreamTracer newServerStreamTracer(String fullMethodName, Metadata headers) {
-    return new CallTracer();
+    return new CallTracer(fullMethodName.startsWith(HEALTH_METHOD_PREFIX));
   }
 
   private final class CallTracer extends ServerStreamTracer {
     private final BufferBudget.Transfer upload = uploads.createTransfer(this::closeConnection);
+
+    /** Such a call needs no token, and has a budget of its connection instead. */
+    private final boolean isHealthCall;
+
     private BufferBudget.@Nullable Transfer response;
     private volatile @Nullable ServerCallInfo<?, ?> call;
     private MethodType type = MethodType.UNKNOWN;
+    private long messageBytes;
+
+    /** gRPC still reports a response to a cancelled call, and nothing would release its bytes. */
+    private boolean isClosed;
+
+    CallTracer(boolean isHealthCall) {
+      this.isHealthCall = isHealthCall;
+    }
 
     @Override
     public Context filterContext(Context context) {
@@ -56,10 +72,23 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
     }
 
     @Override
+    public void inboundMessage(int sequence) {
+      messageBytes = 0;
+    }
+
+    /** If this throws, the deframer frees its buffers and sends the status. */
+    @Override
     public void inboundWireSize(long partBytes) {
-      if (!upload.reserveBytes(partBytes)) {
+      messageBytes += partBytes;
+      if (messageBytes > RequestParsing.MAX_MESSAGE_BYTES) {
         upload.releaseBytes();
-        // As for an oversized message, the deframer frees its buffers and sends this status.
+        // gRPC's own limit answers RESOURCE_EXHAUSTED, which clients retry without end.
+        throw Status.INVALID_ARGUMENT
+            .withDescription(RequestParsing.describeSizeLimit(RequestParsing.MAX_MESSAGE_BYTES))
+            .asRuntimeException();
+      }
+      if (!isClosed && !isHealthCall && !upload.reserveBytes(partBytes)) {
+        upload.releaseBytes();
         throw Status.RESOURCE_EXHAUSTED.withDescription(BufferBudget.REFUSAL).asRuntimeException();
       }
     }
@@ -74,7 +103,7 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
     /** Streams of jobs and feed results have bounds of their own. */
     @Override
     public void outboundWireSize(long sizeBytes) {
-      if (type == MethodType.UNARY && sizeBytes >= BufferBudget.MIN_RESPONSE_BYTES) {
+      if (!isClosed && type == MethodType.UNARY && sizeBytes >= BufferBudget.MIN_RESPONSE_BYTES) {
         response = responses.createTransfer(this::closeConnection);
         // It is too late to refuse this response, but it keeps later ones out.
         response.reserveBytes(sizeBytes);
@@ -83,6 +112,7 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
 
     @Override
     public void streamClosed(Status status) {
+      isClosed = true;
       upload.releaseBytes();
       if (response != null) {
         response.releaseBytes();

@@ -21,27 +21,22 @@ public final class QueryService {
   private QueryService() {}
 
   public static ServerServiceDefinition createDefinition(ClientApi api) {
-    return RequestParsing.parseMalformedToNull(
-        ServerServiceDefinition.builder(SERVICE_NAME)
-            .addMethod(
-                createMethod(
-                    api,
-                    "GetInstance",
-                    key -> RestQueries.getInstance(Checks.parseLong("The key", key))))
-            .addMethod(
-                createMethod(
-                    api,
-                    "SearchInstances",
-                    body -> RestQueries.searchInstances(body.getBytes(UTF_8))))
-            .addMethod(
-                createMethod(
-                    api,
-                    "SearchIncidents",
-                    body -> RestQueries.searchIncidents(body.getBytes(UTF_8))))
-            .addMethod(
-                createMethod(
-                    api, "SearchMessages", body -> MessageSearch.parseSearch(body.getBytes(UTF_8))))
-            .build());
+    return ServerServiceDefinition.builder(SERVICE_NAME)
+        .addMethod(
+            createMethod(
+                api,
+                "GetInstance",
+                key -> RestQueries.getInstance(Checks.parseLong("The key", key))))
+        .addMethod(
+            createMethod(
+                api, "SearchInstances", body -> RestQueries.searchInstances(body.getBytes(UTF_8))))
+        .addMethod(
+            createMethod(
+                api, "SearchIncidents", body -> RestQueries.searchIncidents(body.getBytes(UTF_8))))
+        .addMethod(
+            createMethod(
+                api, "SearchMessages", body -> MessageSearch.parseSearch(body.getBytes(UTF_8))))
+        .build();
   }
 
   private static ServerMethodDefinition<StringValue, StringValue> createMethod(

@@ -25,7 +25,6 @@ abstract class SingleRequestListener<Q, R> extends ServerCall.Listener<Q> {
 
   @Override
   public final void onHalfClose() {
-    MessageLimiter.releaseRequest();
     Q received = request;
     request = null;
     try {

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
@@ -7,8 +8,14 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tierflow.gateway.connections.BufferBudget;
 
-/** Bounds what the aggregator behind it buffers, which happens before any filter sees a request. */
+/**
+ * Bounds what the aggregator behind it buffers. The last part of a body is not counted, because the
+ * request then leaves the aggregator at once.
+ */
 final class BodyLimiter extends ChannelDuplexHandler {
+  /** The aggregator keeps several objects for each part. */
+  private static final int MIN_CHARGED_BYTES = 256;
+
   private final BufferBudget.Transfer upload;
   private final HttpConnection connection;
   private boolean isRefused;
@@ -20,18 +27,31 @@ final class BodyLimiter extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (message instanceof LastHttpContent) {
-      upload.releaseBytes();
-    } else if (message instanceof HttpContent part
-        && !isRefused
-        && !upload.reserveBytes(part.content().readableBytes())) {
-      isRefused = true;
-      connection.refuseAndClose(503, "RESOURCE_EXHAUSTED", BufferBudget.REFUSAL);
-    }
     if (isRefused) {
       ReferenceCountUtil.release(message);
+    } else if (message instanceof LastHttpContent) {
+      upload.releaseBytes();
+      context.fireChannelRead(message);
+    } else if (message instanceof HttpContent part) {
+      bufferPart(context, part);
     } else {
       context.fireChannelRead(message);
+    }
+  }
+
+  private void bufferPart(ChannelHandlerContext context, HttpContent part) {
+    ByteBuf content = part.content();
+    isRefused = !upload.reserveBytes(Math.max(content.readableBytes(), MIN_CHARGED_BYTES));
+    if (isRefused) {
+      part.release();
+      connection.refuseAndClose(503, "RESOURCE_EXHAUSTED", BufferBudget.REFUSAL);
+    } else if (content.unwrap() == null) {
+      context.fireChannelRead(part);
+    } else {
+      // A slice would keep the whole buffer of the read.
+      HttpContent copy = part.copy();
+      part.release();
+      context.fireChannelRead(copy);
     }
   }
 

@@ -1,36 +1,44 @@
 package io.tierflow.gateway.http;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request and the means to answer it. */
 public final class HttpCall {
+  private static final int CALL_OVERHEAD_BYTES = 512;
+  private static final int HEADER_OVERHEAD_BYTES = 128;
+
   private final HttpConnection connection;
   private final String method;
   private final String path;
-  private final HttpHeaders headers;
-  private byte[] body;
+  private HttpHeaders headers;
+  private byte[] body = new byte[0];
   private final AtomicBoolean isAnswered = new AtomicBoolean();
   boolean isKeepAlive;
+  boolean isAuthenticated;
+
+  /** If set, this answers the call when it is its turn. */
+  @Nullable HttpReply refusal;
+
   List<String> pathParameters = List.of();
   Runnable disconnectListener = () -> {};
   Consumer<Boolean> writeListener = _ -> {};
 
   /** Throws IllegalArgumentException if the URI is malformed. */
-  HttpCall(HttpConnection connection, FullHttpRequest request) {
+  HttpCall(HttpConnection connection, HttpRequest request) {
     this.connection = connection;
     QueryStringDecoder uri = new QueryStringDecoder(request.uri());
     method = request.method().name();
     path = uri.path();
     headers = request.headers();
-    body = ByteBufUtil.getBytes(request.content());
     isKeepAlive = HttpUtil.isKeepAlive(request);
   }
 
@@ -48,6 +56,7 @@ public final class HttpCall {
     return pathParameters.get(index);
   }
 
+  /** Call before the route's handler returns. */
   public @Nullable String getHeader(String name) {
     return headers.get(name);
   }
@@ -59,9 +68,26 @@ public final class HttpCall {
     return body;
   }
 
+  void setBody(byte[] newBody) {
+    body = newBody;
+  }
+
   /** A call can wait for its response for hours. */
-  void releaseBody() {
+  void releaseRequest() {
+    headers = EmptyHttpHeaders.INSTANCE;
     body = new byte[0];
+  }
+
+  long estimateHeapBytes() {
+    long sizeBytes = CALL_OVERHEAD_BYTES + body.length + 2L * path.length();
+    for (Map.Entry<String, String> header : headers) {
+      sizeBytes += HEADER_OVERHEAD_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return sizeBytes + (refusal == null ? 0 : refusal.body().length);
+  }
+
+  void setRefusal(int status, String title, String detail) {
+    refusal = HttpReply.createProblem(status, title, detail, path);
   }
 
   /** Returns false once a response can no longer be written. */

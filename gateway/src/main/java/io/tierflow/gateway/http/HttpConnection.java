@@ -2,14 +2,23 @@ package io.tierflow.gateway.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -36,6 +45,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   /** The clients of other paths are probes, which a closed connection does not harm. */
   private static final String API_PATH_PREFIX = "/v2/";
 
+  /** The calls that a client without a token can pipeline before it reads a response. */
+  private static final int MAX_ANONYMOUS_CALL_COUNT = 4;
+
+  /** The most bytes of a response that the node buffers for a call without a token. */
+  private static final int ANONYMOUS_WRITE_BYTES = 8 << 10;
+
   private final HttpServer server;
   private final Channel channel;
   private boolean hasRefusedNextCall;
@@ -43,6 +58,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   /** The first call is being served. More are present only if the client pipelines. */
   private final Deque<HttpCall> calls = new ArrayDeque<>();
+
+  /** The call whose request is arriving. */
+  private @Nullable HttpCall nextCall;
 
   private final BufferBudget.Transfer pipelinedBodies;
   private final BufferBudget.Transfer unsentResponse;
@@ -87,39 +105,68 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     channel.close();
   }
 
+  void markAuthenticated() {
+    ClientConnection.markAuthenticated(channel);
+  }
+
+  /** Returns the call of a request whose body may follow, or null if that must be discarded. */
+  @Nullable HttpCall startCall(HttpRequest request) {
+    nextCall = hasRefusedNextCall ? null : parseCall(request);
+    if (nextCall == null) {
+      refuseAndClose(400, "INVALID_ARGUMENT", HeaderChecker.MALFORMED);
+    }
+    return nextCall;
+  }
+
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (hasRefusedNextCall) {
-      return;
+    if (request.decoderResult().isFailure()) {
+      refuseAndClose(400, "INVALID_ARGUMENT", HeaderChecker.MALFORMED);
+    } else if (nextCall != null && nextCall.refusal == null) {
+      nextCall.setBody(ByteBufUtil.getBytes(request.content()));
     }
-    HttpCall call = parseCall(request);
-    if (call == null) {
-      refuseAndClose(400, "INVALID_ARGUMENT", "The HTTP request is malformed");
-      return;
+    finishRequest();
+  }
+
+  /** Queues the call of the latest {@link #startCall}. */
+  void finishRequest() {
+    HttpCall call = nextCall;
+    nextCall = null;
+    if (call != null && !hasRefusedNextCall) {
+      // No request behind the last response may take effect.
+      hasRefusedNextCall = !call.isKeepAlive;
+      addCall(call);
     }
+  }
+
+  private void addCall(HttpCall call) {
     calls.add(call);
     server.countCalls(1);
     ClientConnection.countCalls(channel, 1);
     if (calls.size() == 1) {
       server.serveCall(call);
-    } else {
-      // Reading goes on during a lone call, so that a poll learns of its client's disconnection.
-      channel.config().setAutoRead(false);
-      if (call.getBody().length > 0 && !pipelinedBodies.reserveBytes(call.getBody().length)) {
-        resetChannel();
-      }
+      return;
+    }
+    // Reading goes on during a lone call, so that a poll learns of its client's disconnection.
+    channel.config().setAutoRead(false);
+    if (ClientConnection.isAnonymous(channel)
+        ? calls.size() > MAX_ANONYMOUS_CALL_COUNT
+        : !pipelinedBodies.reserveBytes(call.estimateHeapBytes())) {
+      hasRefusedNextCall = true;
+      resetChannel();
     }
   }
 
-  /** Sends no answer behind a pipelined call, whose client would take it for that call's. */
+  /** Refuses the arriving request after the responses to all earlier ones. */
   void refuseAndClose(int status, String title, String detail) {
-    if (calls.isEmpty()) {
-      channel.writeAndFlush(createResponse(HttpReply.createProblem(status, title, detail, "/")));
-    }
-    channel.close();
+    nextCall =
+        new HttpCall(this, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+    nextCall.disableKeepAlive();
+    nextCall.setRefusal(status, title, detail);
+    finishRequest();
   }
 
-  private @Nullable HttpCall parseCall(FullHttpRequest request) {
+  private @Nullable HttpCall parseCall(HttpRequest request) {
     try {
       return request.decoderResult().isSuccess() ? new HttpCall(this, request) : null;
     } catch (IllegalArgumentException e) {
@@ -148,16 +195,42 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (isKeepAlive) {
       response.headers().set("keep-alive", "timeout=" + KEEP_ALIVE_SECONDS);
     }
-    if (reply.body().length >= BufferBudget.MIN_RESPONSE_BYTES) {
+    ChannelPromise write = channel.newPromise();
+    write.addListener(_ -> {
+      unsentResponse.releaseBytes();
+      call.writeListener.accept(write.isSuccess());
+      finishCall(write.isSuccess() && isKeepAlive);
+    });
+    if (call.isAuthenticated && reply.body().length >= BufferBudget.MIN_RESPONSE_BYTES) {
       // It is too late to refuse this response, but it keeps later ones out.
       unsentResponse.reserveBytes(reply.body().length);
     }
+    if (call.isAuthenticated || reply.body().length <= ANONYMOUS_WRITE_BYTES) {
+      channel.writeAndFlush(response, write);
+    } else {
+      channel.write(
+          new DefaultHttpResponse(
+              response.protocolVersion(), response.status(), response.headers()));
+      writeParts(reply.body(), 0, write);
+    }
+  }
+
+  /** A write copies its bytes, whereas all calls share the array of a static file. */
+  private void writeParts(byte[] body, int offset, ChannelPromise completion) {
+    int partBytes = Math.min(ANONYMOUS_WRITE_BYTES, body.length - offset);
+    ByteBuf part = Unpooled.wrappedBuffer(body, offset, partBytes);
+    if (offset + partBytes == body.length) {
+      channel.writeAndFlush(new DefaultLastHttpContent(part), completion);
+      return;
+    }
     channel
-        .writeAndFlush(response)
+        .writeAndFlush(new DefaultHttpContent(part))
         .addListener(write -> {
-          unsentResponse.releaseBytes();
-          call.writeListener.accept(write.isSuccess());
-          finishCall(write.isSuccess() && isKeepAlive);
+          if (write.isSuccess()) {
+            channel.eventLoop().execute(() -> writeParts(body, offset + partBytes, completion));
+          } else {
+            completion.setFailure(write.cause());
+          }
         });
   }
 

@@ -13,7 +13,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
-import io.tierflow.protocol.Limits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -30,9 +29,6 @@ import org.slf4j.LoggerFactory;
 /** Accepts HTTP/1.1 connections, guards against web pages of other origins, and routes requests. */
 public final class HttpServer {
   private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
-
-  /** Above the payload limit, so that most oversized payloads get an error that names the limit. */
-  private static final int MAX_BODY_BYTES = 2 * Limits.MAX_PAYLOAD_BYTES;
 
   /** Longer than clients keep a pooled connection, so that they don't write to a closed one. */
   private static final int IDLE_SECONDS = 600;
@@ -117,9 +113,10 @@ public final class HttpServer {
         .pipeline()
         .addLast(
             new IdleStateHandler(0, 0, IDLE_SECONDS),
-            new HttpServerCodec(),
+            new HttpServerCodec(HeaderChecker.createDecoderConfig()),
+            new HeaderChecker(this, connection),
             new BodyLimiter(uploadBudget, connection),
-            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new HttpObjectAggregator(HeaderChecker.MAX_BODY_BYTES),
             connection);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
@@ -168,18 +165,23 @@ public final class HttpServer {
     openCallCount.addAndGet(difference);
   }
 
+  /** Sets the call's refusal and authentication from its headers. */
+  void checkAccess(HttpCall call) {
+    call.isAuthenticated = filter.isAuthenticated(call);
+    if (isForeignRequest(call)) {
+      call.setRefusal(
+          403,
+          "PERMISSION_DENIED",
+          "The Origin header must name this server, and on a loopback listener so must Host");
+    } else {
+      call.refusal = filter.checkRequest(call);
+    }
+  }
+
   void serveCall(HttpCall call) {
     try {
-      if (isForeignRequest(call)) {
-        call.respondWithProblem(
-            403,
-            "PERMISSION_DENIED",
-            "The Origin header must name this server, and on a loopback listener so must Host");
-        return;
-      }
-      HttpReply refusal = filter.checkRequest(call);
-      if (refusal != null) {
-        call.respond(refusal);
+      if (call.refusal != null) {
+        call.respond(call.refusal);
       } else if (isAccepting) {
         routeCall(call);
       } else {
@@ -189,7 +191,7 @@ public final class HttpServer {
       LOG.error("An HTTP handler failed", e);
       call.respondWithProblem(500, "INTERNAL", "The handler failed; see the node's log");
     } finally {
-      call.releaseBody();
+      call.releaseRequest();
     }
   }
 
@@ -212,8 +214,13 @@ public final class HttpServer {
   }
 
   private void routeCall(HttpCall call) {
+    // Load balancers probe with these methods, and need the status that GET has.
+    String method =
+        call.getMethod().equals("HEAD") || call.getMethod().equals("OPTIONS")
+            ? "GET"
+            : call.getMethod();
     for (CompiledRoute candidate : routes) {
-      if (!candidate.route().method().equals(call.getMethod())) {
+      if (!candidate.route().method().equals(method)) {
         continue;
       }
       Matcher matcher = candidate.path().matcher(call.getPath());

@@ -2,6 +2,8 @@ package io.tierflow.gateway.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tierflow.bpmn.json.InvalidJsonException;
@@ -27,6 +29,9 @@ final class JsonBody {
   /** Values that clients send for the features that they don't use. */
   private static final Set<String> EMPTY_VALUES = Set.of("[]", "{}", "false", "\"\"");
 
+  /** Above the limit of every list, whose own check has a more specific message. */
+  private static final int MAX_ITEM_COUNT = 10_000;
+
   private final String prefix;
   private final Map<String, byte[]> unreadFields = new LinkedHashMap<>();
   private final List<JsonBody> children = new ArrayList<>();
@@ -38,6 +43,10 @@ final class JsonBody {
   private JsonBody(String prefix, byte[] document) {
     this.prefix = prefix;
     try {
+      // Unlike splitting, validation limits the number of fields, each of which needs over 4 bytes.
+      if (document.length > 4 * JsonDocuments.MAX_VARIABLE_COUNT) {
+        JsonDocuments.validateObject(document);
+      }
       for (JsonVariable field : JsonDocuments.splitObject(document)) {
         if (field.value()[0] != 'n') {
           unreadFields.put(field.name(), field.value());
@@ -110,13 +119,25 @@ final class JsonBody {
   }
 
   List<String> takeStrings(String name) {
-    JsonNode value = takeNode(name);
-    requireType(
-        name,
-        value.isMissingNode()
-            || (value.isArray() && value.valueStream().allMatch(JsonNode::isTextual)),
-        "an array of strings");
-    return value.valueStream().map(item -> checkWellFormed(name, item.asText())).toList();
+    byte[] value = unreadFields.remove(name);
+    List<String> items = new ArrayList<>();
+    if (value == null) {
+      return items;
+    }
+    try (JsonParser parser = JsonDocuments.createParser(value)) {
+      requireType(name, parser.nextToken() == JsonToken.START_ARRAY, "an array of strings");
+      while (parser.nextToken() == JsonToken.VALUE_STRING) {
+        items.add(checkWellFormed(name, parser.getText()));
+        requireType(
+            name,
+            items.size() <= MAX_ITEM_COUNT,
+            "an array of at most " + MAX_ITEM_COUNT + " strings");
+      }
+      requireType(name, parser.currentToken() == JsonToken.END_ARRAY, "an array of strings");
+      return items;
+    } catch (IOException e) {
+      throw new InvalidRequestException(prefix + name + " is not valid JSON");
+    }
   }
 
   /** Refuses the request if it sets a field that nothing has read. */
@@ -135,9 +156,15 @@ final class JsonBody {
     return text;
   }
 
+  /**
+   * Returns a scalar. An array or object, whose tree could fill the heap, becomes an empty array.
+   */
   private JsonNode takeNode(String name) {
+    String json = takeJson(name);
     try {
-      return MAPPER.readTree(takeJson(name));
+      return json.startsWith("[") || json.startsWith("{")
+          ? MAPPER.createArrayNode()
+          : MAPPER.readTree(json);
     } catch (IOException e) {
       throw new InvalidRequestException(prefix + name + " is not valid JSON");
     }

@@ -134,7 +134,10 @@ public final class RestApi {
 
   private void activateJobs(HttpCall call) {
     ActivateJobsRequest request = parseBody(call, RestParsers::parseActivation);
-    JobListener listener = new RestPollListener(call, request);
+    // The listener lives as long as the poll, so it must not keep the request's lists.
+    JobListener listener =
+        new RestPollListener(
+            call, request.toBuilder().clearFetchVariable().clearTenantIds().build());
     call.setDisconnectListener(api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, listener)::close);
   }
 

@@ -6,27 +6,20 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import io.tierflow.gateway.core.AdmissionGates;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.RoutingFailures;
 import io.tierflow.protocol.Slots;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 
 /**
  * Stands between the HTTP/2 decoder of one connection and gRPC. It holds the headers of a
@@ -35,7 +28,7 @@ import java.util.function.Predicate;
  * if it is refused. See journal/load-shedding.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The encoder closes the connection if a write fails.
-public final class CallShedder extends Http2FrameListenerDecorator {
+final class CallShedder extends Http2FrameListenerDecorator {
   private static final AsciiString PUBLICATION = getPath(GatewayGrpc.getPublishMessageMethod());
   private static final AsciiString CREATION = getPath(GatewayGrpc.getCreateProcessInstanceMethod());
   private static final AsciiString CREATION_WITH_RESULT =
@@ -58,64 +51,19 @@ public final class CallShedder extends Http2FrameListenerDecorator {
 
   private final Http2ConnectionHandler handler;
   private final AdmissionGates gates;
-  private final Predicate<String> isClientAuthorization;
   private final Http2Connection.PropertyKey stateKey;
   private final ConnectionDelay delay = new ConnectionDelay(System.nanoTime());
 
-  private CallShedder(
-      Http2ConnectionHandler handler,
-      AdmissionGates gates,
-      Predicate<String> isClientAuthorization) {
+  CallShedder(Http2ConnectionHandler handler, AdmissionGates gates) {
     super(handler.decoder().frameListener());
     this.handler = handler;
     this.gates = gates;
-    this.isClientAuthorization = isClientAuthorization;
     stateKey = handler.connection().newKey();
   }
 
-  /** Returns a handler for the listener's pipeline, which must precede its acceptor. */
-  public static ChannelHandler createAcceptHandler(
-      AdmissionGates gates, Predicate<String> isClientAuthorization) {
-    return new ChannelInboundHandlerAdapter() {
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object connection) {
-        ((Channel) connection).pipeline().addFirst(new Installer(gates, isClientAuthorization));
-        context.fireChannelRead(connection);
-      }
-    };
-  }
-
-  /** gRPC adds its HTTP/2 handler only after the protocol negotiation. */
-  private static final class Installer extends ChannelInboundHandlerAdapter {
-    private final AdmissionGates gates;
-    private final Predicate<String> isClientAuthorization;
-
-    Installer(AdmissionGates gates, Predicate<String> isClientAuthorization) {
-      this.gates = gates;
-      this.isClientAuthorization = isClientAuthorization;
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-      Http2ConnectionHandler handler = context.pipeline().get(Http2ConnectionHandler.class);
-      if (handler != null) {
-        handler.decoder().frameListener(new CallShedder(handler, gates, isClientAuthorization));
-        context.pipeline().remove(this);
-      }
-      context.fireChannelRead(message);
-    }
-  }
-
   private static Http2Headers createTrailers(CallResult refusal) {
-    return ReadOnlyHttp2Headers.serverHeaders(
-        false,
-        AsciiString.of("200"),
-        AsciiString.of("content-type"),
-        AsciiString.of("application/grpc"),
-        AsciiString.of("grpc-status"),
-        AsciiString.of(Integer.toString(Status.Code.RESOURCE_EXHAUSTED.value())),
-        AsciiString.of("grpc-message"),
-        AsciiString.of(refusal.response().getErrorMessage()));
+    return RequestFrames.createTrailers(
+        Status.RESOURCE_EXHAUSTED.withDescription(refusal.response().getErrorMessage()));
   }
 
   private static AsciiString getPath(MethodDescriptor<?, ?> method) {
@@ -136,15 +84,10 @@ public final class CallShedder extends Http2FrameListenerDecorator {
     Http2Stream stream = handler.connection().stream(streamId);
     CharSequence path = headers.path();
     boolean isPublication = PUBLICATION.contentEquals(path);
-    if (stream.getProperty(stateKey) != null) {
-      // Requests have no trailers.
-      throw Http2Exception.streamError(
-          streamId, Http2Error.PROTOCOL_ERROR, "Unexpected HEADERS frame");
-    } else if (!endsStream
+    if (!endsStream
         && (isPublication
             || CREATION.contentEquals(path)
-            || CREATION_WITH_RESULT.contentEquals(path))
-        && isAuthorized(headers)) {
+            || CREATION_WITH_RESULT.contentEquals(path))) {
       long nowNanos = System.nanoTime();
       stream.setProperty(
           stateKey, new Held(headers, isPublication, nowNanos - delay.getDelayNanos(nowNanos)));
@@ -155,12 +98,6 @@ public final class CallShedder extends Http2FrameListenerDecorator {
       super.onHeadersRead(
           context, streamId, headers, dependencyId, weight, isExclusive, padding, endsStream);
     }
-  }
-
-  /** gRPC rejects any other call, which must neither take a permit nor count as demand. */
-  private boolean isAuthorized(Http2Headers headers) {
-    CharSequence authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
-    return isClientAuthorization.test(authorization == null ? "" : authorization.toString());
   }
 
   @Override

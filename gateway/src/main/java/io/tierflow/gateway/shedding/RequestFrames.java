@@ -9,11 +9,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what admission needs from the frames of a request. gRPC rejects malformed ones later. */
@@ -32,6 +35,19 @@ final class RequestFrames {
       PublishMessageRequest.CORRELATIONKEY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   private RequestFrames() {}
+
+  /** Returns the whole response of a refused call. The description is not percent-encoded. */
+  static Http2Headers createTrailers(Status refusal) {
+    return ReadOnlyHttp2Headers.serverHeaders(
+        false,
+        AsciiString.of("200"),
+        AsciiString.of("content-type"),
+        AsciiString.of("application/grpc"),
+        AsciiString.of("grpc-status"),
+        AsciiString.of(Integer.toString(refusal.getCode().value())),
+        AsciiString.of("grpc-message"),
+        AsciiString.of(Objects.toString(refusal.getDescription(), "")));
+  }
 
   static long parseTimeoutNanos(Http2Headers headers) {
     CharSequence text = headers.get(TIMEOUT_HEADER);

@@ -5,6 +5,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which role each gRPC service and HTTP path requires. An unknown one requires OPERATOR.
  */
-public final class AccessControl implements ServerInterceptor, HttpFilter {
+public final class AccessControl implements ServerInterceptor, GrpcAuthorizer, HttpFilter {
   private static final Metadata.Key<String> AUTHORIZATION =
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final Status UNAUTHENTICATED =
@@ -31,9 +32,7 @@ public final class AccessControl implements ServerInterceptor, HttpFilter {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Status status =
-        checkRole(
-            getServiceRole(call.getMethodDescriptor().getServiceName()),
-            headers.get(AUTHORIZATION));
+        checkCall(call.getMethodDescriptor().getServiceName(), headers.get(AUTHORIZATION));
     if (status.isOk()) {
       return next.startCall(call, headers);
     }
@@ -60,15 +59,20 @@ public final class AccessControl implements ServerInterceptor, HttpFilter {
         Map.of("www-authenticate", "Bearer"));
   }
 
-  /** Returns whether a call with this Authorization header may use the client API. */
-  public boolean hasClientRole(String authorization) {
-    return checkRole(Role.CLIENT, authorization).isOk();
+  @Override
+  public boolean isAuthenticated(HttpCall call) {
+    return tokens.findRole(call.getHeader("authorization")) != null;
+  }
+
+  @Override
+  public Status checkCall(@Nullable String serviceName, @Nullable String authorization) {
+    return checkRole(getServiceRole(serviceName), authorization);
   }
 
   /** Health checks are open, because load balancers send no token and receive only the status. */
   private static @Nullable Role getServiceRole(@Nullable String serviceName) {
     return switch (serviceName) {
-      case "grpc.health.v1.Health" -> null;
+      case HEALTH_SERVICE_NAME -> null;
       case "gateway_protocol.Gateway", "tierflow.v1.Feed", "tierflow.v1.Query" -> Role.CLIENT;
       case null, default -> Role.OPERATOR;
     };

@@ -11,6 +11,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.ClientServer;
 import io.tierflow.gateway.ClientServerSettings;
+import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.node.CoreSettings;
@@ -98,7 +99,7 @@ final class ScratchCluster implements AutoCloseable {
                 null,
                 List.of(),
                 List.of(new SecretCheck()),
-                _ -> true,
+                GrpcAuthorizer.ALLOW_ALL,
                 List.of(),
                 _ -> new HttpReply(403, "text/plain", new byte[0], Map.of())),
             core.getGateway(),
