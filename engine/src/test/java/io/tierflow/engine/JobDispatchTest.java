@@ -263,12 +263,10 @@ class JobDispatchTest extends EngineFixture {
     client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
 
     client.sendDemand(GATEWAY, 1, createSubscription(WORK, 1).setHasShortPoll(true));
-    client.sendDemand(OTHER, 1, createSubscription(WORK, 1).setSettledCount(1));
+    assertThat(hasConfirmedSlots()).isFalse();
+    settleFirstPush(createSubscription(WORK, 1));
 
-    assertThat(eventsByGateway.get(GATEWAY))
-        .filteredOn(JobEvent::hasBacklog)
-        .extracting(event -> event.getBacklog().getUnsettledSequence() > 0)
-        .containsExactly(true, false);
+    assertThat(hasConfirmedSlots()).isTrue();
   }
 
   @ParameterizedTest
@@ -285,13 +283,25 @@ class JobDispatchTest extends EngineFixture {
       createJobs(WORK, 1, "");
     }
     cluster.runPending();
-    client.sendDemand(OTHER, 1, createSubscription(WORK, 2).setSettledCount(1));
+    settleFirstPush(createSubscription(WORK, 2));
 
     assertThat(countLeases(OTHER)).isEqualTo(2);
-    assertThat(eventsByGateway.get(GATEWAY))
-        .filteredOn(JobEvent::hasBacklog)
-        .last()
-        .returns(isReturned, event -> event.getBacklog().getUnsettledSequence() > 0);
+    assertThat(hasConfirmedSlots()).isEqualTo(!isReturned);
+  }
+
+  private boolean hasConfirmedSlots() {
+    return eventsByGateway.get(GATEWAY).stream()
+        .anyMatch(event -> event.getEmptyBacklog().getSlotsCount() > 0);
+  }
+
+  private void settleFirstPush(JobSubscription.Builder subscription) {
+    client.settledEventSequence =
+        eventsByGateway.get(OTHER).stream()
+            .filter(JobEvent::hasLeased)
+            .findFirst()
+            .orElseThrow()
+            .getSequence();
+    client.sendDemand(OTHER, 1, subscription);
   }
 
   @ParameterizedTest

@@ -47,6 +47,7 @@ final class TestClient {
 
   final MemoryCluster cluster;
   final List<JobEvent> jobEvents = new ArrayList<>();
+  long settledEventSequence;
   long demandRefreshIntervalMillis;
 
   /** By default, demands acknowledge any number of pushed bytes. */
@@ -296,6 +297,7 @@ final class TestClient {
             .setSequence(++sequence)
             .setRefreshIntervalMillis(demandRefreshIntervalMillis)
             .setReceivedBytes(receivedJobBytes)
+            .setSettledEventSequence(settledEventSequence)
             .setRequestSync(true);
     Arrays.stream(subscriptions).forEach(demand::addSubscriptions);
     for (MemoryCluster.Partition partition : cluster.partitions) {

@@ -25,6 +25,7 @@ import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
 import io.tierflow.gateway.feed.MessageResult;
 import io.tierflow.gateway.grpc.FeedService;
+import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.schema.PublishMessage;
@@ -99,6 +100,15 @@ class GrpcServerTest {
         fixture.channel.newCall(FeedService.PUBLISH_MESSAGES, CallOptions.DEFAULT), recorder);
   }
 
+  private void electAllLeaders() throws Exception {
+    fixture.callOnLoop(() -> {
+      IntStream.rangeClosed(1, 4)
+          .mapToObj(fixture.cluster::electLeader)
+          .forEach(fixture.core::onLeaderHint);
+      return null;
+    });
+  }
+
   private void deposeAllLeaders() throws Exception {
     fixture.callOnLoop(() -> {
       IntStream.rangeClosed(1, 4).forEach(fixture.cluster::deposeLeader);
@@ -166,7 +176,7 @@ class GrpcServerTest {
         () -> fixture.core.getStats().pendingCallCount() == 1 && !feed.responses.isEmpty());
     Thread shutdown = Thread.startVirtualThread(() -> fixture.server.shutdown(50_000));
     assertThat(List.of(poll.end.get(), stream.end.get(), feed.end.get()))
-        .containsExactly(Status.Code.OK, Status.Code.UNAVAILABLE, Status.Code.UNAVAILABLE);
+        .containsOnly(Status.Code.UNAVAILABLE);
     fixture.execute(() -> IntStream.rangeClosed(1, 4).forEach(fixture.cluster::electLeader));
     assertThat(publication.end.get()).isEqualTo(Status.Code.OK);
     shutdown.join();
@@ -299,9 +309,9 @@ class GrpcServerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"grpc-node-js/1.0, OK", "other, UNAVAILABLE"})
-  void aPollThatCannotConfirmTheBacklogFailsExceptForTheNodeSdk(
-      String userAgent, Status.Code expectedCode) throws Exception {
+  @CsvSource({"grpc-node-js/1.0, false", "other, false", "grpc-node-js/1.0, true"})
+  void aPollThatCannotConfirmTheBacklogFailsAndTheNodeSdkFirstWaitsForLeaders(
+      String userAgent, boolean isLeaderElected) throws Exception {
     deposeAllLeaders();
     ManagedChannel channel =
         ManagedChannelBuilder.forAddress("127.0.0.1", fixture.server.getGrpcPort())
@@ -312,8 +322,14 @@ class GrpcServerTest {
 
     GatewayGrpc.newStub(channel)
         .activateJobs(POLL.toBuilder().setRequestTimeout(-1).build(), recorder);
+    if (isLeaderElected) {
+      Thread.sleep(2 * PollRequest.FINAL_CHECK_MILLIS);
+      assertThat(recorder.end).isNotDone();
+      electAllLeaders();
+    }
 
-    assertThat(recorder.end.get()).isEqualTo(expectedCode);
+    assertThat(recorder.end.get())
+        .isEqualTo(isLeaderElected ? Status.Code.OK : Status.Code.UNAVAILABLE);
     channel.shutdownNow();
   }
 }

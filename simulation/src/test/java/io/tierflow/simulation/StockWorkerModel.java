@@ -1,16 +1,20 @@
 package io.tierflow.simulation;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.UpdateJob;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -148,7 +152,20 @@ final class StockWorkerModel {
         restGateway, gateway -> gateway.submitRequest(request, 10_000, null, _ -> onAnswer.run()));
   }
 
-  private static void callGateway(Machine machine, Consumer<GatewayCore> call) {
+  /** Starts an instance with three jobs in sequence. The list receives the creation's result. */
+  static List<CallResult> startInstance(Scenario scenario, int nodeId) {
+    ObjectNode variables = Commands.createVariables("");
+    variables.putArray("receipts");
+    int slot = scenario.scheduler.getRandom().nextInt(Slots.COUNT);
+    Request request = Commands.createInstance("jobs", variables).setSlot(slot).build();
+    List<CallResult> results = new ArrayList<>();
+    callGateway(
+        scenario.cluster.getMachine(nodeId),
+        gateway -> gateway.submitRequest(request, 20_000, null, results::add));
+    return results;
+  }
+
+  static void callGateway(Machine machine, Consumer<GatewayCore> call) {
     RunningNode node = machine.getNode();
     node.loop().execute(() -> call.accept(node.core().getGateway()));
   }

@@ -2,16 +2,13 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.jobs.JobSelection;
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
-import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +105,35 @@ class WorkerSimulationTest {
 
     assertEachJobArrivesOnce(600);
     assertThat(workers.getFirst().receivedJobKeys).hasSizeBetween(7, 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60, 150, 400})
+  void workerBehindASlowLinkGetsEachJobPromptlyAndOnce(long delayMillis) {
+    scenario = new Scenario(1, 4, 1);
+    Machine leader = scenario.getLeader(1);
+    int slowNodeId =
+        scenario.cluster.getMachines().stream()
+            .filter(each -> each != leader && !scenario.getFollowers(1).contains(each))
+            .findFirst()
+            .orElseThrow()
+            .getNodeId();
+    scenario.network.addFilter((from, to, _) ->
+        Duration.ofMillis((from == slowNodeId) != (to == slowNodeId) ? delayMillis : 8).toNanos());
+    addWorker(leader.getNodeId(), DEFAULT_TIMEOUT).openStream(() -> getMachine(slowNodeId));
+    scenario.runForMillis(5_000);
+
+    for (int count = 1; count <= 5; count++) {
+      int jobCount = 3 * count;
+      startInstance(leader.getNodeId());
+      scenario.cluster.waitUntil(
+          "three jobs arrive",
+          () -> listJobKeys().size() >= jobCount,
+          Duration.ofMillis(1_500 + 14 * delayMillis));
+      scenario.runForMillis(1_700);
+    }
+
+    assertEachJobArrivesOnce(15);
   }
 
   @Test
@@ -250,16 +276,8 @@ class WorkerSimulationTest {
     scenario.runForMillis(100);
   }
 
-  private List<Object> startInstance(int nodeId) {
-    ObjectNode variables = Commands.createVariables("");
-    variables.putArray("receipts");
-    int slot = scenario.scheduler.getRandom().nextInt(Slots.COUNT);
-    Request request = Commands.createInstance("jobs", variables).setSlot(slot).build();
-    List<Object> results = new ArrayList<>();
-    RunningNode node = getMachine(nodeId).getNode();
-    node.loop()
-        .execute(() -> node.core().getGateway().submitRequest(request, 20_000, null, results::add));
-    return results;
+  private List<CallResult> startInstance(int nodeId) {
+    return StockWorkerModel.startInstance(scenario, nodeId);
   }
 
   /** The wait is shorter than the default job timeout, so a stranded job fails the test. */

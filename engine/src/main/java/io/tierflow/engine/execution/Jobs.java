@@ -140,6 +140,11 @@ public final class Jobs {
       if (execution.getSettlement().acceptsInput(requireNonNull(element).getInstance(), null)) {
         leaseJob(element, consumer);
       } else {
+        String type = element.getDetails().getJob().getType();
+        execution
+            .getServices()
+            .jobDispatcher()
+            .recordHeldJob(execution.getTransaction(), type, entry.key());
         HeldJob.holdJob(execution, element);
       }
     }

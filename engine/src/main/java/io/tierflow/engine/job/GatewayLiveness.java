@@ -8,23 +8,33 @@ final class GatewayLiveness {
    */
   private static final long CONTACT_VALIDITY_MILLIS = 10;
 
-  /** Jobs wait this long for a gateway's answer to a ping, and then go to other gateways. */
+  /**
+   * Jobs wait this long, plus the last round trip, for a gateway's answer to a ping. They then go
+   * to other gateways.
+   */
   private static final long PING_TIMEOUT_MILLIS = 100;
+
+  /** A gateway that leaves a ping unanswered for this long counts as failed. */
+  static final long FAILURE_TIMEOUT_MILLIS = 3_000;
 
   private static final long PING_REPEAT_MILLIS = 500;
   private static final long NO_PING = Long.MAX_VALUE;
 
   private long contactMillis;
-  private long pingDeadlineMillis = NO_PING;
+  private long unansweredPingMillis = NO_PING;
   private long lastPingMillis;
+  private long roundTripMillis;
 
   void recordContact(long nowMillis) {
+    if (hasUnansweredPing() && !hasFailed(nowMillis)) {
+      roundTripMillis = nowMillis - unansweredPingMillis;
+    }
     contactMillis = nowMillis;
-    pingDeadlineMillis = NO_PING;
+    unansweredPingMillis = NO_PING;
   }
 
   void recordPing(long nowMillis) {
-    pingDeadlineMillis = Math.min(pingDeadlineMillis, nowMillis + PING_TIMEOUT_MILLIS);
+    unansweredPingMillis = Math.min(unansweredPingMillis, nowMillis);
     lastPingMillis = nowMillis;
   }
 
@@ -38,12 +48,16 @@ final class GatewayLiveness {
   }
 
   boolean hasUnansweredPing() {
-    return pingDeadlineMillis != NO_PING;
+    return unansweredPingMillis != NO_PING;
   }
 
-  /** Returns whether a ping has timed out, so that nothing should wait for the gateway. */
+  /** Returns whether a ping has timed out, so that no job should wait for the gateway. */
   boolean isSuspect(long nowMillis) {
-    return nowMillis > pingDeadlineMillis;
+    return nowMillis - PING_TIMEOUT_MILLIS - roundTripMillis > unansweredPingMillis;
+  }
+
+  boolean hasFailed(long nowMillis) {
+    return nowMillis - FAILURE_TIMEOUT_MILLIS > unansweredPingMillis;
   }
 
   boolean isPingRepeatDue(long nowMillis) {

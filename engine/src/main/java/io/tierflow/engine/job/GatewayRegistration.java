@@ -6,11 +6,13 @@ import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Lease;
+import io.tierflow.protocol.schema.LeaseOffer;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One registration of a gateway incarnation: its job subscriptions and what was sent for them. */
 final class GatewayRegistration {
@@ -25,6 +27,7 @@ final class GatewayRegistration {
 
   long demandSequence;
   long syncRequestSequence;
+  long settledEventSequence;
   long refreshedAtMillis;
   private long refreshIntervalMillis;
 
@@ -33,6 +36,10 @@ final class GatewayRegistration {
 
   boolean isSyncRequested;
 
+  /** Covers the offers of leases whose pushes may have been lost, or null before the first one. */
+  @Nullable LeaseReceipt lastOffer;
+
+  private @Nullable LeaseReceipt lastLeaseEvent;
   private final EngineHost host;
   private boolean isReplaced;
   private long sentBytes;
@@ -52,6 +59,7 @@ final class GatewayRegistration {
       syncRequestSequence = demandSequence;
     }
     receivedBytes = demand.getReceivedBytes();
+    settledEventSequence = demand.getSettledEventSequence();
     refreshedAtMillis = host.getMonotonicMillis();
     refreshIntervalMillis = demand.getRefreshIntervalMillis();
     recordContact();
@@ -66,18 +74,40 @@ final class GatewayRegistration {
     return nowMillis - refreshedAtMillis > refreshIntervalMillis + REFRESH_GRACE_MILLIS;
   }
 
+  /** A replaced registration counts as failed, since its successor is offered its leases. */
+  boolean hasFailed() {
+    long nowMillis = host.getMonotonicMillis();
+    return isReplaced || isRefreshOverdue(nowMillis) || liveness.hasFailed(nowMillis);
+  }
+
+  boolean hasUnsettledLeases() {
+    return lastLeaseEvent != null && !lastLeaseEvent.isSettled();
+  }
+
   boolean hasByteCredit() {
     return sentBytes - receivedBytes < Limits.BATCH_BYTES;
   }
 
-  void sendJob(LeasedJob job) {
+  LeaseReceipt sendJob(LeasedJob job) {
     sentBytes += job.getSerializedSize();
-    sendEvent(JobEvent.newBuilder().setLeased(job));
+    return sendLeaseEvent(JobEvent.newBuilder().setLeased(job));
+  }
+
+  void sendOffer(LeaseOffer.Builder offer) {
+    lastOffer = sendLeaseEvent(JobEvent.newBuilder().setOffer(offer));
+  }
+
+  private LeaseReceipt sendLeaseEvent(JobEvent.Builder event) {
+    lastLeaseEvent = new LeaseReceipt(this);
+    if (!isReplaced) {
+      events.addEvent(event, lastLeaseEvent);
+    }
+    return lastLeaseEvent;
   }
 
   void sendEvent(JobEvent.Builder event) {
     if (!isReplaced) {
-      events.addEvent(event);
+      events.addEvent(event, null);
     }
   }
 

@@ -1,11 +1,14 @@
 package io.tierflow.engine.job;
 
 import io.tierflow.engine.GatewayId;
+import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobBacklog;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.WorkerMix;
+import java.util.List;
 
 /** A gateway's subscription to one job type, with the credit that it has used. */
 public final class JobConsumer {
@@ -27,7 +30,6 @@ public final class JobConsumer {
 
   private long issuedCount;
   private boolean hasReportedBacklog;
-  private long reportedUnsettledSequence;
   private long reportedOldestMillis;
   private WorkerMix reportedMix = WorkerMix.getDefaultInstance();
 
@@ -55,17 +57,6 @@ public final class JobConsumer {
     return isAttached && subscription.getIssueLimit() > issuedCount && registration.hasByteCredit();
   }
 
-  long getIssuedCount() {
-    return issuedCount;
-  }
-
-  /** Returns whether a live gateway has not settled all of its first {@code jobCount} jobs. */
-  boolean mayReturnJob(long jobCount, long nowMillis) {
-    return subscription.getSettledCount() < Math.min(jobCount, issuedCount)
-        && isAttached
-        && !registration.liveness.isSuspect(nowMillis);
-  }
-
   int getWorkerCount() {
     return Math.max(1, subscription.getFreeWorkerCount());
   }
@@ -80,9 +71,9 @@ public final class JobConsumer {
     return hasReportedBacklog;
   }
 
-  void pushJob(LeasedJob.Builder job) {
+  LeaseReceipt pushJob(LeasedJob.Builder job) {
     issuedCount++;
-    registration.sendJob(job.setSubscriptionId(subscription.getSubscriptionId()).build());
+    return registration.sendJob(job.setSubscriptionId(subscription.getSubscriptionId()).build());
   }
 
   /** A push was withdrawn before the gateway saw it. */
@@ -90,23 +81,34 @@ public final class JobConsumer {
     issuedCount--;
   }
 
-  void reportBacklog(
-      boolean hasBacklog, long unsettledSequence, long oldestMillis, long nowMillis) {
+  void reportBacklog(boolean hasBacklog, long oldestMillis, long nowMillis) {
     long toleranceMillis = MIN_AGE_CHANGE_MILLIS + (nowMillis - oldestMillis) / 16;
     if (hasBacklog != hasReportedBacklog
-        || unsettledSequence != reportedUnsettledSequence
         || (hasBacklog && Math.abs(oldestMillis - reportedOldestMillis) > toleranceMillis)) {
       hasReportedBacklog = hasBacklog;
-      reportedUnsettledSequence = unsettledSequence;
       reportedOldestMillis = oldestMillis;
       JobBacklog.Builder backlog =
           JobBacklog.newBuilder()
               .setSubscriptionId(subscription.getSubscriptionId())
               .setHasBacklog(hasBacklog)
-              .setUnsettledSequence(unsettledSequence)
               .setOldestMillis(hasBacklog ? oldestMillis : 0);
       registration.sendEvent(JobEvent.newBuilder().setBacklog(backlog));
     }
+  }
+
+  /** Returns whether a short poll of this consumer waits for {@link #reportEmptyBacklog}. */
+  boolean awaitsEmptyBacklog() {
+    return subscription.getHasShortPoll()
+        && returnWait.getSettledSequence() < registration.syncRequestSequence;
+  }
+
+  void reportEmptyBacklog(List<SlotRange> slots) {
+    EmptyBacklog.Builder evidence =
+        EmptyBacklog.newBuilder()
+            .setSubscriptionId(subscription.getSubscriptionId())
+            .setDemandSequence(returnWait.getSettledSequence())
+            .addAllSlots(slots);
+    registration.sendEvent(JobEvent.newBuilder().setEmptyBacklog(evidence));
   }
 
   void reportOtherWorkers(WorkerMix mix) {

@@ -19,12 +19,14 @@ import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Matches the gateways' demand with jobs, and maintains the backlog index. */
@@ -58,8 +60,10 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final JobQueues queues = new JobQueues(this::createQueue);
   private final PushedJobs pushedJobs = new PushedJobs();
 
-  /** The queues that the next tick dispatches, in case a ping has timed out. */
-  private final Set<JobQueue> pingingQueues = new LinkedHashSet<>();
+  /** The queues that are dispatched again at the next tick, or when their wait may have ended. */
+  private final Set<JobQueue> waitingQueues = new LinkedHashSet<>();
+
+  private final BitSet ownedSlots = new BitSet();
 
   /** The acquired slots of which it is not yet known whether they have a backlog. */
   private final BitSet unprobedSlots = new BitSet();
@@ -73,7 +77,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     this.handler = handler;
     this.revocationHandler = revocationHandler;
     this.revocations = new TaskQueue(host);
-    this.leaseOffers = new LeaseOffers(host, leases);
+    this.leaseOffers = new LeaseOffers(host, leases, registrations, this::dispatchWaitingQueues);
     this.directory = new BacklogDirectory(host, this::addDiscoveredSlots);
   }
 
@@ -110,10 +114,19 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   /** Call when a job of {@code type} has come back without having reached a worker. */
   public void recordReturn(Transaction transaction, String type) {
+    runOnQueue(transaction, type, JobQueue::recordReturn);
+  }
+
+  /** Call when the job of the backlog entry {@code key} stays in the backlog without a lease. */
+  public void recordHeldJob(Transaction transaction, String type, ByteString key) {
+    runOnQueue(transaction, type, queue -> queue.recordHeldJob(key));
+  }
+
+  private void runOnQueue(Transaction transaction, String type, Consumer<JobQueue> action) {
     transaction.runAfterSuccess(() -> {
       JobQueue queue = queues.findQueue(type);
       if (queue != null) {
-        queue.recordReturn();
+        action.accept(queue);
       }
     });
   }
@@ -123,19 +136,15 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     int slot = transaction.getSlot();
     KeyValue entry = new KeyValue(BacklogKeys.createKey(slot, type, sequence), job.toByteString());
     transaction.put(entry.key(), entry.value());
-    transaction.runAfterSuccess(() -> {
-      directory.addEntry(entry.key());
-      JobQueue queue = queues.findQueue(type);
-      if (queue != null) {
-        queue.addEntry(entry);
-      }
-    });
+    transaction.runAfterSuccess(() -> directory.addEntry(entry.key()));
+    runOnQueue(transaction, type, queue -> queue.addEntry(entry));
   }
 
   public void removeFromBacklog(Transaction transaction, String type, long sequence) {
     ByteString key = BacklogKeys.createKey(transaction.getSlot(), type, sequence);
     transaction.delete(key);
     transaction.runAfterSuccess(() -> directory.removeEntry(key));
+    runOnQueue(transaction, type, queue -> queue.removeEntry(key));
   }
 
   /** Counts a job in backoff as part of the backlog. No worker gets it. */
@@ -171,9 +180,15 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
         || demand.getSequence() < registration.demandSequence) {
       return;
     }
+    boolean hasSettledLeases =
+        registration.hasUnsettledLeases()
+            && demand.getSettledEventSequence() > registration.settledEventSequence;
     registration.recordDemand(demand);
     replaceConsumers(registration, demand.getSubscriptionsList());
     registration.consumers.values().forEach(consumer -> queues.getQueue(consumer).dispatchJobs());
+    if (hasSettledLeases) {
+      dispatchWaitingQueues();
+    }
     answerSyncRequest(registration);
   }
 
@@ -185,7 +200,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   public void acquireSlots(SlotRange slots) {
     unprobedSlots.set(slots.getStart(), slots.getEnd());
-    leaseOffers.offerLeases(registrations.values(), slots);
+    ownedSlots.set(slots.getStart(), slots.getEnd());
+    leaseOffers.acquireSlots(slots);
+    queues.getQueues().forEach(JobQueue::recordAcquisition);
   }
 
   @Override
@@ -205,10 +222,12 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   public void onBatchProbed() {
     leaseOffers.startPass();
     directory.scanSlots();
+    dispatchWaitingQueues();
     answerSyncRequests();
   }
 
   public void releaseSlots(SlotRange slots) {
+    ownedSlots.clear(slots.getStart(), slots.getEnd());
     directory.releaseSlots(slots);
     revocations.releaseSlots(slots);
     unprobedSlots.clear(slots.getStart(), slots.getEnd());
@@ -229,13 +248,18 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
         }
       }
     }
-    List<JobQueue> due = List.copyOf(pingingQueues);
-    pingingQueues.clear();
-    due.forEach(JobQueue::dispatchJobs);
+    dispatchWaitingQueues();
     answerSyncRequests();
   }
 
+  private void dispatchWaitingQueues() {
+    List<JobQueue> due = List.copyOf(waitingQueues);
+    waitingQueues.clear();
+    due.forEach(JobQueue::dispatchJobs);
+  }
+
   private GatewayRegistration registerGateway(GatewayId gateway, long number) {
+    GatewayRegistration previous = registrations.get(gateway);
     for (GatewayRegistration old : List.copyOf(registrations.values())) {
       // A late demand of a dead incarnation must not evict the node's live one.
       if (old.gateway.equals(gateway)
@@ -247,7 +271,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     }
     GatewayRegistration registration = new GatewayRegistration(host, gateway, number);
     registrations.put(gateway, registration);
-    leaseOffers.offerLeases(List.of(registration), Slots.createRange(0, Slots.COUNT));
+    leaseOffers.addRegistration(registration, previous);
     return registration;
   }
 
@@ -314,16 +338,17 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     answerSyncRequests();
   }
 
+  /** Returns whether jobs may be available that are not yet in the queues of their types. */
+  private boolean hasUnknownJobs() {
+    return revocations.getSize() > 0 || !unprobedSlots.isEmpty() || !directory.isComplete();
+  }
+
   private void answerSyncRequests() {
     registrations.values().forEach(this::answerSyncRequest);
   }
 
   private void answerSyncRequest(GatewayRegistration registration) {
-    if (!registration.isSyncRequested
-        || registration.isExpired
-        || revocations.getSize() > 0
-        || !unprobedSlots.isEmpty()
-        || !directory.isComplete()) {
+    if (!registration.isSyncRequested || registration.isExpired || hasUnknownJobs()) {
       return;
     }
     for (JobConsumer consumer : registration.consumers.values()) {
@@ -342,8 +367,22 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     }
 
     @Override
-    public void onGatewayPinged(JobQueue queue) {
-      pingingQueues.add(queue);
+    public void onQueueWaiting(JobQueue queue) {
+      waitingQueues.add(queue);
+    }
+
+    @Override
+    public @Nullable List<SlotRange> findSettledSlots() {
+      if (hasUnknownJobs() || !leaseOffers.checkOffersSettled()) {
+        return null;
+      }
+      List<SlotRange> ranges = new ArrayList<>();
+      for (int start = ownedSlots.nextSetBit(0); start >= 0; ) {
+        int end = ownedSlots.nextClearBit(start);
+        ranges.add(Slots.createRange(start, end));
+        start = ownedSlots.nextSetBit(end);
+      }
+      return ranges;
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of one registration that have not left the node. They leave in order, after their
@@ -17,10 +18,18 @@ import java.util.function.Predicate;
 final class JobEventQueue {
   private static final class Entry {
     final JobEvent.Builder event;
+    final @Nullable LeaseReceipt receipt;
     boolean isCommitted;
 
-    Entry(JobEvent.Builder event) {
+    Entry(JobEvent.Builder event, @Nullable LeaseReceipt receipt) {
       this.event = event;
+      this.receipt = receipt;
+    }
+
+    void completeReceipt(long eventSequence) {
+      if (receipt != null) {
+        receipt.eventSequence = eventSequence;
+      }
     }
   }
 
@@ -39,8 +48,8 @@ final class JobEventQueue {
     this.liveness = liveness;
   }
 
-  void addEvent(JobEvent.Builder event) {
-    Entry entry = new Entry(event);
+  void addEvent(JobEvent.Builder event, @Nullable LeaseReceipt receipt) {
+    Entry entry = new Entry(event, receipt);
     entries.add(entry);
     host.sendJobEventsAfterCommit(
         gateway,
@@ -54,7 +63,7 @@ final class JobEventQueue {
   void addPing() {
     if (!hasQueuedPing && !liveness.hasUnansweredPing()) {
       hasQueuedPing = true;
-      addEvent(JobEvent.newBuilder());
+      addEvent(JobEvent.newBuilder(), null);
     }
   }
 
@@ -73,10 +82,10 @@ final class JobEventQueue {
 
   /** Returns the removed events, which the gateway will never see. */
   List<JobEvent.Builder> removeEvents(Predicate<JobEvent.Builder> filter) {
-    List<JobEvent.Builder> removed =
-        entries.stream().map(each -> each.event).filter(filter).toList();
+    List<Entry> removed = entries.stream().filter(entry -> filter.test(entry.event)).toList();
     entries.removeIf(entry -> filter.test(entry.event));
-    return removed;
+    removed.forEach(entry -> entry.completeReceipt(sequence));
+    return removed.stream().map(entry -> entry.event).toList();
   }
 
   boolean hasPush() {
@@ -96,9 +105,10 @@ final class JobEventQueue {
         }
         break;
       }
-      JobEvent.Builder event = entries.removeFirst().event;
-      hasQueuedPing &= !isPing(event);
-      events.add(numberEvent(event));
+      Entry entry = entries.removeFirst();
+      hasQueuedPing &= !isPing(entry.event);
+      events.add(numberEvent(entry.event));
+      entry.completeReceipt(sequence);
     }
     return events;
   }

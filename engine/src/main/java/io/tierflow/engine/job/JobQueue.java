@@ -2,6 +2,7 @@ package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -9,9 +10,11 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.WorkerMix;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,8 +29,13 @@ final class JobQueue {
   interface Listener {
     void onScanFinished();
 
-    /** {@code queue} waits for a gateway's answer. Dispatch it again if none arrives. */
-    void onGatewayPinged(JobQueue queue);
+    /** {@code queue} waits for a gateway or for {@link #findSettledSlots}. Dispatch it again. */
+    void onQueueWaiting(JobQueue queue);
+
+    /**
+     * Returns the owned slots, or null while they may have jobs of any type that no queue knows of.
+     */
+    @Nullable List<SlotRange> findSettledSlots();
   }
 
   final long typeHash;
@@ -42,6 +50,10 @@ final class JobQueue {
   /** The submitted lease tasks by the keys of their entries. */
   private final Map<ByteString, LeaseTask> tasks = new LinkedHashMap<>();
 
+  /** The entries that have left the window, and whose jobs wait until their instances settle. */
+  private final Set<ByteString> heldKeys = new HashSet<>();
+
+  private final Map<GatewayId, LeaseReceipt> lastPushes = new LinkedHashMap<>();
   private boolean hasMixChanged;
 
   JobQueue(EngineHost host, String type, JobDispatcher.BacklogHandler handler, Listener listener) {
@@ -67,6 +79,7 @@ final class JobQueue {
     consumer.isAttached = true;
     consumers.add(consumer);
     selector.addConsumer(consumer);
+    lastPushes.values().removeIf(LeaseReceipt::isSettled);
     hasMixChanged = true;
   }
 
@@ -78,6 +91,21 @@ final class JobQueue {
 
   void recordReturn() {
     consumers.forEach(consumer -> consumer.returnWait.abortRound());
+  }
+
+  void recordAcquisition() {
+    consumers.forEach(consumer -> consumer.returnWait.discardRounds());
+    listener.onQueueWaiting(this);
+  }
+
+  void recordHeldJob(ByteString key) {
+    heldKeys.add(key);
+  }
+
+  void removeEntry(ByteString key) {
+    if (heldKeys.remove(key)) {
+      recordReturn();
+    }
   }
 
   void markMixChanged() {
@@ -97,7 +125,7 @@ final class JobQueue {
 
   void pushJob(JobConsumer consumer, LeasedJob.Builder job) {
     selector.recordLease(consumer);
-    consumer.pushJob(job);
+    lastPushes.put(consumer.getGateway(), consumer.pushJob(job));
   }
 
   void addEntry(KeyValue entry) {
@@ -112,6 +140,7 @@ final class JobQueue {
 
   void releaseSlots(SlotRange slots) {
     window.releaseSlots(slots);
+    heldKeys.removeIf(key -> Slots.containsSlot(slots, BacklogKeys.getSlot(key)));
     for (LeaseTask task : List.copyOf(tasks.values())) {
       if (Slots.containsSlot(slots, BacklogKeys.getSlot(task.entry.key()))) {
         task.removeTask();
@@ -145,7 +174,7 @@ final class JobQueue {
         break;
       }
       if (!consumer.registration.hasByteCredit()) {
-        pingGateway(consumer);
+        pingGateway(consumer.registration);
         break;
       }
       submitLeaseTask(window.takeNextEntry(), consumer);
@@ -167,29 +196,33 @@ final class JobQueue {
       boolean hasShortPoll = consumer.subscription.getHasShortPoll();
       boolean isExact =
           hasShortPoll || consumer.hasReportedBacklog() || consumer.registration.isSyncRequested;
-      consumer.reportBacklog(
-          isExact ? hasBacklog : needsCredit,
-          hasShortPoll ? findUnsettledSequence(consumer, nowMillis) : 0,
-          oldestMillis,
-          timeMillis);
+      consumer.reportBacklog(isExact ? hasBacklog : needsCredit, oldestMillis, timeMillis);
+      if (!hasBacklog && consumer.awaitsEmptyBacklog()) {
+        confirmEmptyBacklog(consumer);
+      }
     }
   }
 
-  /** Asks the consumers that may still return a job for their counts. See {@link ReturnWait}. */
-  private long findUnsettledSequence(JobConsumer asking, long nowMillis) {
-    long sequence = asking.registration.syncRequestSequence;
-    if (!hasBacklog()) {
-      asking
-          .returnWait
-          .advanceRounds(asking, sequence, consumers, nowMillis)
-          .forEach(this::pingGateway);
+  /** Sends {@code asking} the evidence for "no jobs", or asks the gateways for what it lacks. */
+  private void confirmEmptyBacklog(JobConsumer asking) {
+    List<SlotRange> slots = heldKeys.isEmpty() ? listener.findSettledSlots() : null;
+    if (slots == null) {
+      listener.onQueueWaiting(this);
+      return;
     }
-    return asking.returnWait.getUnsettledSequence(sequence);
+    long previousSequence = asking.returnWait.getSettledSequence();
+    asking
+        .returnWait
+        .advanceRounds(asking.registration.syncRequestSequence, lastPushes.values())
+        .forEach(receipt -> pingGateway(receipt.registration));
+    if (asking.returnWait.getSettledSequence() > previousSequence) {
+      asking.reportEmptyBacklog(slots);
+    }
   }
 
-  private void pingGateway(JobConsumer consumer) {
-    consumer.registration.events.addPing();
-    listener.onGatewayPinged(this);
+  private void pingGateway(GatewayRegistration registration) {
+    registration.events.addPing();
+    listener.onQueueWaiting(this);
   }
 
   private WorkerMix describeOtherWorkers(JobConsumer asking) {

@@ -6,7 +6,7 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.job.LeaseScanner.GatewayLease;
-import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeaseOffer;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.BitSet;
@@ -15,25 +15,80 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers gateways their live leases again, because a push may have been lost. Requests that arrive
  * during a pass over the lease index share the next pass.
  */
 final class LeaseOffers {
+  private final EngineHost host;
   private final LeaseScanner scanner;
+  private final Map<GatewayId, GatewayRegistration> registrations;
+  private final Runnable onPassFinished;
   private final Map<GatewayId, GatewayRegistration> waitingRegistrations = new LinkedHashMap<>();
   private final BitSet waitingSlots = new BitSet();
 
-  LeaseOffers(EngineHost host, DueIndex leases) {
+  /** The gateways that have leases and have not registered, with the end of the wait for each. */
+  private final Map<GatewayId, Long> absentDeadlinesMillis = new HashMap<>();
+
+  private long acquiredMillis;
+
+  /** Whether the next pass, or the running one, may find a lease that its gateway will return. */
+  private boolean isNextPassRequired;
+
+  private boolean isRunningPassRequired;
+
+  LeaseOffers(
+      EngineHost host,
+      DueIndex leases,
+      Map<GatewayId, GatewayRegistration> registrations,
+      Runnable onPassFinished) {
+    this.host = host;
+    this.registrations = registrations;
+    this.onPassFinished = onPassFinished;
     scanner = new LeaseScanner(host, leases);
   }
 
-  void offerLeases(Collection<GatewayRegistration> registrations, SlotRange slots) {
-    if (registrations.isEmpty()) {
+  void acquireSlots(SlotRange slots) {
+    acquiredMillis = host.getMonotonicMillis();
+    isNextPassRequired = true;
+    offerLeases(registrations.values(), slots);
+  }
+
+  /** {@code previous} is the registration that {@code added} replaces, if any. */
+  void addRegistration(GatewayRegistration added, @Nullable GatewayRegistration previous) {
+    isNextPassRequired |=
+        absentDeadlinesMillis.remove(added.gateway) != null
+            || (previous != null && previous.hasUnsettledLeases());
+    // A node runs one gateway at a time.
+    absentDeadlinesMillis.keySet().removeIf(each -> each.nodeId() == added.gateway.nodeId());
+    offerLeases(List.of(added), Slots.createRange(0, Slots.COUNT));
+  }
+
+  /**
+   * Returns whether every live gateway has settled the leases whose pushes may have been lost.
+   * Pings those that have not.
+   */
+  boolean checkOffersSettled() {
+    long nowMillis = host.getMonotonicMillis();
+    absentDeadlinesMillis.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
+    boolean isSettled =
+        !isNextPassRequired && !isRunningPassRequired && absentDeadlinesMillis.isEmpty();
+    for (GatewayRegistration registration : registrations.values()) {
+      if (registration.lastOffer != null && registration.lastOffer.mayReturnJob()) {
+        registration.events.addPing();
+        isSettled = false;
+      }
+    }
+    return isSettled;
+  }
+
+  private void offerLeases(Collection<GatewayRegistration> recipients, SlotRange slots) {
+    if (recipients.isEmpty()) {
       return;
     }
-    registrations.forEach(added -> waitingRegistrations.put(added.gateway, added));
+    recipients.forEach(added -> waitingRegistrations.put(added.gateway, added));
     waitingSlots.set(slots.getStart(), slots.getEnd());
     startPass();
   }
@@ -47,10 +102,31 @@ final class LeaseOffers {
     BitSet slots = (BitSet) waitingSlots.clone();
     waitingRegistrations.clear();
     waitingSlots.clear();
-    scanner.startPass(slots, leases -> sendOffers(recipients, leases), this::startPass);
+    isRunningPassRequired = isNextPassRequired;
+    isNextPassRequired = false;
+    scanner.startPass(slots, leases -> sendOffers(recipients, leases), this::finishPass);
   }
 
-  private static void sendOffers(
+  private void finishPass() {
+    isRunningPassRequired = false;
+    startPass();
+    onPassFinished.run();
+  }
+
+  private void recordAbsentGateway(GatewayId gateway) {
+    long deadlineMillis = acquiredMillis + GatewayLiveness.FAILURE_TIMEOUT_MILLIS;
+    if (waitingRegistrations.containsKey(gateway)) {
+      isNextPassRequired = true;
+    } else if (deadlineMillis >= host.getMonotonicMillis()
+        && registrations.values().stream()
+            .noneMatch(each ->
+                each.gateway.equals(gateway)
+                    || (each.gateway.nodeId() == gateway.nodeId() && !each.isExpired))) {
+      absentDeadlinesMillis.putIfAbsent(gateway, deadlineMillis);
+    }
+  }
+
+  private void sendOffers(
       Map<GatewayId, GatewayRegistration> recipients, List<GatewayLease> leases) {
     Map<GatewayId, LeaseOffer.Builder> offers = new LinkedHashMap<>();
     for (GatewayLease lease : leases) {
@@ -63,7 +139,9 @@ final class LeaseOffers {
             .setDeadlineMillis(DueIndex.getDueMillis(lease.entry().key()));
       }
     }
-    offers.forEach((gateway, offer) ->
-        requireNonNull(recipients.get(gateway)).sendEvent(JobEvent.newBuilder().setOffer(offer)));
+    offers.forEach((gateway, offer) -> requireNonNull(recipients.get(gateway)).sendOffer(offer));
+    if (isRunningPassRequired) {
+      leases.stream().map(GatewayLease::gateway).distinct().forEach(this::recordAbsentGateway);
+    }
   }
 }

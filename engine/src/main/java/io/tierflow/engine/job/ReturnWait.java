@@ -1,55 +1,55 @@
 package io.tierflow.engine.job;
 
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
- * The wait of a consumer's short polls for the jobs that other consumers may still return. It
- * covers only the jobs that were leased when the polls found no backlog, so it ends under steady
- * load too.
+ * The wait of a consumer's short polls for the jobs that gateways may still return. It covers only
+ * the jobs that were leased when the polls found no backlog, so it ends under steady load too.
  */
 final class ReturnWait {
-  /** The consumers that the running round waits for, with their issued counts at its start. */
-  private final Map<JobConsumer, Long> issuedCounts = new LinkedHashMap<>();
+  /** The pushes that the running round waits for. */
+  private final List<LeaseReceipt> receipts = new ArrayList<>();
 
   private long roundSequence;
 
   /** The polls of the demands up to this one need not wait. */
   private long settledSequence;
 
-  /** Returns the first demand whose polls must wait, or 0 if none up to {@code sequence} must. */
-  long getUnsettledSequence(long sequence) {
-    return settledSequence < sequence ? settledSequence + 1 : 0;
+  long getSettledSequence() {
+    return settledSequence;
   }
 
-  /** A returned job may be leased to a consumer that the running round does not wait for. */
+  /** A returned job may be leased in a push that the running round does not wait for. */
   void abortRound() {
-    issuedCounts.clear();
+    receipts.clear();
+  }
+
+  /** No round has covered the slots that the partition has just acquired. */
+  void discardRounds() {
+    abortRound();
+    settledSequence = 0;
   }
 
   /**
-   * Call while there is no backlog. Returns the consumers that must report their counts.
+   * Call while there is no backlog. Returns the pushes whose gateways must report on them.
    *
    * @param sequence the newest demand that may have a new poll
+   * @param lastPushes the last push of the job type to each gateway
    */
-  Set<JobConsumer> advanceRounds(
-      JobConsumer asking, long sequence, List<JobConsumer> consumers, long nowMillis) {
+  List<LeaseReceipt> advanceRounds(long sequence, Collection<LeaseReceipt> lastPushes) {
     while (settledSequence < sequence) {
-      if (issuedCounts.isEmpty()) {
+      if (receipts.isEmpty()) {
         roundSequence = sequence;
-        consumers.forEach(consumer -> issuedCounts.put(consumer, consumer.getIssuedCount()));
-        issuedCounts.remove(asking);
+        receipts.addAll(lastPushes);
       }
-      issuedCounts
-          .entrySet()
-          .removeIf(each -> !each.getKey().mayReturnJob(each.getValue(), nowMillis));
-      if (!issuedCounts.isEmpty()) {
+      receipts.removeIf(receipt -> !receipt.mayReturnJob());
+      if (!receipts.isEmpty()) {
         break;
       }
       settledSequence = roundSequence;
     }
-    return issuedCounts.keySet();
+    return receipts;
   }
 }

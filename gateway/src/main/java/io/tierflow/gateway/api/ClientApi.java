@@ -140,7 +140,8 @@ public final class ClientApi {
         new PollRequest(
             request.getMaxJobsToActivate(),
             Math.min(timeoutMillis, GatewayCore.MAX_WAIT_MILLIS),
-            maxWaitMillis);
+            maxWaitMillis,
+            listener.getFinalCheckMillis(timeoutMillis));
     return new WorkerCall(bridge, listener, request.getWorker(), poll.getMaxDurationMillis())
         .start((core, receiver) -> core.pollJobs(selection, poll, receiver));
   }

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.api;
 
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
 
@@ -15,9 +16,9 @@ public interface JobListener {
   /** The gateway refused the call, or ended the stream. */
   void onFailure(CallResult failure);
 
-  /** A poll has run out of time without a job, although jobs may exist. */
-  default void onPollTimeout(CallResult failure) {
-    onFailure(failure);
+  /** Returns the {@link PollRequest#finalCheckMillis} of a poll with {@code timeoutMillis}. */
+  default long getFinalCheckMillis(long timeoutMillis) {
+    return PollRequest.FINAL_CHECK_MILLIS;
   }
 
   /** Makes the client open a new connection for its next call. Calls in progress continue. */

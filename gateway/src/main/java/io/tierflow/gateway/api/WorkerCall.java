@@ -23,8 +23,8 @@ public final class WorkerCall {
   private static final CallResult UNCONFIRMED_BACKLOG =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
-          "Jobs may exist, but none was found within the time limit of a poll that does not wait."
-              + " No job was activated; retry, or set a positive requestTimeout");
+          "Jobs may exist, but this node could not reach all of them within the poll's time limit."
+              + " No job was activated; retry");
   private static final CallResult LATE_ANSWER =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
@@ -32,7 +32,7 @@ public final class WorkerCall {
   private static final CallResult RECONNECT =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
-          "The node is shutting down or has too many of the workers; reconnect");
+          "The node is shutting down, reaches no leader, or has too many of the workers; reconnect");
 
   /**
    * Smaller writes are not worth a task on the core's loop. gRPC's readiness has this threshold.
@@ -112,7 +112,7 @@ public final class WorkerCall {
    */
   public void returnJobs(List<LeasedJob> jobs) {
     if (!jobs.isEmpty()) {
-      bridge.runOnCore(core -> core.returnJobs(jobs));
+      bridge.runOnCore(core -> core.returnJobs(jobs, () -> {}));
     }
   }
 
@@ -131,8 +131,9 @@ public final class WorkerCall {
         long durationMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         if (!jobs.isEmpty() && durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
           // Jobs in an answer that the client no longer reads would wait for their timeout.
-          returnJobs(jobs);
-          listener.onPollTimeout(LATE_ANSWER);
+          // The refusal follows their return, so that a retry finds them.
+          bridge.runOnCore(core ->
+              core.returnJobs(jobs, () -> replies.addReply(() -> listener.onFailure(LATE_ANSWER))));
         } else {
           listener.writeJobs(jobs, WorkerCall.this);
         }
@@ -141,7 +142,7 @@ public final class WorkerCall {
 
     @Override
     public void onUnconfirmedBacklog() {
-      replies.addReply(() -> listener.onPollTimeout(UNCONFIRMED_BACKLOG));
+      replies.addReply(() -> listener.onFailure(UNCONFIRMED_BACKLOG));
     }
 
     @Override

@@ -233,9 +233,12 @@ public final class GatewayCore {
     return jobs.openPoll(selection, request, receiver);
   }
 
-  /** Returns jobs that were passed to a receiver and that certainly did not reach its client. */
-  public void returnJobs(List<LeasedJob> undeliveredJobs) {
-    jobs.returnJobs(undeliveredJobs);
+  /**
+   * Returns jobs that were passed to a receiver and that certainly did not reach its client. {@code
+   * onReturned} runs once their partitions have answered.
+   */
+  public void returnJobs(List<LeasedJob> undeliveredJobs, Runnable onReturned) {
+    jobs.returnJobs(undeliveredJobs, onReturned);
   }
 
   /**

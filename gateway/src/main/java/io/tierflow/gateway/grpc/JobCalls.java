@@ -12,6 +12,7 @@ import io.tierflow.gateway.api.JobListener;
 import io.tierflow.gateway.api.WorkerCall;
 import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -84,14 +85,15 @@ final class JobCalls {
       isNodeClient = GrpcCalls.isNodeClient(headers);
     }
 
-    /** The Node.js SDK fails to start a streaming worker whose first poll fails. */
+    /**
+     * The Node.js SDK fails to start a streaming worker whose first poll fails, and it has no
+     * deadline for that poll. The poll therefore waits for the leaders as a command does.
+     */
     @Override
-    public void onPollTimeout(CallResult failure) {
-      if (isNodeClient) {
-        call.close(Status.OK, new Metadata());
-      } else {
-        onFailure(failure);
-      }
+    public long getFinalCheckMillis(long timeoutMillis) {
+      return isNodeClient && timeoutMillis < 0
+          ? Limits.MAX_RETRY_MILLIS
+          : super.getFinalCheckMillis(timeoutMillis);
     }
 
     @Override

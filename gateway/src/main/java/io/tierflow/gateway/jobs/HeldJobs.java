@@ -95,11 +95,16 @@ final class HeldJobs {
         // The estimate may be ahead of the partition, which then still has a valid lease.
         returnOldestJob();
       } else {
-        removeOldestJob().credit().settledCount++;
+        ledger.settleLease(removeOldestJob().job().getLease());
         taken.add(held.job());
       }
     }
     return taken;
+  }
+
+  /** Call when one poll will take all held jobs. Other polls then need not wait for them. */
+  void settleJobs() {
+    jobs.forEach(held -> ledger.settleLease(held.job().getLease()));
   }
 
   /** Returns the jobs that are {@code maxHoldNanos} old, and those beyond two responses. */
@@ -111,8 +116,7 @@ final class HeldJobs {
   }
 
   private void returnOldestJob() {
-    HeldJob held = removeOldestJob();
-    ledger.returnLease(held.job().getLease(), held.credit().startReturn());
+    ledger.returnLease(removeOldestJob().job().getLease());
   }
 
   private HeldJob removeOldestJob() {

@@ -3,14 +3,19 @@ package io.tierflow.gateway.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.gateway.jobs.JobHost.CommandResult;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.protocol.schema.WorkerMix;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +35,9 @@ public final class JobBroker {
 
   private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
   private static final int TICKS_PER_STREAM_REVIEW = 50;
+
+  /** After 5 s without any leader, the workers are served sooner by another node. */
+  private static final int MAX_UNSERVED_TICKS = 50;
 
   final LeaseLedger ledger;
   final Deliveries deliveries;
@@ -54,6 +62,9 @@ public final class JobBroker {
   private boolean needsUpdate;
 
   private long tickCount;
+
+  /** The ticks without a serving partition since one last confirmed a demand. */
+  private int unservedTickCount;
 
   public JobBroker(JobHost host, JobSettings settings) {
     this.host = host;
@@ -215,10 +226,7 @@ public final class JobBroker {
   boolean mayHaveBacklog(Subscription subscription, long sequence) {
     for (JobSession session : sessions.values()) {
       JobSession.Credit credit = session.getCredit(subscription);
-      if (session.isServing()
-          && (session.syncedSequence < sequence
-              || credit.hasBacklog
-              || credit.returningCount > 0)) {
+      if (session.isServing() && (session.syncedSequence < sequence || credit.hasBacklog)) {
         return true;
       }
     }
@@ -226,22 +234,31 @@ public final class JobBroker {
   }
 
   /**
-   * Returns whether every partition has confirmed that it has no job for {@code subscription}. A
-   * leader that is slow or being replaced has not. A new partition has no job before its first
-   * term.
+   * Returns whether, since the demand {@code sequence}, an owner of every slot has confirmed that
+   * it has no job for {@code subscription}. The gateway's routing table is no evidence of that.
    */
   boolean isBacklogEmpty(Subscription subscription, long sequence) {
-    return !mayHaveBacklog(subscription, sequence)
-        && sessions.values().stream()
-            .allMatch(session ->
-                session.isServing() || session.link.isRetired() || session.link.getTerm() == 0);
+    BitSet confirmedSlots = new BitSet();
+    for (JobSession session : sessions.values()) {
+      EmptyBacklog evidence = session.getCredit(subscription).emptyBacklog;
+      if (evidence.getDemandSequence() >= sequence) {
+        evidence
+            .getSlotsList()
+            .forEach(slots -> confirmedSlots.set(slots.getStart(), slots.getEnd()));
+      }
+    }
+    return confirmedSlots.nextClearBit(0) == Slots.COUNT;
   }
 
-  /** Returns whether a job that another subscription holds may come back to a partition. */
-  boolean hasReturnableJobs(Subscription subscription, long sequence) {
-    return sessions.values().stream()
-        .anyMatch(session ->
-            session.isServing() && session.getCredit(subscription).hasReturnableJobs(sequence));
+  /**
+   * Returns whether every known partition serves and has registered {@code subscription}. A new
+   * partition has no job before its first term.
+   */
+  boolean isRegisteredEverywhere(Subscription subscription) {
+    return hasServingSession()
+        && sessions.values().stream()
+            .filter(session -> !session.link.isRetired() && session.link.getTerm() != 0)
+            .allMatch(session -> session.isServing() && session.hasConfirmed(subscription));
   }
 
   public void handleLinkChange(PartitionLink link) {
@@ -271,14 +288,29 @@ public final class JobBroker {
           if (subscription != null) {
             JobSession.Credit credit = session.getCredit(subscription);
             credit.hasBacklog = event.getBacklog().getHasBacklog();
-            credit.unsettledSequence = event.getBacklog().getUnsettledSequence();
             credit.oldestJobMillis = event.getBacklog().getOldestMillis();
             markChanged(subscription);
             affected.add(subscription);
           }
         }
-        case OFFER -> event.getOffer().getLeasesList().forEach(ledger::settleOffer);
-        case SYNCED -> affected.addAll(subscriptions.values());
+        case EMPTY_BACKLOG -> {
+          Subscription subscription =
+              subscriptionsById.get(event.getEmptyBacklog().getSubscriptionId());
+          if (subscription != null) {
+            session.getCredit(subscription).emptyBacklog = event.getEmptyBacklog();
+            affected.add(subscription);
+          }
+        }
+        case OFFER -> {
+          for (Lease lease : event.getOffer().getLeasesList()) {
+            ledger.settleOffer(lease);
+            ledger.trackLease(lease, session);
+          }
+        }
+        case SYNCED -> {
+          unservedTickCount = 0;
+          affected.addAll(subscriptions.values());
+        }
         case ENDED -> deliveries.endLease(event.getEnded());
         case OTHER_WORKERS -> {
           Subscription subscription =
@@ -289,7 +321,7 @@ public final class JobBroker {
           }
         }
         case EVENT_NOT_SET -> {
-          session.requestUpdate(false);
+          session.recordPing();
           requestUpdate();
         }
       }
@@ -302,10 +334,11 @@ public final class JobBroker {
 
   private void receiveJob(JobSession session, LeasedJob job, Set<Subscription> affected) {
     boolean isDeliverable = ledger.receiveLease(job.getLease());
+    ledger.trackLease(job.getLease(), session);
     Subscription subscription = subscriptionsById.get(job.getSubscriptionId());
     if (subscription == null) {
       if (isDeliverable) {
-        ledger.returnLease(job.getLease(), () -> {});
+        ledger.returnLease(job.getLease());
       }
       return;
     }
@@ -314,12 +347,10 @@ public final class JobBroker {
     credit.lastLeaseNanos = host.getNanos();
     markChanged(subscription);
     affected.add(subscription);
-    if (!isDeliverable) {
-      credit.settledCount++;
-    } else if (job.getSerializedSize() > MAX_JOB_BYTES) {
-      credit.settledCount++;
+    if (isDeliverable && job.getSerializedSize() > MAX_JOB_BYTES) {
+      ledger.settleLease(job.getLease());
       failOversizedJob(job);
-    } else {
+    } else if (isDeliverable) {
       subscription.heldJobs.addJob(job, credit);
     }
   }
@@ -335,10 +366,22 @@ public final class JobBroker {
     host.startCommand(Request.newBuilder().setFailJob(failure), result -> {});
   }
 
-  public void returnJobs(List<LeasedJob> jobs) {
+  /** {@code onReturned} runs once the partitions have answered all returns. */
+  public void returnJobs(List<LeasedJob> jobs, Runnable onReturned) {
+    Set<Lease> running = new HashSet<>();
     for (LeasedJob job : jobs) {
+      running.add(job.getLease());
       deliveries.forgetLease(job.getLease());
-      ledger.returnLease(job.getLease(), () -> {});
+      ledger.returnLease(job.getLease());
+    }
+    for (LeasedJob job : jobs) {
+      ledger.runWhenSettled(
+          job.getLease(),
+          () -> {
+            if (running.remove(job.getLease()) && running.isEmpty()) {
+              host.deferCallback(onReturned);
+            }
+          });
     }
     tickTimer.runWithin(TICK_NANOS);
   }
@@ -396,12 +439,16 @@ public final class JobBroker {
 
   private void updateSessionActivity(JobSession session) {
     session.isActive =
-        !subscriptions.isEmpty() || deliveries.getUnfinishedCount() > 0 || session.isUnsettled();
+        !subscriptions.isEmpty()
+            || deliveries.getUnfinishedCount() > 0
+            || session.isUnsettled()
+            || session.owesDemand();
     session.link.setHasJobSession(session.isActive);
   }
 
   private void runTick() {
     long nowNanos = host.getNanos();
+    evictUnservedWorkers();
     boolean isReviewDue = ++tickCount % TICKS_PER_STREAM_REVIEW == 0;
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       subscription.runTick();
@@ -431,6 +478,17 @@ public final class JobBroker {
     stalls.recordTick(nowNanos, isActive);
     if (isActive) {
       tickTimer.runWithin(TICK_NANOS);
+    }
+  }
+
+  /** The node is probably cut off or has not joined, and its clients may reach a better one. */
+  private void evictUnservedWorkers() {
+    if (workerCount > 0 && !hasServingSession() && ++unservedTickCount > MAX_UNSERVED_TICKS) {
+      subscriptions.values().stream()
+          .flatMap(subscription -> subscription.getWorkers().stream())
+          .filter(worker -> worker.receiver.canReconnect())
+          .toList()
+          .forEach(Worker::shutDown);
     }
   }
 

@@ -12,7 +12,7 @@ public interface JobReceiver {
    */
   void onJobs(List<LeasedJob> jobs);
 
-  /** Replaces {@link #onJobs} if a poll for the existing jobs has got none, but some may exist. */
+  /** Replaces {@link #onJobs} if a poll has got no job, but some may exist. */
   default void onUnconfirmedBacklog() {
     onJobs(List.of());
   }

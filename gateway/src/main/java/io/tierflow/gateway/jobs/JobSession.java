@@ -3,12 +3,15 @@ package io.tierflow.gateway.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.WorkerMix;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The gateway's job registration with one partition's leader. */
 final class JobSession {
@@ -29,38 +32,17 @@ final class JobSession {
     final JobSession session;
     long issueLimit;
     long receivedCount;
-    long settledCount;
     boolean hasBacklog;
-    long unsettledSequence;
     long oldestJobMillis;
     WorkerMix otherWorkers = WorkerMix.getDefaultInstance();
 
-    /** The jobs that are on their way back to the partition's backlog. */
-    int returningCount;
-
-    private final Runnable onReturned;
+    EmptyBacklog emptyBacklog = EmptyBacklog.getDefaultInstance();
 
     /** Orders partitions by their last lease, so that scarce credit goes to each in turn. */
     long lastLeaseNanos;
 
-    Credit(JobSession session, Runnable onReturned) {
+    Credit(JobSession session) {
       this.session = session;
-      this.onReturned = onReturned;
-    }
-
-    /** Returns what to run when the partition has answered the return of a pushed job. */
-    Runnable startReturn() {
-      returningCount++;
-      return () -> {
-        returningCount--;
-        settledCount++;
-        onReturned.run();
-      };
-    }
-
-    /** Returns whether the poll of demand {@code sequence} may still get a returned job. */
-    boolean hasReturnableJobs(long sequence) {
-      return unsettledSequence != 0 && unsettledSequence <= sequence;
     }
 
     /** Requires a backlog. */
@@ -89,6 +71,14 @@ final class JobSession {
   long syncedSequence;
 
   private final Map<Long, Credit> creditBySubscriptionId = new HashMap<>();
+
+  /** The number of unsettled leases by the sequence of their event. Each registration has a map. */
+  private NavigableMap<Long, Integer> unsettledCounts = new TreeMap<>();
+
+  /** Like {@link #syncedSequence}, but of any registration. */
+  private long lastConfirmedSequence;
+
+  private boolean isPinged;
   private long registration;
   private long term;
   private long eventSequence;
@@ -116,13 +106,30 @@ final class JobSession {
     return lastActiveSequence != 0 && syncedSequence <= lastActiveSequence && !link.isRetired();
   }
 
+  boolean hasConfirmed(Subscription subscription) {
+    return lastConfirmedSequence >= subscription.firstSequence;
+  }
+
+  /** Returns whether the engine waits for a demand, or will have to ask for one. */
+  boolean owesDemand() {
+    return (isPinged || !unsettledCounts.isEmpty()) && !link.isRetired();
+  }
+
+  void recordPing() {
+    isPinged = true;
+    requestUpdate(false);
+  }
+
+  /** Counts a lease of the last accepted event as unsettled, until the result is run. */
+  Runnable trackLease() {
+    NavigableMap<Long, Integer> counts = unsettledCounts;
+    long sequence = eventSequence;
+    counts.merge(sequence, 1, Integer::sum);
+    return () -> counts.computeIfPresent(sequence, (_, count) -> count > 1 ? count - 1 : null);
+  }
+
   Credit getCredit(Subscription subscription) {
-    Credit credit = creditBySubscriptionId.get(subscription.id);
-    if (credit == null) {
-      credit = new Credit(this, () -> subscription.broker.markChanged(subscription));
-      creditBySubscriptionId.put(subscription.id, credit);
-    }
-    return credit;
+    return creditBySubscriptionId.computeIfAbsent(subscription.id, _ -> new Credit(this));
   }
 
   void removeCredit(long subscriptionId) {
@@ -158,6 +165,7 @@ final class JobSession {
     syncedSequence = 0;
     syncedNanos = nowNanos;
     creditBySubscriptionId.clear();
+    unsettledCounts = new TreeMap<>();
     requestUpdate(true);
     return true;
   }
@@ -176,6 +184,8 @@ final class JobSession {
             .setSequence(sequence)
             .setRefreshIntervalMillis(NANOSECONDS.toMillis(refreshNanos))
             .setReceivedBytes(receivedBytes)
+            .setSettledEventSequence(
+                unsettledCounts.isEmpty() ? eventSequence : unsettledCounts.firstKey() - 1)
             .setRequestSync(needsSync);
     for (Subscription subscription : subscriptions) {
       demand.addSubscriptions(subscription.createJobSubscription(getCredit(subscription)));
@@ -185,6 +195,7 @@ final class JobSession {
     if (needsSync) {
       sentNanos = nowNanos;
     }
+    isPinged = false;
     needsUpdate = false;
     needsSync = false;
   }
@@ -196,12 +207,14 @@ final class JobSession {
     }
     if (event.getSequence() > eventSequence + 1) {
       needsRegistration = true;
+      isPinged = true;
       return false;
     }
     eventSequence++;
     receivedBytes += event.hasLeased() ? event.getLeased().getSerializedSize() : 0;
     if (event.hasSynced()) {
       syncedSequence = Math.max(syncedSequence, event.getSynced());
+      lastConfirmedSequence = syncedSequence;
       syncedNanos = nowNanos;
     }
     return true;

@@ -3,8 +3,12 @@ package io.tierflow.gateway.jobs;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.ReturnJob;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,6 +41,9 @@ final class LeaseLedger {
 
   private final Set<Entry> runningReturns = new HashSet<>();
 
+  /** The leases that are held for a worker or being returned, with what to run when that ends. */
+  private final Map<Entry, List<Runnable>> unsettled = new HashMap<>();
+
   /** The highest deadline of an evicted received lease. Offers up to it are ignored. */
   private long receivedWatermarkMillis;
 
@@ -65,7 +72,34 @@ final class LeaseLedger {
     if (received.size() > settings.maxRememberedLeases()) {
       evictEarliestDelivery();
     }
+    unsettled.putIfAbsent(entry, new ArrayList<>());
     return true;
+  }
+
+  /** If {@code lease} is unsettled, {@code session} reports its last event as unsettled too. */
+  void trackLease(Lease lease, JobSession session) {
+    List<Runnable> listeners = unsettled.get(new Entry(lease));
+    if (listeners != null) {
+      listeners.add(session.trackLease());
+    }
+  }
+
+  /** Runs {@code listener} once {@code lease} is settled, which may be now. */
+  void runWhenSettled(Lease lease, Runnable listener) {
+    List<Runnable> listeners = unsettled.get(new Entry(lease));
+    if (listeners == null) {
+      listener.run();
+    } else {
+      listeners.add(listener);
+    }
+  }
+
+  /** Call when {@code lease} has been assigned to a worker. */
+  void settleLease(Lease lease) {
+    List<Runnable> listeners = unsettled.remove(new Entry(lease));
+    if (listeners != null) {
+      listeners.forEach(Runnable::run);
+    }
   }
 
   /** Returns an offered lease, unless its push arrived or may have arrived. */
@@ -75,21 +109,26 @@ final class LeaseLedger {
         && !received.contains(entry)
         && (returned.contains(entry) || returned.size() < settings.maxRememberedLeases())) {
       returned.add(entry);
-      returnLease(lease, () -> {});
+      returnLease(lease);
     }
   }
 
   /**
-   * Returns a lease that certainly was not delivered, and never will be. {@code onAnswer} runs in a
-   * later task, once the partition has answered or if no command is sent.
+   * Returns a lease that certainly was not delivered, and never will be. It is settled once the
+   * partition has answered.
    */
-  void returnLease(Lease lease, Runnable onAnswer) {
+  void returnLease(Lease lease) {
     Entry entry = new Entry(lease);
     received.remove(entry);
-    if (runningReturns.size() >= settings.maxRememberedLeases() || !runningReturns.add(entry)) {
-      host.deferCallback(onAnswer);
+    if (runningReturns.contains(entry)) {
       return;
     }
+    if (runningReturns.size() >= settings.maxRememberedLeases()) {
+      settleLease(lease);
+      return;
+    }
+    runningReturns.add(entry);
+    unsettled.putIfAbsent(entry, new ArrayList<>());
     returnedJobCount++;
     ReturnJob.Builder command =
         ReturnJob.newBuilder().setJobKey(entry.jobKey).setLeaseId(entry.leaseId);
@@ -97,7 +136,7 @@ final class LeaseLedger {
         Request.newBuilder().setReturnJob(command),
         _ -> {
           runningReturns.remove(entry);
-          onAnswer.run();
+          settleLease(lease);
         });
   }
 

@@ -6,13 +6,20 @@ package io.tierflow.gateway.jobs;
  * @param maxJobs at least 1
  * @param timeoutMillis how long to wait for a new job; negative to ask only for existing jobs
  * @param deadlineMillis how long the client waits for the answer, as far as that is known
+ * @param finalCheckMillis how long a short poll waits after its timeout for all slots to confirm
+ *     that they have no job
  */
-public record PollRequest(int maxJobs, long timeoutMillis, long deadlineMillis) {
+public record PollRequest(
+    int maxJobs, long timeoutMillis, long deadlineMillis, long finalCheckMillis) {
   /** A shorter wait may end before the partitions have reported their backlogs. */
   private static final long MIN_LONG_TIMEOUT_MILLIS = 500;
 
   /** The stock Java client gives up on a REST poll one second after its timeout. */
-  private static final long FINAL_CHECK_MILLIS = 700;
+  public static final long FINAL_CHECK_MILLIS = 700;
+
+  public PollRequest(int maxJobs, long timeoutMillis, long deadlineMillis) {
+    this(maxJobs, timeoutMillis, deadlineMillis, FINAL_CHECK_MILLIS);
+  }
 
   boolean isImmediate() {
     return timeoutMillis < 0;
@@ -24,8 +31,7 @@ public record PollRequest(int maxJobs, long timeoutMillis, long deadlineMillis) 
   }
 
   public long getMaxDurationMillis() {
-    long durationMillis =
-        isShort() ? Math.max(0, timeoutMillis) + FINAL_CHECK_MILLIS : timeoutMillis;
+    long durationMillis = isShort() ? Math.max(0, timeoutMillis) + finalCheckMillis : timeoutMillis;
     return Math.min(durationMillis, deadlineMillis);
   }
 }

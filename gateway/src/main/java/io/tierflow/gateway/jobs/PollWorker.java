@@ -18,12 +18,14 @@ final class PollWorker extends Worker {
 
   private final JobHost host;
   private EventLoop.Timer timer;
+  private boolean isInFinalCheck;
 
   PollWorker(JobHost host, Subscription subscription, JobReceiver receiver, PollRequest request) {
     super(subscription, receiver, false);
     this.host = host;
     this.request = request;
     requiredSequence = subscription.firstSequence;
+    isInFinalCheck = request.isImmediate();
     timer =
         request.isShort() && !request.isImmediate()
             ? scheduleTask(request.timeoutMillis(), this::startFinalCheck)
@@ -33,6 +35,7 @@ final class PollWorker extends Worker {
   private void startFinalCheck() {
     timer =
         scheduleTask(request.getMaxDurationMillis() - request.timeoutMillis(), this::answerPoll);
+    isInFinalCheck = true;
     subscription.addShortPoll(this);
   }
 
@@ -72,7 +75,7 @@ final class PollWorker extends Worker {
     long timeoutShareMillis = subscription.selection.timeoutMillis() / 10;
     return subscription.broker.isBacklogEmpty(subscription, requiredSequence)
         ? 0
-        : MILLISECONDS.toNanos(Math.min(timeoutShareMillis, request.getMaxDurationMillis()));
+        : MILLISECONDS.toNanos(Math.min(timeoutShareMillis, PollRequest.FINAL_CHECK_MILLIS));
   }
 
   @Override
@@ -95,15 +98,28 @@ final class PollWorker extends Worker {
     if (jobs.isEmpty() && !request.isShort()) {
       subscription.keepIdleCredit();
     }
-    if (jobs.isEmpty()
-        && request.isImmediate()
-        && !subscription.broker.isBacklogEmpty(subscription, requiredSequence)) {
-      // An empty answer would claim that no job exists.
-      close();
-      host.deferCallback(receiver::onUnconfirmedBacklog);
+    if (jobs.isEmpty()) {
+      finishWithoutJobs();
     } else {
       finishPoll(jobs);
     }
+  }
+
+  /** An empty answer claims that no job exists, so a poll without evidence of that is refused. */
+  private void finishWithoutJobs() {
+    JobBroker broker = subscription.broker;
+    if (isInFinalCheck
+        ? broker.isBacklogEmpty(subscription, requiredSequence)
+        : broker.isRegisteredEverywhere(subscription)) {
+      finishPoll(List.of());
+      return;
+    }
+    if (!request.isShort()) {
+      // Another node may reach the leaders that this one does not.
+      relocate();
+    }
+    close();
+    host.deferCallback(receiver::onUnconfirmedBacklog);
   }
 
   @Override
@@ -114,7 +130,7 @@ final class PollWorker extends Worker {
   @Override
   void shutDown() {
     relocate();
-    finishPoll(List.of());
+    finishWithoutJobs();
   }
 
   private void finishPoll(List<LeasedJob> jobs) {

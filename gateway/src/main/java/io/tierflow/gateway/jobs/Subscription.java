@@ -80,7 +80,6 @@ final class Subscription {
   JobSubscription createJobSubscription(JobSession.Credit credit) {
     return description.toBuilder()
         .setIssueLimit(credit.issueLimit)
-        .setSettledCount(credit.settledCount)
         .setFreeWorkerCount(pool.getWorkerCount())
         .setMix(localMix)
         .setHasShortPoll(!shortPolls.isEmpty())
@@ -232,6 +231,7 @@ final class Subscription {
       Worker worker = pool.selectWorker();
       long gatherNanos = worker.getGatherNanos() - heldJobs.getOldestHoldNanos();
       if (gatherNanos > 0) {
+        heldJobs.settleJobs();
         deadlineTimer.runWithin(gatherNanos);
         return;
       }
@@ -242,8 +242,7 @@ final class Subscription {
       deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
     }
     while (!shortPolls.isEmpty()
-        && broker.isBacklogEmpty(this, shortPolls.getFirst().requiredSequence)
-        && !broker.hasReturnableJobs(this, shortPolls.getFirst().requiredSequence)) {
+        && broker.isBacklogEmpty(this, shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
   }

@@ -423,25 +423,38 @@ class JobDeliveryTest {
     startCluster(1, 1);
     createJobs(1, 1);
     List<String> results = new ArrayList<>();
-    JobHandle poll =
-        core.pollJobs(
-            SELECTION,
-            1,
-            -1,
-            new JobReceiver() {
-              @Override
-              public void onJobs(List<LeasedJob> batch) {
-                results.add(batch.size() + " jobs");
-              }
-
-              @Override
-              public void onUnconfirmedBacklog() {
-                results.add("unconfirmed");
-              }
-            });
-    poll.setBufferedBytes(1);
+    core.pollJobs(SELECTION, 1, -1, createRecorder(results)).setBufferedBytes(1);
     fixture.runMillis(1_000);
     assertThat(results).containsExactly("unconfirmed");
+  }
+
+  @Test
+  void anImmediatePollFailsIfASlotHasMovedToAnUnknownPartition() {
+    fixture = new CoreFixture(1, 2);
+    core = fixture.addGatewayWithoutMetadata(GatewaySettings.createDefault());
+    core.onMetadata(fixture.cluster.getMetadata().toBuilder().removeGroups(1).build());
+    fixture.cluster.moveSlot(0, 2);
+    fixture.cluster.jobs.createJob(0, "");
+    List<String> results = new ArrayList<>();
+
+    core.pollJobs(SELECTION, 1, -1, createRecorder(results));
+    fixture.runMillis(1_000);
+
+    assertThat(results).containsExactly("unconfirmed");
+  }
+
+  private static JobReceiver createRecorder(List<String> results) {
+    return new JobReceiver() {
+      @Override
+      public void onJobs(List<LeasedJob> batch) {
+        results.add(batch.size() + " jobs");
+      }
+
+      @Override
+      public void onUnconfirmedBacklog() {
+        results.add("unconfirmed");
+      }
+    };
   }
 
   @Test

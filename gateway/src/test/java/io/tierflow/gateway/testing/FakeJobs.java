@@ -2,6 +2,8 @@ package io.tierflow.gateway.testing;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobBacklog;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;
@@ -53,6 +55,7 @@ public final class FakeJobs {
     long eventSequence;
     final Map<Long, Long> issuedCounts = new HashMap<>();
     final Set<Long> backloggedIds = new HashSet<>();
+    final Map<Long, Long> confirmedSequences = new HashMap<>();
     final List<JobEvent> events = new ArrayList<>();
 
     void addEvent(JobEvent.Builder event) {
@@ -185,6 +188,9 @@ public final class FakeJobs {
           }
         }
       }
+      if (!hasBacklog && subscription.getHasShortPoll()) {
+        confirmEmptyBacklog(registration, id);
+      }
       if (hasBacklog ? registration.backloggedIds.add(id) : registration.backloggedIds.remove(id)) {
         registration.addEvent(
             JobEvent.newBuilder()
@@ -195,6 +201,24 @@ public final class FakeJobs {
                         .setOldestMillis(oldestMillis)));
       }
     }
+  }
+
+  private void confirmEmptyBacklog(Registration registration, long subscriptionId) {
+    Long sequence = registration.demand.getSequence();
+    if (sequence.equals(registration.confirmedSequences.put(subscriptionId, sequence))) {
+      return;
+    }
+    EmptyBacklog.Builder evidence =
+        EmptyBacklog.newBuilder().setSubscriptionId(subscriptionId).setDemandSequence(sequence);
+    for (int start = 0, end = 1; start < Slots.COUNT; end++) {
+      if (end == Slots.COUNT || cluster.getOwner(end) != cluster.getOwner(start)) {
+        if (cluster.getOwner(start) == registration.id.partitionId()) {
+          evidence.addSlots(Slots.createRange(start, end));
+        }
+        start = end;
+      }
+    }
+    registration.addEvent(JobEvent.newBuilder().setEmptyBacklog(evidence));
   }
 
   private void leaseJob(Job job, Registration registration, JobSubscription subscription) {

@@ -159,7 +159,7 @@ final class SimulatedWorker {
     @Override
     public void onJobs(List<LeasedJob> jobs) {
       if (closed || sampleError()) {
-        node.core().getGateway().returnJobs(jobs);
+        node.core().getGateway().returnJobs(jobs, () -> {});
       } else {
         jobs.forEach(SimulatedWorker.this::handleJob);
       }

@@ -1,0 +1,228 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.jobs.JobReceiver;
+import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A poll is answered with "no jobs" only on evidence from every slot. */
+class PollAnswerSimulationTest {
+  private static final JobSelection SELECTION = new JobSelection("work", 300_000, List.of());
+  private static final int MAX_JOBS = 10;
+  private static final long NO_WAIT = -1;
+
+  private Scenario scenario = new Scenario(1, 3, 1);
+
+  private record Answer(boolean isRefused, List<LeasedJob> jobs) {
+    static final Answer REFUSED = new Answer(true, List.of());
+    static final Answer NO_JOBS = new Answer(false, List.of());
+  }
+
+  private static final class Recorder implements JobReceiver {
+    final List<Answer> answers = new ArrayList<>();
+    boolean isRelocated;
+
+    @Override
+    public void onJobs(List<LeasedJob> jobs) {
+      answers.add(new Answer(false, jobs));
+    }
+
+    @Override
+    public void onUnconfirmedBacklog() {
+      answers.add(Answer.REFUSED);
+    }
+
+    @Override
+    public void onStreamClosed() {
+      answers.add(Answer.REFUSED);
+    }
+
+    @Override
+    public void onRelocation() {
+      isRelocated = true;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void pollGetsAllJobsThatAnotherGatewayIsReturning(int jobCount) {
+    startInstances(jobCount);
+    scenario.network.addFilter(
+        (_, _, _) -> scenario.scheduler.getRandom().nextLong(Duration.ofMillis(12).toNanos()));
+
+    for (int round = 0; round < 300; round++) {
+      Machine gateway = getMachine(round % 3);
+      Answer answer = pollJobs(gateway, NO_WAIT);
+      assertThat(answer.jobs()).as("round " + round).hasSize(jobCount);
+      failJobs(gateway, answer);
+    }
+  }
+
+  @Test
+  void retryOfARefusedPollIsNotToldThatNoJobExists() {
+    Machine leader = scenario.getLeader(1);
+    Machine slow = scenario.getFollowers(1).getFirst();
+    startInstances(1);
+    delayLinks(slow, 380);
+
+    assertThat(pollJobs(slow, NO_WAIT)).isEqualTo(Answer.REFUSED);
+
+    assertThat(pollUntilAnswered(leader).jobs()).hasSize(1);
+  }
+
+  @Test
+  void newLeaderWaitsForTheGatewayOfALostPush() {
+    scenario = new Scenario(1, 5, 1);
+    Machine leader = scenario.getLeader(1);
+    Machine follower = scenario.getFollowers(1).getFirst();
+    Machine gateway =
+        scenario.cluster.getMachines().stream()
+            .filter(each -> each != leader && !scenario.getFollowers(1).contains(each))
+            .findFirst()
+            .orElseThrow();
+    startInstances(1);
+    Filter loss = scenario.dropMessages(each -> each.getResponses().getJobEventsCount() > 0);
+    assertThat(pollJobs(gateway, NO_WAIT)).isEqualTo(Answer.REFUSED);
+
+    leader.stop(Termination.KILL);
+    scenario.network.removeFilter(loss);
+    delayLinks(gateway, 300);
+
+    assertThat(pollUntilAnswered(follower).jobs()).hasSize(1);
+  }
+
+  @Test
+  void pollsDuringAResizeGetAllJobs() {
+    scenario = new Scenario(1, 3, 2);
+    startInstances(MAX_JOBS - 1);
+    int round = 0;
+
+    for (int partitionCount : List.of(6, 2)) {
+      scenario.startResize(partitionCount);
+      scenario.runForMillis(100);
+      while (scenario.cluster.getNewestMetadata().hasResize()) {
+        Machine gateway = getMachine(round++ % 3);
+        Answer answer = pollJobs(gateway, NO_WAIT);
+        assertThat(answer.jobs()).as("round " + round).hasSize(MAX_JOBS - 1);
+        failJobs(gateway, answer);
+      }
+    }
+
+    assertThat(round).isGreaterThan(20);
+  }
+
+  @Test
+  void killedGatewayDelaysAnEmptyAnswerOnlyBriefly() {
+    Machine killed = scenario.getFollowers(1).getFirst();
+    startInstances(1);
+    assertThat(pollJobs(killed, 10_000).jobs()).hasSize(1);
+
+    killed.stop(Termination.KILL);
+    scenario.runForMillis(3_500);
+
+    assertThat(pollJobs(scenario.getLeader(1), NO_WAIT)).isEqualTo(Answer.NO_JOBS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void isolatedNodeSendsItsWorkersAwayUntilItIsReachableAgain(boolean isLeader) {
+    Machine isolated = isLeader ? scenario.getLeader(1) : scenario.getFollowers(1).getFirst();
+    Recorder stream = new Recorder();
+    StockWorkerModel.callGateway(isolated, gateway -> gateway.openJobStream(SELECTION, stream));
+    Recorder poll = startPoll(isolated, 60_000);
+    scenario.runForMillis(1_000);
+
+    scenario.isolateMachine(isolated);
+    scenario.runForMillis(11_000);
+
+    assertThat(stream.answers).containsExactly(Answer.REFUSED);
+    assertThat(poll.answers).containsExactly(Answer.REFUSED);
+    assertThat(poll.isRelocated).isTrue();
+    assertThat(pollJobs(isolated, 1_000)).isEqualTo(Answer.REFUSED);
+
+    scenario.network.healLinks();
+    scenario.runForMillis(10_000);
+    assertThat(pollJobs(isolated, 1_000)).isEqualTo(Answer.NO_JOBS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {NO_WAIT, 100, 2_000, 60_000})
+  void nodeThatHasNotJoinedRefusesPolls(long timeoutMillis) {
+    Machine unjoined = scenario.cluster.addMachine();
+    unjoined.start();
+    scenario.runForMillis(6_000);
+
+    assertThat(pollJobs(unjoined, timeoutMillis)).isEqualTo(Answer.REFUSED);
+  }
+
+  @Test
+  void stoppingNodeRefusesAPollThatAwaitsEvidence() {
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(1);
+    delayLinks(gateway, 100);
+    Recorder poll = startPoll(gateway, NO_WAIT);
+
+    StockWorkerModel.callGateway(gateway, core -> core.stopJobDelivery());
+
+    assertThat(scenario.waitForResult(poll.answers)).isEqualTo(Answer.REFUSED);
+  }
+
+  private void delayLinks(Machine machine, long delayMillis) {
+    int nodeId = machine.getNodeId();
+    scenario.network.addFilter((from, to, _) ->
+        (from == nodeId) != (to == nodeId)
+            ? Duration.ofMillis(delayMillis).toNanos()
+            : Filter.PASS);
+  }
+
+  private Machine getMachine(int nodeId) {
+    return scenario.cluster.getMachine(nodeId);
+  }
+
+  private void startInstances(int count) {
+    IntStream.range(0, count)
+        .forEach(_ -> scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0)));
+  }
+
+  private Recorder startPoll(Machine machine, long timeoutMillis) {
+    Recorder recorder = new Recorder();
+    StockWorkerModel.callGateway(
+        machine, gateway -> gateway.pollJobs(SELECTION, MAX_JOBS, timeoutMillis, recorder));
+    return recorder;
+  }
+
+  private Answer pollJobs(Machine machine, long timeoutMillis) {
+    return scenario.waitForResult(startPoll(machine, timeoutMillis).answers);
+  }
+
+  /** Returns the first answer of at most 10 polls that is not a refusal. */
+  private Answer pollUntilAnswered(Machine machine) {
+    return IntStream.range(0, 10)
+        .mapToObj(_ -> pollJobs(machine, NO_WAIT))
+        .filter(answer -> !answer.isRefused())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void failJobs(Machine gateway, Answer answer) {
+    for (LeasedJob job : answer.jobs()) {
+      FailJob.Builder failure =
+          FailJob.newBuilder().setJobKey(job.getLease().getJobKey()).setRetries(3);
+      assertThat(scenario.callGateway(gateway, Request.newBuilder().setFailJob(failure)).isOk())
+          .isTrue();
+    }
+  }
+}
