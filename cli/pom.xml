@@ -68,6 +68,9 @@
           <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <tierflow.home>${maven.multiModuleProjectDirectory}</tierflow.home>
+            <!-- A node start inside a test's JVM would set these to a temporary directory. -->
+            <io.netty.native.workdir>${project.build.directory}</io.netty.native.workdir>
+            <ZstdTempFolder>${project.build.directory}</ZstdTempFolder>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -42,6 +42,6 @@ a positional read of an open file that fails three times is damage, whatever the
 ## Limits
 
 - Verification reads through the page cache. Direct I/O would see the device, but not every file system has it.
-- Some flipped bits in the last record of RocksDB's manifest look like a torn write. The store then opens older than the log's start,
-  and is replaced; a sole replica stops by name, but RocksDB has by then deleted the tables that it no longer knew.
+- Some flipped bits in RocksDB's manifest look like a torn write. The store then opens older than the log's start, and is replaced;
+  a sole replica [refuses to start](bugs/manifest-damage-deletes-tables.md).
 - If the leader and a follower are both damaged and no intact replica can lead, commits stop once the follower's backlog is full.

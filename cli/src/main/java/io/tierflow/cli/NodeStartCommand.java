@@ -67,9 +67,19 @@ final class NodeStartCommand implements Callable<Integer> {
         flags.put(setting, value);
       }
     }
-    NodeProcess node = NodeProcess.start(new NodeConfig(configFile, System.getenv(), flags));
+    NodeConfig config = new NodeConfig(configFile, System.getenv(), flags);
+    redirectNativeLibraries(Path.of(config.getString(Setting.DATA_DIR)).toAbsolutePath());
+    NodeProcess node = NodeProcess.start(config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "shutdown"));
     node.awaitStop();
     return 0;
+  }
+
+  /**
+   * They are extracted before they are loaded, and only the data directory must allow execution.
+   */
+  private static void redirectNativeLibraries(Path dataDirectory) {
+    System.getProperties().putIfAbsent("io.netty.native.workdir", dataDirectory.toString());
+    System.getProperties().putIfAbsent("ZstdTempFolder", dataDirectory.toString());
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +45,30 @@ class NodeStartTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("Unknown setting 'state-memroy'");
+  }
+
+  /** The temporary directory may be mounted with noexec. */
+  @Test
+  void loadsNativeLibrariesOnlyFromTheDataDirectory() throws Exception {
+    try (TestCluster running = new TestCluster(directory, 1, 1)) {
+      long pid = running.cluster.getNode(0).findProcess().orElseThrow().pid();
+
+      assertThat(Files.readAllLines(Path.of("/proc", Long.toString(pid), "maps")))
+          .filteredOn(mapping -> mapping.matches(".*lib(netty|zstd-jni|rocksdbjni).*"))
+          .isNotEmpty()
+          .allMatch(mapping -> mapping.contains(directory.toString()));
+    }
+  }
+
+  @Test
+  void launcherRunsWithoutAHomeDirectory() throws Exception {
+    Path script = Path.of(System.getProperty("tierflow.home"), "bin/find-jdk.sh");
+    List<String> command = List.of("env", "-u", "HOME", "bash", "-eu", script.toString());
+    try (ChildProcess shell =
+        ChildProcess.start(
+            directory, Map.of("JAVA_HOME", System.getProperty("java.home")), command)) {
+      assertThat(shell.awaitSuccess()).isEmpty();
+    }
   }
 
   @Test

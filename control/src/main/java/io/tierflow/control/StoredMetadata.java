@@ -17,12 +17,14 @@ public final class StoredMetadata {
    */
   public static Optional<List<Integer>> findSoleGroupIds(FileStore files, int nodeId) {
     return Optional.ofNullable(new MetadataFiles(files).loadContents().snapshot())
-        .map(Metadata::getGroupsList)
-        .map(groups ->
-            groups.stream()
-                .filter(group -> !group.getRetired() && isSoleVoter(group, nodeId))
-                .map(Group::getGroupId)
-                .toList());
+        .map(metadata -> listSoleGroupIds(metadata, nodeId));
+  }
+
+  public static List<Integer> listSoleGroupIds(Metadata metadata, int nodeId) {
+    return metadata.getGroupsList().stream()
+        .filter(group -> !group.getRetired() && isSoleVoter(group, nodeId))
+        .map(Group::getGroupId)
+        .toList();
   }
 
   private static boolean isSoleVoter(Group group, int nodeId) {

@@ -24,6 +24,10 @@ public final class DiskMonitor {
     this.core = core;
   }
 
+  boolean isNearlyFull() {
+    return nearlyFull;
+  }
+
   /**
    * Repeats itself until the loop stops. It reads two counters of the file system on the loop: in a
    * pool, a stalled disk would leave a live node reporting its last state for ever.

@@ -106,6 +106,7 @@ public final class NodeProcess {
       core.start();
       warmUp.start();
       diskMonitor.measureUsage();
+      new LogMonitor(context, core, diskMonitor, directory.getLogStorage()).updateLog();
       monitoring.sampleNode();
       core.startBalancingWorkers(monitoring::isReady);
     });

@@ -69,9 +69,7 @@ record NodeSettings(
         .flatMap(files -> StoredMetadata.findSoleGroupIds(files, nodeId))
         .map(SoleReplicas::ofGroups)
         .orElse(
-            core.control().initialReplicationFactor() == 1
-                ? new SoleReplicas(_ -> true, "its partitions")
-                : SoleReplicas.NONE);
+            core.control().initialReplicationFactor() == 1 ? SoleReplicas.ALL : SoleReplicas.NONE);
   }
 
   private static int getPartitionLoopCount(NodeConfig config) {

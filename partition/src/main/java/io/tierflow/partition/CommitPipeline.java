@@ -25,6 +25,13 @@ final class CommitPipeline {
   /** Bounds the latency that a slow commit, as over a long link, adds to the next batch. */
   private static final long MAX_HOLD_NANOS = 10_000_000;
 
+  /** The limits of the uncompressed values that the heap holds until their entry is applied. */
+  private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+
+  private static final long MAX_UNAPPLIED_BYTES_PER_LOOP = 32 << 20;
+
+  private record UnappliedEntry(long index, int sizeBytes) {}
+
   private record ApplyWaiter(long index, Runnable action) {}
 
   private final PartitionEnvironment environment;
@@ -37,6 +44,8 @@ final class CommitPipeline {
   private final List<Consumer<MutationBatch>> commitListeners = new ArrayList<>();
   private final List<Runnable> unproposedApplyActions = new ArrayList<>();
   private final ArrayDeque<ApplyWaiter> applyWaiters = new ArrayDeque<>();
+  private final ArrayDeque<UnappliedEntry> unappliedEntries = new ArrayDeque<>();
+  private long unappliedBytes;
   private PendingEntry entry = new PendingEntry();
   private EffectBatch effects = new EffectBatch();
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
@@ -112,7 +121,22 @@ final class CommitPipeline {
     if (entry.getSizeBytes() >= Limits.BATCH_BYTES) {
       proposeWithoutDelay();
     }
-    return session.isAcceptingProposals();
+    // A partition without unapplied entries never waits, so a stalled one cannot stop the others.
+    return session.isAcceptingProposals()
+        && unappliedBytes < MAX_UNAPPLIED_BYTES
+        && (unappliedBytes == 0 || environment.unappliedBytes < MAX_UNAPPLIED_BYTES_PER_LOOP);
+  }
+
+  /** Stops counting the entries up to {@code index}. The end of the session releases all. */
+  void releaseEntries(long index) {
+    while (!unappliedEntries.isEmpty() && unappliedEntries.getFirst().index() <= index) {
+      addUnappliedBytes(-unappliedEntries.removeFirst().sizeBytes());
+    }
+  }
+
+  private void addUnappliedBytes(long byteCount) {
+    unappliedBytes += byteCount;
+    environment.unappliedBytes += byteCount;
   }
 
   boolean hasPendingBatch() {
@@ -152,6 +176,7 @@ final class CommitPipeline {
   }
 
   void runAppliedActions() {
+    releaseEntries(session.getAppliedIndex());
     while (!applyWaiters.isEmpty()
         && applyWaiters.getFirst().index() <= session.getAppliedIndex()) {
       applyWaiters.removeFirst().action().run();
@@ -174,6 +199,8 @@ final class CommitPipeline {
             .build());
     MutationBatch mutations = entry.proposeEntry(session, compressor);
     lastProposedIndex = entry.getIndex();
+    unappliedEntries.add(new UnappliedEntry(lastProposedIndex, entry.getSizeBytes()));
+    addUnappliedBytes(entry.getSizeBytes());
     entry = new PendingEntry();
     for (Runnable action : unproposedApplyActions) {
       applyWaiters.add(new ApplyWaiter(lastProposedIndex, action));

@@ -46,6 +46,9 @@ final class PartitionEnvironment {
   Metadata metadata = Metadata.getDefaultInstance();
   boolean diskNearlyFull;
 
+  /** The uncompressed size of all proposed entries that are not yet applied. */
+  long unappliedBytes;
+
   private final BitSet partitionsWithFullReplica = new BitSet();
 
   PartitionEnvironment(

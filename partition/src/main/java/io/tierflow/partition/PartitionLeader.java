@@ -93,6 +93,9 @@ final class PartitionLeader implements LeaderSession.Listener {
   @Override
   public void onSessionEnded(String reason) {
     ended = true;
+    if (state != null) {
+      state.pipeline.releaseEntries(Long.MAX_VALUE);
+    }
     if (active != null) {
       active.stop();
       LOG.info(

@@ -32,6 +32,22 @@ class ProposalBatchingTest {
     assertThat(session.getLastIndex()).isEqualTo(firstIndex + 2);
   }
 
+  /** The log's own limit counts compressed bytes, but the heap holds the uncompressed ones. */
+  @Test
+  void stalledCommitsStopCommandsAtTheLimitOfUncompressedBytes() {
+    long firstIndex = holdCommits();
+    long lastCallId = 0;
+    for (int index = 0; index < 30; index++) {
+      lastCallId = fixture.sendMessage(1, 7, "add", index + "k".repeat(1 << 20));
+      fixture.scheduler.runFor(Duration.ofMillis(20));
+    }
+    assertThat(session.getLastIndex() - firstIndex).isBetween(15L, 17L);
+
+    session.setHeld(false);
+
+    assertThat(fixture.awaitResponse(lastCallId).getKey()).isEqualTo(1);
+  }
+
   private long holdCommits() {
     session.setHeld(true);
     return session.getLastIndex();

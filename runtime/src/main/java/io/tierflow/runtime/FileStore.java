@@ -49,6 +49,9 @@ public interface FileStore {
     /** Makes the contents and the size durable. */
     void sync();
 
+    /** Makes later reads of a synced file show what the device holds. */
+    void evictCachedPages();
+
     @Override
     void close();
   }

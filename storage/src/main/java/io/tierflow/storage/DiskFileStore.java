@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tierflow.runtime.FileStore;
+import io.tierflow.storage.state.table.PageCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -248,6 +249,11 @@ public final class DiskFileStore implements FileStore {
     public void sync() {
       // fdatasync also persists a changed file size.
       runIo("sync", path, () -> channel.force(false));
+    }
+
+    @Override
+    public void evictCachedPages() {
+      runIo("evict the cached pages of", path, () -> PageCache.evictFile(path));
     }
 
     @Override

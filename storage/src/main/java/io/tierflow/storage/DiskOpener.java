@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiFunction;
@@ -37,7 +38,7 @@ record DiskOpener(
   Disk openDisk() {
     Path directory = root.resolve(DISK);
     if (Files.exists(directory)) {
-      SoleReplicas soleReplicas = soleReplicaFinder.findSoleReplicas(findMetadata(directory));
+      SoleReplicas soleReplicas = findSoleReplicas(directory);
       try {
         return recoverDisk(directory, soleReplicas);
       } catch (DamagedDiskException e) {
@@ -70,6 +71,17 @@ record DiskOpener(
     return disk;
   }
 
+  /** The log has its own record, because the metadata may be the damaged part. */
+  private SoleReplicas findSoleReplicas(Path directory) {
+    SoleReplicas found = soleReplicaFinder.findSoleReplicas(findMetadata(directory));
+    Path logDirectory = directory.resolve(LOG_FILES);
+    return found.isEmpty()
+            && Files.isDirectory(logDirectory)
+            && WriteAheadLog.hasSoleReplica(new DiskFileStore(logDirectory))
+        ? SoleReplicas.ALL
+        : found;
+  }
+
   private Disk recoverDisk(Path directory, SoleReplicas soleReplicas) {
     DiskIdentity identity = DiskIdentity.read(new DiskFileStore(directory));
     if (identity.nodeId() != nodeId) {
@@ -99,9 +111,11 @@ record DiskOpener(
     if (!soleReplicas.isEmpty()) {
       Path logDirectory = directory.resolve(LOG_FILES);
       // Opening either part writes to it, so both are checked first.
-      WriteAheadLog.checkLog(new DiskFileStore(logDirectory), settings.log(), identity.diskId());
+      Map<Integer, Long> baseIndexes =
+          WriteAheadLog.checkLog(
+              new DiskFileStore(logDirectory), settings.log(), identity.diskId());
       DatabaseOpener.checkDatabase(
-          directory.resolve(STATE), settings.state(), soleReplicas.includesGroup());
+          directory.resolve(STATE), settings.state(), soleReplicas.includesGroup(), baseIndexes);
     }
     identity.migrateDirectory(new DiskFileStore(directory));
     return openParts(

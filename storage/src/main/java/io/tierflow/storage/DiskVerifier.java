@@ -1,6 +1,5 @@
 package io.tierflow.storage;
 
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +43,8 @@ final class DiskVerifier implements AutoCloseable {
         try {
           task.work().run();
           verifiedBytes.addAndGet(task.sizeBytes());
-        } catch (UncheckedIOException e) {
-          LOG.warn("A verification has failed and will be repeated: {}", e.getMessage());
+        } catch (RuntimeException e) {
+          LOG.warn("A verification has failed and will be repeated: {}", e.toString());
         }
         if (!waitUnlessClosing((long) (1e9 * task.sizeBytes() / bytesPerSecond))) {
           return;

@@ -1,5 +1,6 @@
 package io.tierflow.storage;
 
+import io.tierflow.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -26,7 +27,7 @@ final class LogPrefetcher {
     ExecutorService threads =
         Executors.newFixedThreadPool(
             THREAD_COUNT, Thread.ofPlatform().name("log-prefetch-", 0).daemon().factory());
-    for (String name : new DiskFileStore(logDirectory).listFiles()) {
+    for (String name : WriteAheadLog.listPrefetchableFiles(new DiskFileStore(logDirectory))) {
       threads.execute(() -> readFile(logDirectory.resolve(name)));
     }
     return threads;

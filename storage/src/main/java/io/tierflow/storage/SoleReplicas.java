@@ -13,6 +13,9 @@ import java.util.function.IntPredicate;
 public record SoleReplicas(IntPredicate includesGroup, String description) {
   public static final SoleReplicas NONE = new SoleReplicas(_ -> false, "");
 
+  /** For a disk whose groups are unknown. */
+  public static final SoleReplicas ALL = new SoleReplicas(_ -> true, "its partitions");
+
   /** Determines them before the log and the state are opened. */
   public interface Finder {
     /** {@code metadataFiles} may be damaged, and is absent if it is missing or unreadable. */

@@ -7,13 +7,17 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.raft.spi.LogStorage;
+import io.tierflow.raft.store.StoreRecords;
+import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -165,6 +169,77 @@ class DataDirectoryTest {
     Files.move(root.resolve("disk"), root.resolve("removed"));
     Files.createDirectories(root.resolve("disk/state"));
     verifyQuarantine();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesASoleReplicaWhoseLastBatchesAreZeroed(int batchCount) throws IOException {
+    markSoleReplica(true);
+    Path segment = findFile("0000000001.log");
+    byte[] bytes = Files.readAllBytes(segment);
+    int end = bytes.length;
+    while (bytes[end - 1] == 0) {
+      end--;
+    }
+    Arrays.fill(bytes, (Math.ceilDiv(end, 4096) - batchCount) * 4096, end, (byte) 0);
+    Files.write(segment, bytes);
+
+    verifyRefusal("0000000001.log");
+  }
+
+  @Test
+  void refusesASoleReplicaThatOnlyTheLostMetadataNamed() throws IOException {
+    markSoleReplica(true);
+    Files.move(findFile("metadata"), root.resolve("removed"));
+
+    verifyRefusal("metadata");
+  }
+
+  @Test
+  void quarantinesADiskWhoseGroupsHaveGainedReplicas() throws IOException {
+    markSoleReplica(true);
+    markSoleReplica(false);
+    Files.move(findFile("metadata"), root.resolve("removed"));
+
+    verifyQuarantine();
+  }
+
+  @Test
+  void refusesASoleReplicaWhoseManifestSeemsTornBeforeTheLogBegins() throws IOException {
+    soleReplicas = SoleReplicas.ofGroups(List.of(1));
+    long recordOffset;
+    try (DataDirectory data = openDirectory(4)) {
+      KeyValueStore store = data.getStateStorage().openStore(1);
+      recordOffset = Files.size(findFile("MANIFEST-.*"));
+      RaftAppliedState applied = RaftAppliedState.newBuilder().setIndex(9).setTerm(3).build();
+      store.write(List.of(StoreRecords.createStateBatch(applied)));
+      store.flush();
+      LogStorage.Session session = data.getLogStorage().openSession(process.createEventLoop());
+      session.openLog(1, () -> {}).resetLog(9, 3);
+      session.syncLogs(() -> {});
+      scheduler.runFor(Duration.ofSeconds(1));
+    }
+    byte[] bytes = Files.readAllBytes(findFile("MANIFEST-.*"));
+    // The upper byte of the record's length.
+    bytes[(int) recordOffset + 5] ^= 0x10;
+    Files.write(findFile("MANIFEST-.*"), bytes);
+
+    verifyRefusal("MANIFEST-");
+  }
+
+  private void markSoleReplica(boolean isSole) {
+    try (DataDirectory data = openDirectory(4)) {
+      data.getLogStorage().setHasSoleReplica(isSole);
+      scheduler.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private void verifyRefusal(String damagedPart) throws IOException {
+    Map<Path, ByteString> contents = readDisk();
+    assertThatThrownBy(() -> openDirectory(4).close())
+        .isInstanceOf(DataDirectoryException.class)
+        .hasMessageContainingAll("only replica", damagedPart);
+    assertThat(readDisk()).isEqualTo(contents);
   }
 
   private Map<Path, ByteString> readDisk() throws IOException {

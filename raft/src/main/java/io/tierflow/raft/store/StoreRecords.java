@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The encoding of what the replica driver reads from and writes to a key-value store. */
 public final class StoreRecords {
-  private static final ByteString APPLIED_STATE_KEY =
+  public static final ByteString APPLIED_STATE_KEY =
       StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE);
 
   private StoreRecords() {}
@@ -35,7 +35,7 @@ public final class StoreRecords {
     return parseAppliedState(store.getFlushed(APPLIED_STATE_KEY)).getIndex();
   }
 
-  private static RaftAppliedState parseAppliedState(@Nullable ByteString value) {
+  public static RaftAppliedState parseAppliedState(@Nullable ByteString value) {
     try {
       return value == null
           ? RaftAppliedState.getDefaultInstance()

@@ -65,6 +65,17 @@ final class FileContents {
     dropUnsyncedOperations();
   }
 
+  /** As after a failed fsync in Linux: the writes stay cached, but no later fsync persists them. */
+  void markPagesClean() {
+    unsyncedOperations.clear();
+  }
+
+  void evictCleanPages() {
+    if (unsyncedOperations.isEmpty()) {
+      dropUnsyncedOperations();
+    }
+  }
+
   void dropUnsyncedOperations() {
     unsyncedOperations.clear();
     cached = durable.copyBytes();

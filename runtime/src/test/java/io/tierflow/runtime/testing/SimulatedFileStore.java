@@ -73,6 +73,11 @@ public final class SimulatedFileStore implements FileStore {
     operationsUntilCrash = Long.MAX_VALUE;
   }
 
+  /** See {@link FileContents#markPagesClean}. */
+  public void markPagesClean() {
+    files.values().forEach(FileContents::markPagesClean);
+  }
+
   /** While true, syncs throw UncheckedIOException. */
   public void setSyncFailing(boolean failing) {
     syncFailing = failing;
@@ -265,6 +270,11 @@ public final class SimulatedFileStore implements FileStore {
     public void sync() {
       beginSync();
       getOpenContents().sync();
+    }
+
+    @Override
+    public void evictCachedPages() {
+      getOpenContents().evictCleanPages();
     }
 
     @Override

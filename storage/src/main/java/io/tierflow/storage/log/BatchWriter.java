@@ -20,6 +20,7 @@ final class BatchWriter {
   private final LogIndex index;
   private final SegmentPool pool;
   private final SegmentFiles files;
+  private final SyncMark syncMark;
 
   /** The last segment, opened for whole blocks. */
   private FileStore.File batchFile;
@@ -37,10 +38,17 @@ final class BatchWriter {
     this.pool = pool;
     this.files = files;
     batchFile = files.openForBatches(index.getLastSegment());
+    syncMark = new SyncMark(files.files());
   }
 
   void closeFile() {
     batchFile.close();
+    syncMark.closeFile();
+  }
+
+  void setSyncMarkEnabled(boolean isEnabled) {
+    Segment segment = index.getLastSegment();
+    syncMark.setEnabled(isEnabled, segment.toPosition(segment.endOffset));
   }
 
   /** Returns when {@code records} are durable and in the index. A crash preserves a prefix. */
@@ -114,6 +122,7 @@ final class BatchWriter {
     long startNanos = System.nanoTime();
     batchFile.write(offset, buffer.limit(batchBytes));
     syncBatch(segment, offset);
+    syncMark.writePosition(segment.toPosition(offset + batchBytes));
     syncListener.accept(System.nanoTime() - startNanos);
 
     segment.endOffset = offset + batchBytes;

@@ -65,6 +65,11 @@ final class LogCompactor {
   void discardSegments(long sequence) {
     damagedSequence = Math.max(damagedSequence, sequence);
     batchWriter.sealSegment(sequence);
+    requestFlushesAndCompaction();
+  }
+
+  /** Also repeats the flush requests, which otherwise wait for the next segment. */
+  void requestFlushesAndCompaction() {
     flushRequestSequence = 0;
     requestCompaction();
   }

@@ -16,6 +16,9 @@ final class LogRecovery {
   /** Keeps index arithmetic on decoded values from overflowing. */
   private static final long MAX_INDEX = 1L << 62;
 
+  /** The last batch is in one of these: the sealed, the unsealed or the unused segment. */
+  static final int TAIL_SEGMENT_COUNT = 3;
+
   record Result(LogIndex index, @Nullable Segment unusedSegment) {}
 
   private final SegmentFiles files;
@@ -50,9 +53,12 @@ final class LogRecovery {
     if (segments.isEmpty()) {
       segments.add(files.createSegment(1));
     }
-    segments
-        .subList(Math.max(0, segments.size() - 3), segments.size())
-        .forEach(segment -> segment.file.sync());
+    for (Segment segment :
+        segments.subList(Math.max(0, segments.size() - TAIL_SEGMENT_COUNT), segments.size())) {
+      segment.file.sync();
+      // A process that was killed after a failed fsync leaves cached pages that no fsync writes.
+      segment.file.evictCachedPages();
+    }
   }
 
   private Result replaySegments() {
@@ -66,6 +72,11 @@ final class LogRecovery {
     if (segments.size() > tailIndex + 2) {
       throw new DamagedDiskException(
           "Log segment %s is corrupt at offset %d, before later segments"
+              .formatted(SegmentFiles.formatName(tail.getSequence()), tail.endOffset));
+    }
+    if (tail.toPosition(tail.endOffset) < SyncMark.readPosition(files.files())) {
+      throw new DamagedDiskException(
+          "Log segment %s is corrupt at offset %d, within synced data"
               .formatted(SegmentFiles.formatName(tail.getSequence()), tail.endOffset));
     }
     Segment unused = segments.size() > tailIndex + 1 ? segments.getLast() : null;

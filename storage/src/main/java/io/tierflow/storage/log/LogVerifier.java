@@ -1,5 +1,6 @@
 package io.tierflow.storage.log;
 
+import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.VerificationTask;
 import io.tierflow.storage.log.EntryLocation.ReadResult;
@@ -18,13 +19,15 @@ final class LogVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
 
   private final LogIndex index;
+  private final FileStore files;
   private final LongConsumer discardThrough;
   private long damagedSequence;
   private String description = "";
   private long damageCount;
 
   /** {@code discardThrough} requests the deletion of a segment and all older ones. */
-  LogVerifier(LogIndex index, LongConsumer discardThrough) {
+  LogVerifier(LogIndex index, FileStore files, LongConsumer discardThrough) {
+    this.files = files;
     this.index = index;
     this.discardThrough = discardThrough;
   }
@@ -41,6 +44,11 @@ final class LogVerifier {
       return;
     }
     try {
+      // The open descriptor still reads a file that was deleted.
+      String name = SegmentFiles.formatName(extent.sequence());
+      if (!files.listFiles().contains(name)) {
+        throw new DamagedDiskException("Log segment " + name + " is missing");
+      }
       new SegmentScanner(segment).verifyBatches(extent.endOffset());
     } catch (DamagedDiskException e) {
       reportDamage(extent.sequence(), e);

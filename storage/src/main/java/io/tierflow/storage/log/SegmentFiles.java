@@ -92,7 +92,10 @@ record SegmentFiles(FileStore files, LogSettings settings, long diskId) {
   /** Keeps the file for the next {@link #createSegment}, in place of any earlier one. */
   void recycleSegment(Segment segment) {
     segment.file.close();
-    files.renameFile(formatName(segment.getSequence()), SPARE_NAME);
+    String name = formatName(segment.getSequence());
+    if (files.listFiles().contains(name)) {
+      files.renameFile(name, SPARE_NAME);
+    }
     files.syncDirectory();
   }
 }

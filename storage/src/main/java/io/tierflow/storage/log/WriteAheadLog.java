@@ -1,5 +1,7 @@
 package io.tierflow.storage.log;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.FileStore;
@@ -25,6 +27,8 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private final CommitQueue commitQueue;
   private final LogVerifier verifier;
   private final LogRetention retention;
+  private final LogCompactor compactor;
+  private final Executor writer;
   private final Executor readPool;
   private final GroupOwners owners = new GroupOwners();
   private final List<Integer> recoveredGroupIds;
@@ -32,6 +36,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private WriteAheadLog(SegmentFiles files, LogExecutors executors) {
     LogRecovery.Result recovered = LogRecovery.recoverLog(files);
     diskId = files.diskId();
+    writer = executors.writer();
     readPool = executors.readPool();
     index = recovered.index();
     recoveredGroupIds =
@@ -47,12 +52,12 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
             recovered.unusedSegment());
     batchWriter = new BatchWriter(index, pool, files);
     retention = new LogRetention(files.settings(), index);
-    LogCompactor compactor =
-        new LogCompactor(index, batchWriter, pool, executors, retention, owners);
+    compactor = new LogCompactor(index, batchWriter, pool, executors, retention, owners);
     commitQueue = new CommitQueue(executors.writer(), index, batchWriter, compactor, retention);
     verifier =
         new LogVerifier(
             index,
+            files.files(),
             sequence -> executors.writer().execute(() -> compactor.discardSegments(sequence)));
     batchWriter.writeEmptyBatch();
   }
@@ -78,14 +83,43 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
         new LogExecutors(writer, readPool, backgroundPool));
   }
 
-  /** Throws what {@link #open} would throw for an existing log, and changes nothing. */
-  public static void checkLog(FileStore files, LogSettings settings, long diskId) {
+  /**
+   * Throws what {@link #open} would throw for an existing log, and changes nothing. Returns each
+   * group's base index.
+   */
+  public static Map<Integer, Long> checkLog(FileStore files, LogSettings settings, long diskId) {
     LogRecovery.Result recovered =
         LogRecovery.recoverLog(new SegmentFiles(files, settings, diskId));
     recovered.index().getSegments().forEach(segment -> segment.file.close());
     if (recovered.unusedSegment() != null) {
       recovered.unusedSegment().file.close();
     }
+    return recovered.index().getGroups().entrySet().stream()
+        .collect(toMap(Map.Entry::getKey, group -> group.getValue().state.getBaseIndex()));
+  }
+
+  /** Omits the last segments, whose pages the recovery must be able to evict. */
+  public static List<String> listPrefetchableFiles(FileStore files) {
+    List<Long> sequences = SegmentFiles.listSequences(files);
+    return sequences.stream()
+        .limit(Math.max(0, sequences.size() - LogRecovery.TAIL_SEGMENT_COUNT))
+        .map(SegmentFiles::formatName)
+        .toList();
+  }
+
+  /** Returns the last value of {@link #setHasSoleReplica} on the log in {@code files}. */
+  public static boolean hasSoleReplica(FileStore files) {
+    return SyncMark.exists(files);
+  }
+
+  /** Thread-safe. While it is set, a recovery can tell damage at the end from a torn write. */
+  public void setHasSoleReplica(boolean hasSoleReplica) {
+    writer.execute(() -> batchWriter.setSyncMarkEnabled(hasSoleReplica));
+  }
+
+  /** Thread-safe. Applies the retention after the free space has fallen without any write. */
+  public void releaseDiskSpace() {
+    writer.execute(compactor::requestFlushesAndCompaction);
   }
 
   /**

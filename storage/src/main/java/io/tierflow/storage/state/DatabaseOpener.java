@@ -1,11 +1,14 @@
 package io.tierflow.storage.state;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.DiskFileStore;
 import io.tierflow.storage.state.table.DirectTables;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +34,13 @@ public final class DatabaseOpener {
    * Changes no file.
    *
    * @throws DamagedDiskException if a table is missing or has a corrupt footer, or if a store of a
-   *     group in {@code isRequiredGroup} is marked as damaged
+   *     group in {@code isRequiredGroup} is marked as damaged or ends before its log begins
    */
   public static void checkDatabase(
-      Path directory, StateSettings settings, IntPredicate isRequiredGroup) {
+      Path directory,
+      StateSettings settings,
+      IntPredicate isRequiredGroup,
+      Map<Integer, Long> logBaseIndexes) {
     requireDatabase(directory);
     try (RocksOptions options = new RocksOptions(settings, true)) {
       options.database.setParanoidChecks(true);
@@ -48,12 +54,46 @@ public final class DatabaseOpener {
         }
       }
       List<ColumnFamilyHandle> handles = new ArrayList<>();
-      RocksDB.openReadOnly(
-              options.database, directory.toString(), createDescriptors(names, options), handles)
-          .close();
+      Map<Integer, Long> appliedIndexes = new HashMap<>();
+      try (RocksDB db =
+          RocksDB.openReadOnly(
+              options.database, directory.toString(), createDescriptors(names, options), handles)) {
+        for (int index = 0; index < names.size(); index++) {
+          int groupId = names.get(index).groupId();
+          if (isRequiredGroup.test(groupId) && !appliedIndexes.containsKey(groupId)) {
+            appliedIndexes.put(groupId, readAppliedIndex(db, handles.get(index)));
+          }
+        }
+      }
+      logBaseIndexes.forEach((groupId, baseIndex) -> {
+        long appliedIndex = appliedIndexes.getOrDefault(groupId, 0L);
+        // RocksDB takes a corrupt record length for a torn write. A writable open would then delete
+        // the tables of that record and of all later ones.
+        if (isRequiredGroup.test(groupId) && appliedIndex < baseIndex) {
+          throw new DamagedDiskException(
+              "The tables that %s lists for group %d end at index %d, but its log begins after %d"
+                  .formatted(
+                      directory.resolve(readManifestName(directory)),
+                      groupId,
+                      appliedIndex,
+                      baseIndex));
+        }
+      });
     } catch (RocksDBException e) {
       throw translateFailure(directory, e);
     }
+  }
+
+  private static long readAppliedIndex(RocksDB db, ColumnFamilyHandle handle)
+      throws RocksDBException {
+    byte[] value = db.get(handle, StoreRecords.APPLIED_STATE_KEY.toByteArray());
+    return value == null
+        ? 0
+        : StoreRecords.parseAppliedState(ByteString.copyFrom(value)).getIndex();
+  }
+
+  private static String readManifestName(Path directory) {
+    return DiskFileStore.readText(directory.resolve(CURRENT)).strip();
   }
 
   /** Whether {@link DirectTables} can read most of the data. */
@@ -130,7 +170,7 @@ public final class DatabaseOpener {
   }
 
   private static RuntimeException translateFailure(Path directory, RocksDBException failure) {
-    String manifest = DiskFileStore.readText(directory.resolve(CURRENT)).strip();
+    String manifest = readManifestName(directory);
     if (!manifest.matches("MANIFEST-[0-9]+") || !Files.exists(directory.resolve(manifest))) {
       return new DamagedDiskException(
           "The manifest that " + directory.resolve(CURRENT) + " names is missing", failure);

@@ -76,6 +76,9 @@ final class RocksStore implements RocksReader {
   private volatile State state = State.OPEN;
   private volatile TableLayout layout;
 
+  /** The tables are outdated. A read must then follow the damage report on its way to a loop. */
+  private volatile boolean hasDroppedBuffer;
+
   RocksStore(RocksDatabase database, StoreName name, ColumnFamilyHandle handle) {
     this.database = database;
     this.handle = handle;
@@ -89,20 +92,29 @@ final class RocksStore implements RocksReader {
     }
   }
 
-  /** Adds the contents of {@code buffer} atomically and durably. */
+  /**
+   * Adds the contents of {@code buffer} atomically and durably. RocksDB reads older tables for
+   * that. If they are damaged, this counts as a failed read, and drops this buffer and all later
+   * ones.
+   */
   void ingestBuffer(WriteBuffer buffer) {
+    if (hasDroppedBuffer) {
+      return;
+    }
     long deletedBytes = estimateBytes(buffer.deletedRanges.sampleRanges());
     synchronized (ingestionLock) {
-      callIfOpen(
-          () -> {
-            Path file = database.directory().resolve(FLUSH_FILE);
-            buffer.writeTable(file);
-            exports.forEach(export -> export.addIncrement(file));
-            List<String> files = List.of(file.toString());
-            database.db().ingestExternalFile(handle, files, database.options().ingestion);
-            return true;
-          },
-          false);
+      hasDroppedBuffer =
+          !callIfIntact(
+              () -> {
+                Path file = database.directory().resolve(FLUSH_FILE);
+                buffer.writeTable(file);
+                exports.forEach(export -> export.addIncrement(file));
+                List<String> files = List.of(file.toString());
+                database.db().ingestExternalFile(handle, files, database.options().ingestion);
+                return true;
+              },
+              false,
+              true);
     }
     rangeDeletedBytes.addAndGet(deletedBytes);
     refreshLayout();
@@ -219,7 +231,7 @@ final class RocksStore implements RocksReader {
 
   /** Returns null if only {@link #runRead} can answer, or without {@code mayBlock}, the disk. */
   @Nullable ReadResult findDirectly(byte[] key, boolean mayBlock) {
-    return state == State.OPEN ? directTables.findKey(key, mayBlock) : null;
+    return state == State.OPEN && !hasDroppedBuffer ? directTables.findKey(key, mayBlock) : null;
   }
 
   /** Returns what range deletions have covered since the last full compaction of this process. */

@@ -68,6 +68,19 @@ class LogRetentionTest {
   }
 
   @Test
+  void shrinksWithoutAWriteWhenTheDiskRunsShort() {
+    group.setRetainedIndex(0);
+    appendFlushedEntries(200);
+    long fullBytes = getLogBytes();
+    fixture.log.limitToDiskSpace(() -> 0);
+
+    fixture.log.releaseDiskSpace();
+    fixture.runBackgroundTasks();
+
+    assertThat(getLogBytes()).isLessThan(fullBytes / 2);
+  }
+
+  @Test
   void limitsTheNumberOfIndexedEntries() {
     LogIndex index = LogRecovery.recoverLog(createFilesWithEntries(30)).index();
     assertThat(new LogRetention(SETTINGS, index, 30).computeLimitBytes()).isEqualTo(16_384);

@@ -54,6 +54,25 @@ class LogVerifierTest {
     assertThat(fixture.readAllEntries(recovered)).containsSequence(laterEntries);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void deletedSegmentIsDiscardedAndTheVoteSurvives(int segmentIndex) {
+    GroupLog group = fixture.openGroup(1);
+    group.saveHardState(HARD_STATE);
+    fixture.appendEntries(group, 30);
+    String name = fixture.listSegmentNames().get(segmentIndex);
+    fixture.files.deleteFile(name);
+
+    verifyLog();
+    assertThat(fixture.log.getDamage()).contains(name, "missing");
+    group.setFlushedIndex(30);
+    fixture.appendEntries(group, 2);
+    fixture.runBackgroundTasks();
+
+    fixture.restartProcess();
+    assertThat(fixture.openGroup(1).getHardState()).isEqualTo(HARD_STATE);
+  }
+
   private void verifyLog() {
     fixture.log.listVerificationTasks().forEach(task -> task.work().run());
     fixture.runBackgroundTasks();

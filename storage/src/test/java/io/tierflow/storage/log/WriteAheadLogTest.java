@@ -144,6 +144,26 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void restartDiscardsABatchThatAKillAfterAFailedSyncLeftInThePageCache() {
+    GroupLog group = fixture.openGroup(1);
+    List<LogEntry> syncedEntries = fixture.appendEntries(group, 2);
+    fixture.runBackgroundTasks();
+    fixture.process.setExceptionHandler(_ -> {});
+    fixture.files.crashAfterOperations(1);
+    group.appendEntry(fixture.createEntry(3, 1, 200));
+    fixture.session.syncLogs(() -> {});
+    fixture.runBackgroundTasks();
+    fixture.files.cancelCrash();
+    fixture.files.markPagesClean();
+
+    fixture.restartProcess();
+    assertThat(fixture.readAllEntries(fixture.openGroup(1))).isEqualTo(syncedEntries);
+    fixture.files.dropUnsyncedWrites();
+    fixture.restartProcess();
+    assertThat(fixture.readAllEntries(fixture.openGroup(1))).isEqualTo(syncedEntries);
+  }
+
+  @Test
   void rejectsAppendWithGapOrBelowFlushedIndex() {
     GroupLog group = fixture.openGroup(1);
     fixture.appendEntries(group, 3);

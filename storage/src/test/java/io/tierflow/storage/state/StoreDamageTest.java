@@ -100,6 +100,25 @@ class StoreDamageTest {
     assertOnlyGroup1IsRebuilt();
   }
 
+  /** RocksDB seeks the new table's first key in the tables that it overlaps. */
+  @Test
+  void flushThatMeetsDamageReportsAFailedReadAndStopsNoOtherStore() throws IOException {
+    flipBit(table, 50);
+    storage = RocksStateStorage.open(directory, SETTINGS);
+    KeyValueStore store = storage.openStore(1);
+    store.setDamageListener(damages::add);
+
+    putRecords(store, range(0, 100), 1, 1000);
+    store.flush();
+    putRecords(store, range(200, 201), 1, 1000);
+    store.flush();
+
+    assertThat(damages).anyMatch(StoreDamage::hasFailedRead);
+    assertThat(store.getIfCached(createKey(99))).as("the outdated value").isNull();
+    assertThat(getFiles(store)).as("the tables skip no write").hasSize(1);
+    assertOnlyGroup1IsRebuilt();
+  }
+
   private void assertVerificationFindsDamage() throws IOException {
     storage = RocksStateStorage.open(directory, SETTINGS);
     storage.openStore(1).setDamageListener(damages::add);

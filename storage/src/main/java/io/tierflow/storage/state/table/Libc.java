@@ -30,6 +30,7 @@ final class Libc {
   static final int PAGE_BYTES = (int) call(() -> (int) GET_PAGE_SIZE.invokeExact());
 
   static final int POSIX_FADV_RANDOM = 1;
+  static final int POSIX_FADV_DONTNEED = 4;
   static final int RWF_NOWAIT = 8;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final long SYS_CACHESTAT = 451;
