@@ -92,6 +92,7 @@ final class DirectNumbers {
   private static byte @Nullable [] divideDecimals(
       BigDecimal left, BigDecimal right, VariableLookup lookup) {
     lookup.chargeCost(4 * DECIMAL_COST);
-    return right.signum() == 0 ? null : encodeDecimal(left.divide(right, MathContext.DECIMAL128));
+    BigDecimal quotient = right.signum() == 0 ? null : left.divide(right, MathContext.DECIMAL128);
+    return quotient == null || ResultPrecision.isInexact(quotient) ? null : encodeDecimal(quotient);
   }
 }

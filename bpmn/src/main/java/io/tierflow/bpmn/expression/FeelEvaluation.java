@@ -87,7 +87,8 @@ final class FeelEvaluation extends EvaluationFailureCollector {
             new VariableProvider.StaticVariableProvider(values),
             new FeelFunctions(meter, converter, typed, nowMillis),
             this);
-    Val result = new MeteredInterpreter(meter).eval(syntax.root(), context);
+    Val result =
+        new MeteredInterpreter(meter, converter.getPrecision()).eval(syntax.root(), context);
     if (failedAssertion != null) {
       return Outcome.createFailure("assertion failed: " + failedAssertion);
     }

@@ -15,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.camunda.feel.context.Context;
 import org.camunda.feel.context.FunctionProvider;
 import org.camunda.feel.context.VariableProvider;
 import org.camunda.feel.syntaxtree.Val;
@@ -48,6 +47,7 @@ final class FeelJson {
   /** Decimal literals as they were read, so that a number that is only moved keeps its text. */
   private final IdentityHashMap<Val, String> decimalLiterals = new IdentityHashMap<>();
 
+  private final ResultPrecision precision = new ResultPrecision();
   private final CostMeter meter;
 
   /** Charges {@code meter} for all conversions. */
@@ -59,6 +59,10 @@ final class FeelJson {
     meter.chargeCost(cost);
   }
 
+  ResultPrecision getPrecision() {
+    return precision;
+  }
+
   Val readValue(byte[] json) {
     return readValue(json, 0, json.length, 0);
   }
@@ -67,35 +71,52 @@ final class FeelJson {
     return readValue(json, scanner.getValueStart(), scanner.getValueEnd(), scanner.getValueDepth());
   }
 
-  /**
-   * Returns {@code value} with all its contexts in one representation. Functions such as {@code
-   * list contains} compare with {@code equals}, which is false for contexts of different classes.
-   */
+  /** Returns {@code value} with all its contexts as {@link ComparableContext}. */
   static Val unifyContexts(Val value) {
     return switch (value) {
       case ValList list ->
-          new ValList(
-              Vector.from(
-                  CollectionConverters.asScala(
-                      CollectionConverters.asJava(list.itemsAsSeq()).stream()
-                          .map(FeelJson::unifyContexts)
-                          .toList())));
-      case ValContext context -> {
+          list.itemsAsSeq().exists(FeelJson::mayNeedUnifying)
+              ? new ValList(
+                  Vector.from(
+                      CollectionConverters.asScala(
+                          CollectionConverters.asJava(list.itemsAsSeq()).stream()
+                              .map(FeelJson::unifyContexts)
+                              .toList())))
+              : value;
+      case ValContext context when mayNeedUnifying(context) -> {
         VectorMap<String, Object> entries = VectorMap$.MODULE$.empty();
         for (Map.Entry<String, Val> entry : getEntries(context).entrySet()) {
           entries = entries.updated(entry.getKey(), unifyContexts(entry.getValue()));
         }
-        yield new ValContext(
-            new UnifiedContext(new VariableProvider.StaticVariableProvider(entries)));
+        yield new ValContext(new UnifiedContext(entries, context.context().functionProvider()));
       }
       default -> value;
     };
   }
 
-  private record UnifiedContext(VariableProvider variableProvider) implements Context {
+  private static boolean mayNeedUnifying(Val value) {
+    return value instanceof ValList
+        || (value instanceof ValContext context
+            && !(context.context() instanceof ComparableContext));
+  }
+
+  private static final class UnifiedContext extends ComparableContext {
+    private final VariableProvider variables;
+    private final FunctionProvider functions;
+
+    UnifiedContext(VectorMap<String, Object> entries, FunctionProvider functions) {
+      this.variables = new VariableProvider.StaticVariableProvider(entries);
+      this.functions = functions;
+    }
+
+    @Override
+    public VariableProvider variableProvider() {
+      return variables;
+    }
+
     @Override
     public FunctionProvider functionProvider() {
-      return FunctionProvider.EmptyFunctionProvider$.MODULE$;
+      return functions;
     }
   }
 
@@ -153,6 +174,7 @@ final class FeelJson {
     meter.chargeCost(1 + literal.length() / 2);
     BigDecimal decimal = new BigDecimal(literal);
     meter.checkRange(decimal);
+    precision.addOperand(decimal);
     Val number = new ValNumber(scala.math.BigDecimal.exact(decimal));
     if (decimal.scale() != 0 || literal.indexOf('e') >= 0 || literal.indexOf('E') >= 0) {
       decimalLiterals.put(number, literal);
@@ -208,7 +230,7 @@ final class FeelJson {
   private String formatLiteral(ValNumber number) {
     String literal = decimalLiterals.get(number);
     if (literal == null) {
-      literal = formatNumber(number.value().bigDecimal());
+      literal = formatNumber(precision.roundResult(number));
     }
     if (literal.length() > JsonDocuments.MAX_NUMBER_LENGTH) {
       throw new LimitExceededException(

@@ -1,7 +1,6 @@
 package io.tierflow.bpmn.expression;
 
 import io.tierflow.bpmn.json.JsonScanner;
-import org.camunda.feel.context.Context;
 import org.camunda.feel.context.FunctionProvider;
 import org.camunda.feel.context.VariableProvider;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import scala.collection.mutable.Builder;
  * only for the parts of a variable that it reads. Unlike feel-engine's static context, it is not
  * copied on every path access.
  */
-final class JsonObject implements Context {
+final class JsonObject extends ComparableContext {
   private final FeelJson converter;
   private final byte[] json;
   private final int start;
@@ -71,16 +70,5 @@ final class JsonObject implements Context {
   @Override
   public FunctionProvider functionProvider() {
     return FunctionProvider.EmptyFunctionProvider$.MODULE$;
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof JsonObject object
-        && variableProvider().equals(object.variableProvider());
-  }
-
-  @Override
-  public int hashCode() {
-    return variableProvider().hashCode();
   }
 }

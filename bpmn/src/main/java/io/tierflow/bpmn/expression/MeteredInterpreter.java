@@ -44,6 +44,7 @@ final class MeteredInterpreter extends FeelInterpreter {
   private static final int POWER_COST = 200;
 
   private final CostMeter meter;
+  private final ResultPrecision precision;
   private int stackWeight;
   private @Nullable Exp parent;
 
@@ -52,9 +53,10 @@ final class MeteredInterpreter extends FeelInterpreter {
 
   private int containerOperandCount;
 
-  MeteredInterpreter(CostMeter meter) {
+  MeteredInterpreter(CostMeter meter, ResultPrecision precision) {
     super(FeelJson.VALUE_MAPPER);
     this.meter = meter;
+    this.precision = precision;
   }
 
   @Override
@@ -84,7 +86,27 @@ final class MeteredInterpreter extends FeelInterpreter {
       combinationCount = savedCombinationCount;
     }
     chargeOperand(expression, result);
+    if (result instanceof ValNumber number) {
+      precision.addResult(expression, number);
+    }
+    if (parent instanceof In || parent instanceof UnaryTestExpression) {
+      chargeUnifying(result);
+      return FeelJson.unifyContexts(result);
+    }
     return result;
+  }
+
+  /** A variable's objects are comparable already, so only computed ones are copied. */
+  private void chargeUnifying(Val value) {
+    if (value instanceof ValList list) {
+      CollectionConverters.asJava(list.itemsAsSeq()).forEach(this::chargeUnifying);
+    } else if (value instanceof ValContext context
+        && !(context.context() instanceof ComparableContext)) {
+      for (Val entry : FeelJson.getEntries(context).values()) {
+        meter.chargeCost(CostMeter.ENTRY_COST);
+        chargeUnifying(entry);
+      }
+    }
   }
 
   private static int getStackWeight(Exp expression) {

@@ -7,12 +7,20 @@ import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.camunda.feel.context.Context;
+import org.camunda.feel.syntaxtree.Val;
+import org.camunda.feel.syntaxtree.ValContext;
+import org.camunda.feel.syntaxtree.ValList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.collection.immutable.Map$;
+import scala.collection.immutable.VectorMap;
+import scala.collection.immutable.VectorMap$;
 
 /** Compares direct evaluation with feel-engine on seeded random expressions and variables. */
 class DirectEvaluationTest {
@@ -196,8 +204,23 @@ class DirectEvaluationTest {
     FeelJson converter = new FeelJson(new CostMeter(VariableLookup.EMPTY));
     return json == null
         ? "failure"
-        : new String(
-            converter.writeValue(FeelJson.unifyContexts(converter.readValue(json))), UTF_8);
+        : new String(converter.writeValue(copyContexts(converter.readValue(json))), UTF_8);
+  }
+
+  /** A variable's object would be written with its original text. */
+  private static Val copyContexts(Val value) {
+    return switch (value) {
+      case ValList list ->
+          new ValList(list.itemsAsSeq().toList().map(DirectEvaluationTest::copyContexts));
+      case ValContext context -> {
+        VectorMap<String, Object> entries = VectorMap$.MODULE$.empty();
+        for (Map.Entry<String, Val> entry : FeelJson.getEntries(context).entrySet()) {
+          entries = entries.updated(entry.getKey(), copyContexts(entry.getValue()));
+        }
+        yield new ValContext(new Context.StaticContext(entries, Map$.MODULE$.empty()));
+      }
+      default -> value;
+    };
   }
 
   private static String generateExpression(Random random, int depth) {

@@ -3,6 +3,7 @@ package io.tierflow.bpmn.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import java.util.List;
 import java.util.Locale;
@@ -44,5 +45,34 @@ class FeelFunctionsTest {
     } finally {
       Locale.setDefault(original);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          weight / 3                            | 3.3333333333333335
+          {share: [weight / 3 - 3.3]}           | {"share":[0.03333333333333333]}
+          weight / 3 * 3                        | 10
+          mean([1, 2, 2])                       | 1.6666666666666667
+          3 ** -1                               | 0.3333333333333333
+          decimal(weight / 3, 20)               | 3.33333333333333333333
+          string(weight / 3)                    | "3.333333333333333333333333333333333"
+          1.23456789012 * 1.23456789012         | 1.5241578753153483936144
+          1 / 1073741824                        | 0.000000000931322574615478515625
+          [exact, weight / 4]                   | [0.12345678901234567890123,2.5]
+          exact / 7                             | 0.01763668414462081127160428571428571
+          [{a: 0.1234567890123456789}, 1 / 3]   | [{"a":0.1234567890123456789},0.3333333333333333333333333333333333]
+          """)
+  void onlyAnInexactResultOfShortNumbersIsStoredAsADouble(String expression, String expected)
+      throws Exception {
+    byte[] variables = "{\"weight\":10,\"exact\":0.12345678901234567890123}".getBytes(UTF_8);
+    VariableLookup lookup = VariableLookup.of(JsonDocuments.splitObject(variables));
+
+    assertThat(Expression.parse("=" + expression).evaluateJson(lookup, 0))
+        .asString(UTF_8)
+        .isEqualTo(expected);
   }
 }

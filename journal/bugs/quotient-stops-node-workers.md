@@ -1,0 +1,17 @@
+# A quotient stopped the workers of the Node.js SDK
+
+**Found by** an independent model tester of clients.
+
+**Symptom.** A mapping `=weight / 3` gave a job a number of 34 digits. The SDK refuses a number that a double cannot reproduce, and dropped the other jobs of the response with it.
+
+**Cause.** Every computed number was stored with all its digits.
+
+**Fix.** If an operation has run out of digits, the fractions in the expression's result are rounded to a double. An operand that a double cannot
+reproduce, or a rounding function, keeps the digits. Numbers that are only moved keep their text.
+
+Rounding every computed number was considered and rejected. It would silently change exact products and sums, which users were promised.
+So an exact result with more digits than a double, such as a stored quotient times 1.19, still stops that SDK unless the model rounds it with `decimal`.
+
+**Cost.** `10 / 3` is stored as 3.3333333333333335. An inexact quotient is computed by feel-engine, which takes about 1 us more.
+
+**Test.** `FeelFunctionsTest.onlyAnInexactResultOfShortNumbersIsStoredAsADouble`.
