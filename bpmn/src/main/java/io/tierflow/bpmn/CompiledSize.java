@@ -37,7 +37,7 @@ final class CompiledSize {
     CompiledSize estimate = new CompiledSize();
     estimate.addElement(process.dom());
     List.copyOf(estimate.referencedElements).forEach(estimate::addElement);
-    // Each flow into an inclusive gateway has a bit for every element.
+    // Each flow into an inclusive gateway has up to two bits for every element.
     long reachabilityBytes =
         estimate.inclusiveGatewayCount == 0
             ? 0

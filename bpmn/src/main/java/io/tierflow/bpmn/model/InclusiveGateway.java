@@ -10,6 +10,9 @@ public final class InclusiveGateway extends ConditionalGateway {
   /** For each incoming flow by its index, the indexes of the elements that can reach it. */
   Map<Integer, BitSet> upstreamIndexes = Map.of();
 
+  /** The same, without the paths that repeat a loop behind this gateway. */
+  Map<Integer, BitSet> iterationIndexes = Map.of();
+
   InclusiveGateway(ElementHeader header) {
     super(header);
   }
@@ -21,5 +24,10 @@ public final class InclusiveGateway extends ConditionalGateway {
    */
   public boolean canReach(BpmnElement element, SequenceFlow incomingFlow) {
     return requireNonNull(upstreamIndexes.get(incomingFlow.getIndex())).get(element.getIndex());
+  }
+
+  /** Like {@link #canReach}, without returning to the start of a loop from behind this gateway. */
+  public boolean canReachInIteration(BpmnElement element, SequenceFlow incomingFlow) {
+    return requireNonNull(iterationIndexes.get(incomingFlow.getIndex())).get(element.getIndex());
   }
 }

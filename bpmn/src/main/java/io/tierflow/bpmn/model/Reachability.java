@@ -5,50 +5,117 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds the elements from which a token can still arrive at an inclusive gateway. */
 final class Reachability {
-  private Reachability() {}
+  private final Map<BpmnElement, List<ThrowEvent>> linkSources = new HashMap<>();
 
-  /** Returns, for each incoming flow by its index, the indexes of the elements that reach it. */
-  static Map<Integer, BitSet> findUpstreamIndexes(
-      InclusiveGateway gateway, FlowContainer container) {
-    Map<BpmnElement, List<ThrowEvent>> linkSources = new HashMap<>();
+  /** The flows and link throw events that return to the start of a loop. */
+  private final BitSet backEdges = new BitSet();
+
+  private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
+
+  Reachability(FlowContainer container) {
     for (FlowNode node : container.getChildren()) {
       if (node instanceof ThrowEvent event && event.linkTarget != null) {
         linkSources.computeIfAbsent(event.linkTarget, _ -> new ArrayList<>()).add(event);
       }
     }
+    findBackEdges(container.getStartEvents());
+  }
+
+  /** Sets, for each incoming flow of {@code gateway}, the indexes of the elements that reach it. */
+  void linkGateway(InclusiveGateway gateway) {
+    BitSet repeatingEdges =
+        searchGraph(
+            gateway,
+            _ -> true,
+            element -> backEdges.get(element.getIndex()) ? List.of() : listSuccessors(element));
+    repeatingEdges.and(backEdges);
+    gateway.upstreamIndexes = findUpstreamIndexes(gateway, new BitSet());
+    gateway.iterationIndexes =
+        repeatingEdges.isEmpty()
+            ? gateway.upstreamIndexes
+            : findUpstreamIndexes(gateway, repeatingEdges);
+  }
+
+  private Map<Integer, BitSet> findUpstreamIndexes(InclusiveGateway gateway, BitSet excluded) {
     Map<Integer, BitSet> upstreamIndexes = new HashMap<>();
     for (SequenceFlow flow : gateway.getIncoming()) {
-      upstreamIndexes.put(flow.getIndex(), searchBackwards(flow, gateway, linkSources));
+      upstreamIndexes.put(
+          flow.getIndex(),
+          searchGraph(
+              flow,
+              element -> !element.equals(gateway) && !excluded.get(element.getIndex()),
+              this::listPredecessors));
     }
     return Map.copyOf(upstreamIndexes);
   }
 
-  private static BitSet searchBackwards(
-      SequenceFlow start,
-      InclusiveGateway gateway,
-      Map<BpmnElement, List<ThrowEvent>> linkSources) {
+  /** A depth-first search, with its own stack because a path can have thousands of elements. */
+  private void findBackEdges(List<StartEvent> startEvents) {
+    BitSet visited = new BitSet();
+    BitSet onPath = new BitSet();
+    Deque<Visit> path = new ArrayDeque<>();
+    startEvents.forEach(start -> path.add(new Visit(start, start.getOutgoing().iterator())));
+    while (!path.isEmpty()) {
+      Visit visit = path.getFirst();
+      if (!visit.successors().hasNext()) {
+        onPath.clear(path.pop().element().getIndex());
+        continue;
+      }
+      BpmnElement next = visit.successors().next();
+      if (onPath.get(next.getIndex())) {
+        backEdges.set(visit.element().getIndex());
+      } else if (!visited.get(next.getIndex())) {
+        visited.set(next.getIndex());
+        onPath.set(next.getIndex());
+        path.push(new Visit(next, listSuccessors(next).iterator()));
+      }
+    }
+  }
+
+  private static BitSet searchGraph(
+      BpmnElement start,
+      Predicate<BpmnElement> isIncluded,
+      Function<BpmnElement, List<? extends BpmnElement>> listNeighbors) {
     BitSet visited = new BitSet();
     Deque<BpmnElement> pending = new ArrayDeque<>(List.of(start));
     while (!pending.isEmpty()) {
       BpmnElement element = pending.pop();
-      if (element.equals(gateway) || visited.get(element.getIndex())) {
-        continue;
-      }
-      visited.set(element.getIndex());
-      switch (element) {
-        case SequenceFlow flow -> pending.add(flow.getSource());
-        case BoundaryEvent event -> pending.add(event.getAttachedTo());
-        case FlowNode node -> {
-          pending.addAll(node.getIncoming());
-          pending.addAll(linkSources.getOrDefault(node, List.of()));
-        }
+      if (isIncluded.test(element) && !visited.get(element.getIndex())) {
+        visited.set(element.getIndex());
+        pending.addAll(listNeighbors.apply(element));
       }
     }
     return visited;
+  }
+
+  private static List<? extends BpmnElement> listSuccessors(BpmnElement element) {
+    return switch (element) {
+      case SequenceFlow flow -> List.of(flow.getTarget());
+      case ThrowEvent event when event.linkTarget != null -> List.of(event.linkTarget);
+      case FlowNode node -> concatenateLists(node.getOutgoing(), node.getBoundaryEvents());
+    };
+  }
+
+  private List<? extends BpmnElement> listPredecessors(BpmnElement element) {
+    return switch (element) {
+      case SequenceFlow flow -> List.of(flow.getSource());
+      case BoundaryEvent event -> List.of(event.getAttachedTo());
+      case FlowNode node ->
+          concatenateLists(node.getIncoming(), linkSources.getOrDefault(node, List.of()));
+    };
+  }
+
+  private static List<? extends BpmnElement> concatenateLists(
+      List<? extends BpmnElement> first, List<? extends BpmnElement> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 }

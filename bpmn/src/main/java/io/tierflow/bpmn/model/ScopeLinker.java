@@ -58,8 +58,9 @@ final class ScopeLinker {
         default -> {}
       }
     }
-    for (InclusiveGateway gateway : selectChildren(InclusiveGateway.class)) {
-      gateway.upstreamIndexes = Reachability.findUpstreamIndexes(gateway, container);
+    List<InclusiveGateway> gateways = selectChildren(InclusiveGateway.class);
+    if (!gateways.isEmpty()) {
+      gateways.forEach(new Reachability(container)::linkGateway);
     }
   }
 

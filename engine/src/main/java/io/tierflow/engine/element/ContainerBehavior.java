@@ -35,6 +35,8 @@ record ContainerBehavior(FlowContainer container) implements Behavior {
       InclusiveGateway gateway = Joins.takeReadyInclusiveGateway(element);
       if (gateway != null) {
         execution.getInterpreter().activateElement(element, gateway);
+        // Another gateway may be ready too, and this one may never end.
+        execution.getInterpreter().scheduleElement(element);
       }
     } else if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);

@@ -62,12 +62,28 @@ public final class Joins {
     return false;
   }
 
-  /** A token is awaited if it can reach an incoming flow without a token, and none with one. */
+  /**
+   * A token is awaited if it can reach an incoming flow without a token. If it can do so only in
+   * the next iteration of a loop, it must not also reach a flow with a token, as in BPMN 2.0: the
+   * joins of one loop would wait for each other.
+   */
   private static boolean isAwaited(Element scope, InclusiveGateway gateway, BpmnElement position) {
     chargeTokenSearch(scope, gateway);
-    List<SequenceFlow> reachable =
-        gateway.getIncoming().stream().filter(flow -> gateway.canReach(position, flow)).toList();
-    return !reachable.isEmpty() && reachable.stream().noneMatch(flow -> hasToken(scope, flow));
+    boolean reachesEmptyFlow = false;
+    boolean reachesToken = false;
+    for (SequenceFlow flow : gateway.getIncoming()) {
+      if (!gateway.canReach(position, flow)) {
+        continue;
+      }
+      if (hasToken(scope, flow)) {
+        reachesToken = true;
+      } else if (gateway.canReachInIteration(position, flow)) {
+        return true;
+      } else {
+        reachesEmptyFlow = true;
+      }
+    }
+    return reachesEmptyFlow && !reachesToken;
   }
 
   /** Charges for one pass over the gateway's incoming flows, each of which searches the tokens. */

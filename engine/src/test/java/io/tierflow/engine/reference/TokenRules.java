@@ -118,11 +118,10 @@ final class TokenRules {
     if (gateway.kind == Kind.PARALLEL) {
       return empty.isEmpty();
     }
-    List<Flow> filled = gateway.incoming.stream().filter(scope.waitingFlows::contains).toList();
     return Stream.concat(
             scope.children.stream().map(child -> child.node),
             scope.waitingFlows.stream().map(Flow::target))
-        .noneMatch(position -> canReach(position, empty) && !canReach(position, filled));
+        .noneMatch(position -> canReach(position, empty));
   }
 
   private static boolean canReach(Node position, List<Flow> flows) {

@@ -1,0 +1,103 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.ERROR;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createEnd;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An inclusive join waits for each branch that can still deliver a missing token, and no other. */
+class InclusiveJoinTest extends EngineFixture {
+  private static final String MERGE = createNode("exclusiveGateway", "merge");
+  private static final String SPLIT = createNode("parallelGateway", "split");
+  private static final String JOIN = createNode("inclusiveGateway", "join");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForABranchThatSharesAnErrorHandler(boolean isInLoop) {
+    long key =
+        deployAndStart(
+            "{'isRejected':true}",
+            connectItems(START, MERGE, SPLIT, createTask("customs"), JOIN, createTask("ship")),
+            connectItems(
+                "split",
+                createTask("insurance"),
+                createNode("exclusiveGateway", "check"),
+                "=isRejected",
+                createTask("rework"),
+                "insurance"),
+            connectItems("check", "=not(isRejected)", "join"),
+            connectItems(createBoundary("a", "customs", true, ERROR), createTask("review"), "join"),
+            connectItems(createBoundary("b", "insurance", true, ERROR), "review"),
+            isInLoop ? connectItems("ship", "merge") : "");
+    throwError(client.activateJob("customs"), "E1", "{}");
+
+    client.completeJob("review", "{}");
+    assertThat(client.getActiveElementIds(key)).containsExactly("insurance");
+    client.completeJob("insurance", "{}");
+    assertThat(client.getActiveElementIds(key)).containsExactly("rework");
+    client.completeJob("rework", "{'isRejected':false}");
+    client.completeJob("insurance", "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("ship");
+  }
+
+  @Test
+  void doesNotWaitForTheNextIterationOfALoop() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                MERGE,
+                SPLIT,
+                createNode("inclusiveGateway", "choice"),
+                "=true",
+                createTask("taken"),
+                JOIN,
+                createTask("ship"),
+                createNode("inclusiveGateway", "outerJoin"),
+                createTask("last"),
+                "merge"),
+            connectItems("choice", "=false", createTask("skipped"), "join"),
+            connectItems("split", createTask("other"), "outerJoin"));
+
+    client.completeJob("taken", "{}");
+    assertThat(client.getActiveElementIds(key)).containsExactly("other", "ship");
+    client.completeJob("other", "{}");
+    client.completeJob("ship", "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("last");
+  }
+
+  @Test
+  void incidentAtOneJoinDoesNotStallAnother() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, SPLIT, createTask("price"), JOIN, "=false", END),
+            connectItems("join", "=false", createEnd("otherEnd")),
+            connectItems(
+                "split",
+                createTask("pack"),
+                createNode("inclusiveGateway", "dispatch"),
+                createTask("ship")),
+            connectItems("split", createTask("inspect"), MERGE, "=true", createTask("archive")),
+            connectItems("merge", "=false", "join"),
+            connectItems("merge", "=false", "dispatch"));
+
+    Stream.of("price", "pack", "inspect").forEach(type -> client.completeJob(type, "{}"));
+
+    assertThat(client.getIncident(key).getElementId()).isEqualTo("join");
+    assertThat(client.getActiveElementIds(key)).contains("ship");
+  }
+}

@@ -1,0 +1,15 @@
+# An inclusive join fired early, or not at all
+
+**Found by** an independent model tester of BPMN.
+
+**Symptom.** With an error handler that two branches share, the join fired while one branch was active, and then again. An incident at one join kept an independent one from firing.
+
+**Cause.** A token was not awaited if it could also reach a flow that had a token. The reference interpreter had the same rule. After
+activating one gateway, the scope relied on that gateway's end to look for the next.
+
+**Fix.** A token that can reach a flow without a token is awaited. Without any exception, a join inside a loop would wait for every token
+in that loop, and two joins for each other. So the old rule remains for paths that return to a loop's start from behind the join. The scope looks again after each activation.
+
+**Cost.** A join can wait longer, as the model asks. A join inside a loop keeps two sets of elements per incoming flow.
+
+**Test.** `InclusiveJoinTest`, and `RandomModelTest` with the corrected reference.
