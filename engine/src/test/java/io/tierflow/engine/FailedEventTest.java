@@ -1,8 +1,11 @@
 package io.tierflow.engine;
 
+import static io.tierflow.engine.Models.ERROR;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createEnd;
+import static io.tierflow.engine.Models.createEventSubProcess;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
@@ -12,8 +15,10 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timer, message or signal whose event throws before any element takes a step. */
@@ -92,6 +97,77 @@ class FailedEventTest extends EngineFixture {
     assertThat(client.activateJobs("react")).hasSize(2);
     assertThat(client.activateJobs("work")).isEmpty();
     client.completeJob(job, "{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAFailedMessageWhenItsElementCompletes(boolean isInterrupting) {
+    long key = startWithBoundary(createMessage("scan"), isInterrupting, "{'key':'k'}");
+    LeasedJob job = client.activateJob("work");
+    publishFailingMessage();
+
+    client.completeJob(job, "{}");
+    resolveIncident(key);
+
+    assertThat(client.completeJob("react", "{}")).containsKey("text");
+    assertThat(client.isRunning(key)).isFalse();
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, message", "true, message", "false, error", "true, error"})
+  void failedMessagePrecedesALaterInterruption(boolean isInterrupting, String laterEvent) {
+    boolean isError = laterEvent.equals("error");
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            connectItems(START, createTask("work")),
+            connectItems(
+                createBoundary("event", "work", isInterrupting, createMessage("scan")),
+                createTask("react")),
+            connectItems(
+                createBoundary("later", "work", true, isError ? ERROR : createMessage("stop")),
+                createTask("abort")));
+    LeasedJob job = client.activateJob("work");
+    publishFailingMessage();
+
+    if (isError) {
+      assertThat(throwError(job, "E1", "{}").getStatus()).isEqualTo(Response.Status.OK);
+    } else {
+      client.publishMessage("stop", "k", TestClient.TTL_MILLIS, "{}");
+    }
+    resolveIncident(key);
+
+    assertThat(client.getActiveElementIds(key))
+        .isEqualTo(isInterrupting ? List.of("react") : List.of("react", "abort"));
+    // A message that the interrupted element could not have taken is still buffered.
+    client.createInstance(PROCESS, "k", "{'key':'k'}");
+    assertThat(client.activateJobs("abort")).hasSize(isInterrupting && isError ? 0 : 1);
+  }
+
+  @Test
+  void keepsTheFailedStartOfAnEventSubProcessWhenItsScopeIsTerminated() {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            connectItems(
+                START, createTask("work"), createEnd("end", "<terminateEventDefinition/>")),
+            createEventSubProcess("handler", true, createMessage("scan"), createTask("react")));
+    failWrites(RecordKind.BACKLOG);
+    client.publishMessage("scan", "k", 0, "{'text':'x'}");
+    cluster.writeInterceptor = _ -> {};
+
+    client.completeJob("work", "{}");
+    client.resolveIncident(client.getIncident(key).getIncidentKey());
+
+    assertThat(client.completeJob("react", "{}")).containsKey("text");
+    assertThat(client.isRunning(key)).isFalse();
+  }
+
+  private void publishFailingMessage() {
+    failWrites(RecordKind.LARGE_VARIABLE);
+    client.publishMessage("scan", "k", 0, "{'text':'" + "x".repeat(100_000) + "'}");
+    cluster.writeInterceptor = _ -> {};
   }
 
   private long startWithBoundary(String definition, boolean isInterrupting, String variables) {

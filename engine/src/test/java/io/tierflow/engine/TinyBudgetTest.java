@@ -39,4 +39,10 @@ class TinyBudgetTest {
 
   @Nested
   class TimerEntry extends TimerEntryTest {}
+
+  @Nested
+  class LoopResult extends LoopResultTest {}
+
+  @Nested
+  class InclusiveJoin extends InclusiveJoinTest {}
 }

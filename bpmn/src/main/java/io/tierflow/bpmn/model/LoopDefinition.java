@@ -21,4 +21,17 @@ public record LoopDefinition(
     @Nullable String outputCollection,
     @Nullable Expression outputElement,
     @Nullable String outputElementVariable,
-    @Nullable Expression completionCondition) {}
+    @Nullable Expression completionCondition) {
+
+  /**
+   * Returns whether the completion of an instance reads the variable {@code name} of its result.
+   */
+  public boolean readsResult(String name) {
+    return !name.equals(outputCollection)
+        && (readsVariable(outputElement, name) || readsVariable(completionCondition, name));
+  }
+
+  private static boolean readsVariable(@Nullable Expression expression, String name) {
+    return expression != null && expression.getVariableNames().contains(name);
+  }
+}

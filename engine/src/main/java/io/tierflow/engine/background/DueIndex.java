@@ -15,10 +15,13 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +109,9 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     boolean isBusy = true;
     int taskCount;
 
+    /** The entries of those tasks, in order. */
+    @Nullable Set<KeyValue> unfinishedEntries;
+
     /** The slot's time offset. It must not change while the cursor is in {@code idleCursors}. */
     long timeOffsetMillis;
 
@@ -181,6 +187,14 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         cursor.knownKeys.remove(key);
       }
     });
+  }
+
+  /**
+   * Returns the entries of {@code slot} that a scan has found and no task has handled, in order.
+   */
+  public Collection<KeyValue> getUnfinishedEntries(int slot) {
+    SlotCursor cursor = cursors[slot];
+    return cursor == null || cursor.unfinishedEntries == null ? Set.of() : cursor.unfinishedEntries;
   }
 
   /** Returns false if the slot is not owned or certainly has no entry. */
@@ -389,6 +403,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         cursor.nextDueMillis = remainderMillis;
         cursor.resumeKey = isPageFull ? due.getLast().key() : null;
       }
+      cursor.unfinishedEntries = due.isEmpty() ? null : new LinkedHashSet<>(due);
       for (int start = 0; start < due.size(); start += settings.entriesPerTask()) {
         submitTask(due.subList(start, Math.min(due.size(), start + settings.entriesPerTask())));
       }
@@ -406,24 +421,26 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
             @Override
             public void executeTransaction(Transaction transaction) {
               handler.handleEntries(transaction, entries);
-              transaction.runAfterSuccess(SlotScan.this::finishTask);
+              transaction.runAfterSuccess(() -> finishTask(entries));
             }
 
             @Override
             public void onFailure(RuntimeException failure) {
               LOG.error("A {} task of slot {} failed", settings.kind(), cursor.slot, failure);
               failedDueMillis.merge(cursor.slot, getDueMillis(entries.getFirst().key()), Math::min);
-              finishTask();
+              finishTask(entries);
             }
           });
     }
 
-    private void finishTask() {
+    private void finishTask(List<KeyValue> entries) {
       if (isReleased()) {
         return;
       }
       outstandingTaskCount--;
+      entries.forEach(requireNonNull(cursor.unfinishedEntries)::remove);
       if (--cursor.taskCount == 0) {
+        cursor.unfinishedEntries = null;
         makeIdle(cursor);
         // Other slots wait for the next tick, which paces a model that loops without waiting.
         if (isPageFull) {

@@ -53,23 +53,7 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
   public void onChildCompleted(Execution execution, Element element, Element child)
       throws StepFailure {
     LoopRecord.Builder loop = element.editDetails().getLoopBuilder();
-    Expression outputElement = body.getLoop().outputElement();
-    int outputBytes = 0;
-    if (outputElement != null) {
-      byte[] output =
-          StepFailure.evaluateOrFail(() ->
-              outputElement.evaluateJson(child.getVariables(), execution.getCalendarMillis()));
-      outputBytes = output.length + 1;
-      if (loop.getOutputBytes() + outputBytes > JsonDocuments.MAX_DOCUMENT_BYTES) {
-        throw new StepFailure(
-            ErrorType.EXTRACT_VALUE_ERROR,
-            "Expected the output collection of %s to have at most %d bytes, but it would have %d"
-                .formatted(
-                    body, JsonDocuments.MAX_DOCUMENT_BYTES, loop.getOutputBytes() + outputBytes));
-      }
-      // A retry after a failed completion condition overwrites this item.
-      getOutputs(element).writeItem(child.getDetails().getLoopIndex(), output);
-    }
+    int outputBytes = collectOutput(execution, element, child);
     if (isCompletionConditionMet(execution, element, child)) {
       execution.getInterpreter().terminateChildren(element);
       completeBody(execution, element);
@@ -86,6 +70,33 @@ record MultiInstanceBehavior(MultiInstanceBody body) implements Behavior {
     if (body.getLoop().outputElement() != null) {
       getOutputs(element).deleteAll();
     }
+  }
+
+  /** Returns the bytes that the child's item adds to the output collection. */
+  private int collectOutput(Execution execution, Element element, Element child)
+      throws StepFailure {
+    Expression outputElement = body.getLoop().outputElement();
+    if (outputElement == null) {
+      return 0;
+    }
+    // A retry after a failed completion condition keeps the item: its variables may have changed.
+    int index = child.getDetails().getLoopIndex();
+    byte[] collected =
+        child.getDetails().getHadIncident() ? getOutputs(element).findItem(index) : null;
+    byte[] output =
+        collected != null
+            ? collected
+            : StepFailure.evaluateOrFail(() ->
+                outputElement.evaluateJson(child.getVariables(), execution.getCalendarMillis()));
+    long totalBytes = element.getDetails().getLoop().getOutputBytes() + output.length + 1;
+    if (totalBytes > JsonDocuments.MAX_DOCUMENT_BYTES) {
+      throw new StepFailure(
+          ErrorType.EXTRACT_VALUE_ERROR,
+          "Expected the output collection of %s to have at most %d bytes, but it would have %d"
+              .formatted(body, JsonDocuments.MAX_DOCUMENT_BYTES, totalBytes));
+    }
+    getOutputs(element).writeItem(index, output);
+    return output.length + 1;
   }
 
   private void completeBody(Execution execution, Element element) {

@@ -3,7 +3,9 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.CostlyWorkSchedule;
+import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.AgendaPage;
 import io.tierflow.engine.schema.AgendaRecord;
 import io.tierflow.engine.schema.InstanceAttributes;
@@ -21,14 +23,11 @@ import org.jspecify.annotations.Nullable;
  * The FIFO queue of one instance's elements that have a step to take. An element is in it at most
  * once. What a transaction leaves is stored in pages, and a later transaction continues with the
  * same entry, so the order of steps does not depend on the work budget.
+ *
+ * <p>Once {@link Repetitions} finds an endless loop, the queue runs once per tick, and no longer
+ * delays the instance's inputs.
  */
 final class Agenda {
-  /**
-   * The work after which a queue that has never been empty counts as an endless loop. From then on
-   * it runs once per tick, and no longer delays the instance's timers and messages.
-   */
-  private static final long ENDLESS_LOOP_WORK = 300_000;
-
   /**
    * Up to this work, about 30 ms, costly steps follow each other at once, as for a large request.
    */
@@ -44,6 +43,7 @@ final class Agenda {
   private final Deque<Element> appended = new ArrayDeque<>(4);
 
   private @Nullable AgendaPage firstPage;
+  private Repetitions repetitions;
 
   /** The interpreter's queue of runnable agendas has this one. */
   boolean isRunnable;
@@ -52,6 +52,7 @@ final class Agenda {
     this.execution = execution;
     this.instance = instance;
     this.attributes = instance.getAttributes();
+    this.repetitions = new Repetitions(attributes.getAgenda());
     if (attributes.hasAgenda()) {
       execution.getSubscriptions().restoreDetached(instance);
     }
@@ -69,10 +70,25 @@ final class Agenda {
     return isEndless(record) ? 0 : record.getStartMillis();
   }
 
+  /**
+   * Returns whether the steps of {@code instance} have run for so long that a user may end them.
+   */
+  static boolean isLongRunning(Instance instance) {
+    return instance.getAttributes().getAgenda().getSpentWork() >= Repetitions.ENDLESS_LOOP_WORK;
+  }
+
   /** Returns whether this transaction cannot make {@code instance} count as an endless loop. */
   static boolean isFarFromEndless(Instance instance, WorkBudget budget) {
     long spentWork = instance.getAttributes().getAgenda().getSpentWork() + budget.getSpentWork();
-    return spentWork < ENDLESS_LOOP_WORK / 2;
+    return spentWork < Repetitions.ENDLESS_LOOP_WORK / 2;
+  }
+
+  static boolean isEndless(Instance instance) {
+    return isEndless(instance.getAttributes().getAgenda());
+  }
+
+  private static boolean isEndless(AgendaRecord record) {
+    return record.getIsEndless();
   }
 
   /** Notes that the steps which remain follow from a message, and from no earlier input. */
@@ -97,6 +113,24 @@ final class Agenda {
     if (!element.isScheduled() && (!hasPages() || !element.getDetails().getInAgendaPage())) {
       element.setScheduled(true);
       appended.add(element);
+    }
+  }
+
+  void countActivation(Element scope, FlowNode node) {
+    if (repetitions.countActivation(scope, node)) {
+      attributes.getAgendaBuilder().setIsEndless(true);
+    }
+  }
+
+  void addStepWork(long work) {
+    repetitions.addStepWork(work);
+  }
+
+  /** Notes that the queue is empty, so that the steps of the next input count from zero. */
+  void endRun() {
+    repetitions = new Repetitions(AgendaRecord.getDefaultInstance());
+    if (attributes.hasAgenda()) {
+      attributes.getAgendaBuilder().clearRunKey().clearIsEndless().clearSpentWork();
     }
   }
 
@@ -151,6 +185,10 @@ final class Agenda {
     if (record.getStartMillis() == 0) {
       record.setStartMillis(execution.getTimeMillis());
     }
+    if (record.getRunKey() == 0) {
+      record.setRunKey(execution.getTransaction().generateKey());
+    }
+    repetitions.saveCounts(record);
     long pauseMillis = reservePause(record.getSpentWork());
     List<Element> elements = List.copyOf(appended);
     for (int start = 0; start < elements.size(); start += MAX_PAGE_KEY_COUNT) {
@@ -160,7 +198,13 @@ final class Agenda {
         .setSpentWork(record.getSpentWork() + execution.getState().getBudget().getSpentWork())
         .setTaskDueMillis(execution.getTimeMillis() + pauseMillis);
     dueTasks.scheduleAgendaTask(
-        instance, record.getTaskDueMillis(), pauseMillis == 0 && !isEndless(record.build()));
+        instance, record.getTaskDueMillis(), pauseMillis == 0 && !record.getIsEndless());
+    if (isLongRunning(instance)) {
+      HeldInputs inputs = execution.getServices().holds().getInputs();
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> inputs.resumeCancellation(instance.getKey()));
+    }
   }
 
   /** Returns how long the instance waits for its next transaction. */
@@ -174,10 +218,6 @@ final class Agenda {
     long pauseMillis = schedule.getDelayMillis(nowMillis, work * WorkBudget.UNITS_PER_STEP);
     execution.getTransaction().runAfterSuccess(() -> schedule.addDelay(nowMillis, pauseMillis));
     return pauseMillis;
-  }
-
-  private static boolean isEndless(AgendaRecord record) {
-    return record.getSpentWork() >= ENDLESS_LOOP_WORK;
   }
 
   private boolean hasPages() {

@@ -11,13 +11,18 @@ import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules and runs the entries of the due-time index. An entry's key is its due time, the key of
@@ -86,8 +91,11 @@ public final class DueTasks {
     if (task == null) {
       return;
     }
-    if ((task.hasTimer() && tryHoldEntry(key, task.getTimer()))
-        || (task.hasRemoval() && tryHoldEntry(key, task.getRemoval()))) {
+    if ((task.hasTimer() && tryHoldEntry(key, task.getTimer().getInstance()))
+        || (task.hasRemoval() && tryHoldEntry(key, task.getRemoval().getInstance()))
+        || (task.hasAgenda()
+            && isEndless(task.getAgenda())
+            && tryHoldEntry(key, task.getAgenda()))) {
       return;
     }
     long dueMillis = DueIndex.getDueMillis(key);
@@ -167,17 +175,53 @@ public final class DueTasks {
    * Returns true if the entry must wait for its instance to settle. It stays in the index, whose
    * cursor moves on, so that it delays no other instance and a new term finds it.
    */
-  private boolean tryHoldEntry(ByteString key, ElementRef owner) {
-    Instance instance = execution.getState().findInstance(owner.getInstance());
+  private boolean tryHoldEntry(ByteString key, InstanceRef owner) {
+    Instance instance = execution.getState().findInstance(owner);
     if (instance == null || execution.getSettlement().acceptsInput(instance, key)) {
       return false;
     }
     DueIndex index = execution.getServices().dueTasks();
-    EngineHost.Task task = new HeldEntry(execution.getServices(), key);
-    if (!execution.getSettlement().tryHoldInput(instance, new HeldInputs.Input(key, 0, task))) {
+    if (!execution.getSettlement().tryHoldInput(instance, createInput(key))) {
       execution.getTransaction().runAfterSuccess(() -> index.retryEntryLater(key));
     }
     return true;
+  }
+
+  /** An endless loop takes turns with the inputs, or it could keep its instance unsettled. */
+  private boolean isEndless(InstanceRef ref) {
+    return Agenda.isEndless(requireNonNull(execution.getState().findInstance(ref)));
+  }
+
+  /**
+   * Returns the timers of {@code instance} that are due, and that the input of {@code source} must
+   * not overtake, in order. For an instance with very many elements, these are the timers that the
+   * index has found. Those suffice for an entry, which the index finds in order.
+   */
+  List<HeldInputs.Input> listOverdueTimers(Instance instance, @Nullable Object source) {
+    List<ByteString> keys = new ArrayList<>(0);
+    if (source instanceof ByteString
+        ? instance.areAllElementsLoaded()
+        : instance.tryLoadDueElements()) {
+      new TimerEntries(execution, instance).listDueEntries().forEach(id -> keys.add(createKey(id)));
+    } else {
+      int slot = execution.getTransaction().getSlot();
+      for (KeyValue entry : execution.getServices().dueTasks().getUnfinishedEntries(slot)) {
+        if (entry.key().equals(source)) {
+          break;
+        }
+        DueTask task = Records.parseRecord(DueTask.parser(), entry.value());
+        if (task.getTimer().getInstance().getInstanceKey() == instance.getKey()) {
+          keys.add(entry.key());
+        }
+      }
+    }
+    return keys.isEmpty()
+        ? List.of()
+        : keys.stream().takeWhile(key -> !key.equals(source)).map(this::createInput).toList();
+  }
+
+  private HeldInputs.Input createInput(ByteString key) {
+    return new HeldInputs.Input(key, 0, new HeldEntry(execution.getServices(), key));
   }
 
   private record HeldEntry(EngineServices services, ByteString key) implements EngineHost.Task {

@@ -17,6 +17,7 @@ import io.tierflow.engine.schema.FailedEvent;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
+import io.tierflow.engine.state.ElementState;
 import io.tierflow.engine.state.Records;
 import io.tierflow.engine.state.VariableScope;
 import java.util.ArrayList;
@@ -130,13 +131,6 @@ public final class Events {
         }
       }
     }
-    if (owner.getDetails().getFailedEventsCount() > 0) {
-      List<FailedEvent> remaining =
-          owner.getDetails().getFailedEventsList().stream()
-              .filter(failed -> !filter.test(owner.getDefinition().getNode(failed.getEventIndex())))
-              .toList();
-      owner.editDetails().clearFailedEvents().addAllFailedEvents(remaining);
-    }
     execution.getSubscriptions().detachSubscriptions(owner, filter);
   }
 
@@ -154,11 +148,14 @@ public final class Events {
 
   /** Carries out the events that {@code owner} has kept for the resolution of its incident. */
   void retryFailedEvents(Element owner) {
-    for (FailedEvent failed : List.copyOf(owner.getDetails().getFailedEventsList())) {
+    List<FailedEvent> failedEvents = List.copyOf(owner.getDetails().getFailedEventsList());
+    owner.editDetails().clearFailedEvents();
+    for (FailedEvent failed : failedEvents) {
       // An earlier event may have ended this one's wait.
-      int index = owner.getDetails().getFailedEventsList().indexOf(failed);
-      if (index >= 0 && owner.isLive()) {
-        owner.editDetails().removeFailedEvents(index);
+      boolean isStartOfInterrupted =
+          owner.getDetails().getInterrupted()
+              && owner.getDefinition().getNode(failed.getEventIndex()) instanceof StartEvent;
+      if (owner.isLive() && !isStartOfInterrupted) {
         retryEvent(owner, failed);
       }
     }
@@ -169,6 +166,8 @@ public final class Events {
     Interpreter interpreter = execution.getInterpreter();
     if (event.equals(owner.getNode())) {
       interpreter.completeElement(owner, variables);
+    } else if (owner.getDetails().getFailedEventsCount() > 0 && isInterrupting(event)) {
+      queueInterruption(owner, event, variables);
     } else if (event instanceof StartEvent start) {
       startEventSubProcess(owner, start, variables);
     } else {
@@ -197,7 +196,9 @@ public final class Events {
       execution.getStepGuard().beginStep(execution, owner);
       Timers calculator = new Timers(execution.getTransaction());
       TimerRecord postponed = calculator.tryPostpone(timer);
-      startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
+      if (owner.getState() == ElementState.ACTIVE) {
+        startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
+      }
       if (postponed == null) {
         triggerEvent(owner, owner.getDefinition().getNode(timer.getEventIndex()), List.of());
       }
@@ -216,8 +217,8 @@ public final class Events {
     FlowNode event = owner.getDefinition().getNode(failed.getEventIndex());
     try {
       execution.getStepGuard().beginStep(execution, owner);
-      if (event instanceof CatchEvent catchEvent && !catchEvent.isInterrupting()) {
-        subscribeEvent(owner, event, catchEvent.getDefinition());
+      if (!isInterrupting(event) && owner.getState() == ElementState.ACTIVE) {
+        subscribeEvent(owner, event, ((CatchEvent) event).getDefinition());
       }
       triggerEvent(owner, event, Records.splitVariables(failed.getVariables()));
     } catch (StepFailure failure) {
@@ -226,10 +227,35 @@ public final class Events {
     execution.getStepGuard().endStep();
   }
 
-  /** Ends the wait for the event, so that later messages stay buffered or reach other instances. */
+  private static boolean isInterrupting(FlowNode event) {
+    return !(event instanceof CatchEvent catchEvent) || catchEvent.isInterrupting();
+  }
+
+  /** An interruption must not end a failed event, so it follows that one on resolution. */
+  private void queueInterruption(Element owner, FlowNode event, List<JsonVariable> variables) {
+    FailedEvent.Builder queued = FailedEvent.newBuilder().setEventIndex(event.getIndex());
+    keepEvent(owner, queued.setVariables(Records.joinVariables(variables)).build());
+    execution.getJobs().deleteJob(owner);
+    execution.getInterpreter().terminateChildren(owner);
+  }
+
+  /**
+   * Ends the wait for the event, and those that it would have ended, so that later messages stay
+   * buffered or reach other instances.
+   */
+  private void keepEvent(Element owner, FailedEvent kept) {
+    FlowNode event = owner.getDefinition().getNode(kept.getEventIndex());
+    unsubscribeEvents(
+        owner,
+        other ->
+            isInterrupting(event)
+                ? other instanceof StartEvent || !(event instanceof StartEvent)
+                : other.equals(event));
+    owner.editDetails().addFailedEvents(kept);
+  }
+
   private void suspendEvent(Element owner, FailedEvent failed, StepFailure failure) {
-    unsubscribeEvents(owner, event -> event.getIndex() == failed.getEventIndex());
-    owner.editDetails().addFailedEvents(failed);
+    keepEvent(owner, failed);
     if (owner.getDetails().getIncidentKey() == 0) {
       execution.getIncidents().raiseIncident(owner, failure.getType(), failure.getMessage());
     }
@@ -237,12 +263,22 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
-      owner.editDetails().addTimers(timer);
+      long runStartMillis = Agenda.getStartMillis(owner.getInstance());
+      owner
+          .editDetails()
+          .addTimers(
+              timer.getOverdueMillis() == 0 || runStartMillis == 0
+                  ? timer
+                  : timer.toBuilder()
+                      .setDeferredMillis(execution.getTimeMillis() - runStartMillis)
+                      .build());
       new TimerEntries(execution, owner.getInstance()).addTimer(owner, timer);
     }
   }
 
   private void startEventSubProcess(Element scope, StartEvent start, List<JsonVariable> variables) {
+    // The event may have failed before a terminate event completed the scope.
+    scope.setState(ElementState.ACTIVE);
     if (start.isInterrupting()) {
       scope.editDetails().setInterrupted(true);
       unsubscribeEvents(scope, StartEvent.class::isInstance);

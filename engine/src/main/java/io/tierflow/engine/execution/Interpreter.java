@@ -60,15 +60,28 @@ public final class Interpreter {
     return agenda == null ? Agenda.hasStoredSteps(instance) : agenda.hasSteps();
   }
 
+  /** Returns whether a cancellation need not wait for the remaining steps of {@code instance}. */
+  public boolean acceptsCancellation(Instance instance) {
+    return Agenda.isLongRunning(instance);
+  }
+
   public Element activateElement(Element scope, FlowNode node) {
     Element element = scope.addChild(node);
+    resumeAgenda(scope.getInstance()).countActivation(scope, node);
     scheduleElement(element);
     return element;
   }
 
-  /** Ends the element's waits and schedules its completion. */
+  /**
+   * Ends the element's waits and schedules its completion. The incident of a failed event stays,
+   * and suspends the completion, because that event came first.
+   */
   public void completeElement(Element element) {
-    releaseWaits(element);
+    if (element.getDetails().getFailedEventsCount() == 0) {
+      releaseWaits(element);
+    } else {
+      stopWaiting(element);
+    }
     element.setState(ElementState.COMPLETING);
     scheduleElement(element);
   }
@@ -96,9 +109,35 @@ public final class Interpreter {
   private static void setResultVariables(Element element, List<JsonVariable> variables) {
     if (element.getNode().getOutputMappings().isEmpty()) {
       element.getVariables().mergeVariables(variables);
+      keepLoopResult(element, variables);
     } else {
       element.getVariables().setLocal(variables);
     }
+  }
+
+  /**
+   * Keeps a local copy of what a loop's instance has merged. A concurrent instance may replace the
+   * merged values before the output element and the completion condition have read them.
+   */
+  private static void keepLoopResult(Element element, List<JsonVariable> variables) {
+    if (!(element.getNode().getFlowScope() instanceof MultiInstanceBody body)
+        || !isInParallelLoop(element)) {
+      return;
+    }
+    for (JsonVariable variable : variables) {
+      if (body.getLoop().readsResult(variable.name())) {
+        element.getVariables().setLocal(variable.name(), variable.value());
+      }
+    }
+  }
+
+  private static boolean isInParallelLoop(Element element) {
+    for (Element scope = element; !scope.isRoot(); scope = scope.getParent()) {
+      if (scope.getNode() instanceof MultiInstanceBody body && !body.getLoop().sequential()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Terminates the element and its descendants, which stop reacting at once. */
@@ -164,13 +203,17 @@ public final class Interpreter {
     while (!runnableAgendas.isEmpty() && budget.allowsStep()) {
       Agenda agenda = runnableAgendas.getFirst();
       if (!agenda.isEmpty()) {
+        long earlierWork = budget.getRepeatableWork();
         budget.chargeStep();
         runStep(agenda.removeFirst());
+        agenda.addStepWork(
+            Math.ceilDiv(budget.getRepeatableWork() - earlierWork, WorkBudget.UNITS_PER_STEP));
         // Removing early lets a following wait take a terminated one's subscription over.
         removals.runRemovals();
       }
       if (agenda.isEmpty()) {
         agenda.isRunnable = false;
+        agenda.endRun();
         runnableAgendas.remove(agenda);
       }
     }
@@ -183,9 +226,16 @@ public final class Interpreter {
   }
 
   void releaseWaits(Element element) {
+    stopWaiting(element);
+    execution.getIncidents().deleteIncident(element);
+    if (element.getDetails().getFailedEventsCount() > 0) {
+      element.editDetails().clearFailedEvents();
+    }
+  }
+
+  private void stopWaiting(Element element) {
     execution.getEvents().unsubscribeEvents(element, _ -> true);
     execution.getJobs().deleteJob(element);
-    execution.getIncidents().deleteIncident(element);
   }
 
   Behavior getBehavior(Element element) {
@@ -261,7 +311,9 @@ public final class Interpreter {
         boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
         VariableScope destination =
             (isLoopInstance || element.isRoot() ? element : element.getParent()).getVariables();
-        destination.mergeVariables(evaluateMappings(element, mappings, destination));
+        List<JsonVariable> outputs = evaluateMappings(element, mappings, destination);
+        destination.mergeVariables(outputs);
+        keepLoopResult(element, outputs);
       }
       element.setState(ElementState.LEAVING);
     }

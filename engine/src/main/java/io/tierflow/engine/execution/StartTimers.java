@@ -13,9 +13,13 @@ import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The timer start events of a process id, which live in the slot of that id. */
 public final class StartTimers {
+  private static final int MAX_REPLACED_VERSION_COUNT = 64;
+
   private final Execution execution;
   private final String processId;
   private final ByteString storageKey;
@@ -35,10 +39,16 @@ public final class StartTimers {
     return Slots.getSlotOfCorrelationKey(processId);
   }
 
-  /** Replaces the timers, and returns true, if they belong to another version than the latest. */
+  /** Replaces the timers, and returns true, if they belong to another model than the latest. */
   boolean reconcileTimers() {
     Definition latest = execution.getState().getDefinitions().findLatest(processId);
     if ((latest == null ? 0 : latest.getKey()) == record.getDefinitionKey()) {
+      return false;
+    }
+    StartTimersRecord previous = record.build();
+    if (latest != null && isSameModel(latest, previous.getDefinitionKey())) {
+      record.setDefinitionKey(latest.getKey());
+      saveTimers();
       return false;
     }
     for (TimerRecord timer : record.getTimersList()) {
@@ -50,15 +60,37 @@ public final class StartTimers {
       return true;
     }
     record.setDefinitionKey(latest.getKey()).setOwnerKey(execution.getTransaction().generateKey());
+    keepReplacedVersions(previous);
     for (StartEvent event : latest.process().getStartEvents()) {
       try {
-        startTimer(event);
+        startTimer(event, latest.getKey() < previous.getDefinitionKey() ? previous : null);
       } catch (EvaluationException e) {
         record.addInvalidEventIndexes(event.getIndex());
       }
     }
     saveTimers();
     return true;
+  }
+
+  /** A file gets a new version when another file of its deployment has changed. */
+  private boolean isSameModel(Definition latest, long previousKey) {
+    return previousKey != 0
+        && latest.process().getStartEvents().stream()
+            .anyMatch(event -> event.getDefinition() instanceof EventDefinition.Timer)
+        && execution.getState().getDefinitions().hasSameResource(latest.getKey(), previousKey);
+  }
+
+  private void keepReplacedVersions(StartTimersRecord previous) {
+    List<StartTimersRecord> versions =
+        Stream.concat(
+                previous.getReplacedVersionsList().stream(),
+                Stream.of(previous.toBuilder().clearReplacedVersions().build()))
+            .filter(version -> version.getDefinitionKey() != 0)
+            .filter(version -> version.getDefinitionKey() < record.getDefinitionKey())
+            .toList();
+    record.addAllReplacedVersions(
+        versions.subList(
+            Math.max(0, versions.size() - MAX_REPLACED_VERSION_COUNT), versions.size()));
   }
 
   /** A timer's expression is checked at deployment, but its result can depend on the time. */
@@ -78,7 +110,7 @@ public final class StartTimers {
         execution.getState().getDefinitions().getDefinition(record.getDefinitionKey());
     StartEvent event = (StartEvent) definition.getNode(indexes.getFirst());
     try {
-      startTimer(event);
+      startTimer(event, null);
     } catch (EvaluationException e) {
       throw new IllegalStateException(
           "%s of process '%s' has no valid timer: %s".formatted(event, processId, e.getMessage()),
@@ -89,10 +121,10 @@ public final class StartTimers {
   }
 
   void fireTimer(int eventIndex) {
-    long definitionKey = record.getDefinitionKey();
     if (reconcileTimers()) {
       return;
     }
+    long definitionKey = record.getDefinitionKey();
     List<TimerRecord> timers = List.copyOf(record.getTimersList());
     record.clearTimers();
     boolean isPostponed = false;
@@ -128,12 +160,43 @@ public final class StartTimers {
     }
   }
 
-  private void startTimer(StartEvent event) throws EvaluationException {
-    if (event.getDefinition() instanceof EventDefinition.Timer timer) {
-      TimerSchedule schedule =
-          timer.timer().evaluateSchedule(VariableLookup.EMPTY, execution.getCalendarMillis());
-      addTimer(new Timers(execution.getTransaction()).createTimer(event, schedule));
+  /** {@code deleted} is the record of the version whose deletion has restored this one, if any. */
+  private void startTimer(StartEvent event, @Nullable StartTimersRecord deleted)
+      throws EvaluationException {
+    if (!(event.getDefinition() instanceof EventDefinition.Timer definition)) {
+      return;
     }
+    TimerSchedule schedule =
+        definition.timer().evaluateSchedule(VariableLookup.EMPTY, execution.getCalendarMillis());
+    Timers calculator = new Timers(execution.getTransaction());
+    TimerRecord timer = calculator.createTimer(event, schedule);
+    long firedCount = deleted == null ? 0 : countEarlierFirings(timer, deleted);
+    if (firedCount == 0) {
+      addTimer(timer);
+    } else if (firedCount != Long.MAX_VALUE) {
+      addTimer(calculator.advanceTimer(timer.toBuilder().setFiredCount(firedCount - 1).build()));
+    }
+  }
+
+  /**
+   * Returns how often a timer of the restored version had fired, or the maximum value if it had
+   * finished. Without a record of that version, a date that has passed counts as fired.
+   */
+  private long countEarlierFirings(TimerRecord timer, StartTimersRecord deleted) {
+    StartTimersRecord earlier =
+        deleted.getReplacedVersionsList().stream()
+            .filter(version -> version.getDefinitionKey() == record.getDefinitionKey())
+            .findFirst()
+            .orElse(null);
+    if (earlier == null) {
+      return timer.getOverdueMillis() > 0 ? 1 : 0;
+    }
+    boolean wasInvalid = earlier.getInvalidEventIndexesList().contains(timer.getEventIndex());
+    return earlier.getTimersList().stream()
+        .filter(pending -> pending.getEventIndex() == timer.getEventIndex())
+        .mapToLong(TimerRecord::getFiredCount)
+        .findFirst()
+        .orElse(wasInvalid ? 0 : Long.MAX_VALUE);
   }
 
   private void addTimer(TimerRecord timer) {

@@ -8,7 +8,9 @@ import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * The index entries of an instance's timers. A loop that restarts a timer would delete one entry
@@ -24,6 +26,15 @@ final class TimerEntries {
       Comparator.comparingLong(TimerId::getDueMillis)
           .thenComparingLong(TimerId::getOwnerKey)
           .thenComparingInt(TimerId::getEventIndex);
+
+  /** A timer whose time has come. */
+  private record DueTimer(TimerId id, long readyMillis, long dateMillis) {
+    /** Past dates become ready together, with the input that began their waits. */
+    static final Comparator<DueTimer> ORDER =
+        Comparator.comparingLong(DueTimer::readyMillis)
+            .thenComparingLong(DueTimer::dateMillis)
+            .thenComparing(DueTimer::id, FIRING_ORDER);
+  }
 
   private final Execution execution;
   private final Instance instance;
@@ -99,18 +110,70 @@ final class TimerEntries {
   }
 
   /**
-   * Fires the timer that reuses the retained entry, if it precedes the due {@code entry}, and
-   * returns whether it did. After an outage, one scan returns both entries before the retained one
-   * has moved.
+   * Fires the first timer that precedes the due {@code entry}, and returns whether there was one.
+   * The order of the index is not enough: a past date has no entry at that date, and a scan can
+   * return a later entry before the retained one has moved.
    */
   boolean tryFireEarlierTimer(TimerId entry) {
     RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
-    if (!retained.hasTimer() || FIRING_ORDER.compare(retained.getTimer(), entry) >= 0) {
+    Element owner = instance.findElement(entry.getOwnerKey());
+    if (owner != null
+        && owner.getDetails().getTimersList().stream()
+            .anyMatch(timer -> timer.getOverdueMillis() > 0)) {
+      instance.tryLoadDueElements();
+    }
+    if (retained.hasTimer() && FIRING_ORDER.compare(retained.getTimer(), entry) < 0) {
+      instance.findElement(retained.getTimer().getOwnerKey());
+    }
+    List<DueTimer> timers = listDueTimers();
+    DueTimer own =
+        timers.stream()
+            .filter(timer -> timer.id().equals(entry))
+            .findFirst()
+            .orElse(new DueTimer(entry, entry.getDueMillis(), entry.getDueMillis()));
+    DueTimer first = timers.stream().min(DueTimer.ORDER).orElse(own);
+    if (DueTimer.ORDER.compare(first, own) >= 0) {
       return false;
     }
-    deleteRetainedEntry();
-    fireTimer(retained.getTimer());
+    if (retained.hasTimer() && retained.getTimer().equals(first.id())) {
+      deleteRetainedEntry();
+    } else {
+      execution.getDueTasks().cancelTimer(first.id());
+    }
+    fireTimer(first.id());
     return true;
+  }
+
+  /** Returns the entries through which the due timers of the loaded elements fire, in order. */
+  List<TimerId> listDueEntries() {
+    List<DueTimer> timers = listDueTimers();
+    if (timers.isEmpty()) {
+      return List.of();
+    }
+    List<TimerId> entries = new ArrayList<>(timers.stream().map(DueTimer::id).toList());
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && entries.contains(retained.getTimer())) {
+      entries.add(retained.getEntry());
+    }
+    return entries.stream().distinct().sorted(FIRING_ORDER).toList();
+  }
+
+  private List<DueTimer> listDueTimers() {
+    List<DueTimer> timers = new ArrayList<>(0);
+    // Checking whether an element is live may load others.
+    for (Element owner : List.copyOf(instance.getLoadedElements())) {
+      for (TimerRecord timer : owner.getDetails().getTimersList()) {
+        long dueMillis = timer.getDueMillis();
+        if (dueMillis <= execution.getTimeMillis() && owner.isLive()) {
+          timers.add(
+              new DueTimer(
+                  createId(owner.getKey(), timer),
+                  dueMillis - timer.getDeferredMillis(),
+                  dueMillis - timer.getOverdueMillis()));
+        }
+      }
+    }
+    return timers;
   }
 
   /** Handles a due {@code entry} that the caller has deleted. */

@@ -93,6 +93,7 @@ final class Timers {
     // A past date fires now, so that no index entry is ever placed behind a scan's cursor.
     long waitMillis = Math.max(0, dueMillis - calendarMillis);
     timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
+    timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis)).clearDeferredMillis();
     return setDueTime(timer, calendarMillis + waitMillis, schedule.hasDates());
   }
 

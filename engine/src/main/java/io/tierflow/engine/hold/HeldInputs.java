@@ -1,5 +1,7 @@
 package io.tierflow.engine.hold;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.Keys;
@@ -7,9 +9,11 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,11 @@ public final class HeldInputs {
    *     GatewayCall}.
    * @param task checks the instance again, and adds the input again if it must keep waiting
    */
-  public record Input(Object source, int sizeBytes, EngineHost.Task task) {}
+  public record Input(Object source, int sizeBytes, EngineHost.Task task, boolean isCancellation) {
+    public Input(Object source, int sizeBytes, EngineHost.Task task) {
+      this(source, sizeBytes, task, false);
+    }
+  }
 
   private record Entry(Input input, HeldCalls.@Nullable Registration registration) {}
 
@@ -66,7 +74,17 @@ public final class HeldInputs {
     queuesByInstanceKey.computeIfAbsent(instanceKey, InputQueue::new).addInput(input);
   }
 
-  void resumeInputs(long instanceKey) {
+  /** Lets a held cancellation overtake the other inputs of an instance that is still unsettled. */
+  public void resumeCancellation(long instanceKey) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    if (queue != null && queue.running == null && !queue.cancellationSources.isEmpty()) {
+      Object source = queue.cancellationSources.getFirst();
+      queue.entries.putFirst(source, requireNonNull(queue.entries.get(source)));
+      queue.submitFirst();
+    }
+  }
+
+  public void resumeInputs(long instanceKey) {
     InputQueue queue = queuesByInstanceKey.get(instanceKey);
     if (queue != null) {
       queue.submitFirst();
@@ -84,6 +102,7 @@ public final class HeldInputs {
   private final class InputQueue {
     final long instanceKey;
     final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
+    final SequencedSet<Object> cancellationSources = new LinkedHashSet<>();
 
     /** The first entry, while the host has its task. */
     @Nullable Entry running;
@@ -101,6 +120,9 @@ public final class HeldInputs {
 
     void addInput(Input input) {
       Object source = input.source();
+      if (input.isCancellation()) {
+        cancellationSources.add(source);
+      }
       if (entries.containsKey(source)) {
         keepsWaiting |= isRunning(source);
       } else if (source instanceof GatewayCall call) {
@@ -166,6 +188,7 @@ public final class HeldInputs {
 
     private void removeEntry(Object source) {
       Entry entry = entries.remove(source);
+      cancellationSources.remove(source);
       if (entry != null && entry.registration() != null) {
         entry.registration().endHold();
       } else if (entry != null) {

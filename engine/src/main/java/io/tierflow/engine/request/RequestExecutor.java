@@ -17,6 +17,7 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches a request, unless an earlier attempt's response is stored, and answers it. */
@@ -68,13 +69,16 @@ public final class RequestExecutor {
     RequestGate gate = new RequestGate(execution, request);
     Instance target = gate.findTarget();
     GatewayCall call = new GatewayCall(gateway, request.getCallId());
-    if (target != null && !execution.getSettlement().acceptsInput(target, call)) {
-      holdRequest(target.getKey(), call);
+    if (target != null
+        && !(request.hasCancelInstance() && execution.getInterpreter().acceptsCancellation(target))
+        && !execution.getSettlement().acceptsInput(target, call)) {
+      holdRequest(call, input -> execution.getSettlement().tryHoldInput(target, input));
       return;
     }
     StartLock lock = gate.findLockInTransition();
     if (lock != null) {
-      holdRequest(lock.getTransitionKey(), call);
+      holdRequest(
+          call, input -> execution.getSettlement().tryHoldInput(lock.getTransitionKey(), input));
       return;
     }
     if (hasPassedBarrier) {
@@ -97,10 +101,11 @@ public final class RequestExecutor {
     }
   }
 
-  private void holdRequest(long awaitedKey, GatewayCall call) {
+  private void holdRequest(GatewayCall call, Predicate<HeldInputs.Input> tryHold) {
     EngineHost.Task task = createTask(execution.getServices(), gateway, request, false);
-    HeldInputs.Input input = new HeldInputs.Input(call, request.getSerializedSize(), task);
-    if (!execution.getSettlement().tryHoldInput(awaitedKey, input)) {
+    HeldInputs.Input input =
+        new HeldInputs.Input(call, request.getSerializedSize(), task, request.hasCancelInstance());
+    if (!tryHold.test(input)) {
       Rejection refusal =
           new Rejection(Response.Status.OVERLOADED, "Too many calls wait for other partitions");
       execution.getTransaction().runAfterSuccess(() -> sendResponse(refusal.toResponse()));

@@ -100,6 +100,27 @@ public final class Definitions {
     }
   }
 
+  /** Returns whether both definitions were deployed from the same bytes. */
+  public boolean hasSameResource(long firstKey, long secondKey) {
+    Resource first = findResource(firstKey);
+    Resource second = findResource(secondKey);
+    return first != null
+        && second != null
+        && first.getContent().equals(second.getContent())
+        && first.getIndexTables().equals(second.getIndexTables());
+  }
+
+  private @Nullable Resource findResource(long definitionKey) {
+    ByteString key = createNumberKey(RecordKind.DEFINITION, definitionKey);
+    DefinitionRecord record = Records.readRecord(transaction, key, DefinitionRecord.parser());
+    return record == null
+        ? null
+        : Records.readRecord(
+            transaction,
+            createNumberKey(RecordKind.RESOURCE, record.getResourceKey()),
+            Resource.parser());
+  }
+
   public static ByteString createNameKey(RecordKind kind, String name) {
     return kind.startDefinitionKey().addString(name).build();
   }

@@ -285,6 +285,15 @@ public final class Element {
     editDetails().setStartTimeMillis(instance.getState().getTransaction().getCalendarMillis());
   }
 
+  void loadDescendants() {
+    for (Element child = findFirstChild();
+        child != null;
+        child = findLinked(child.stored.nextKey)) {
+      child.prefetchFollowingElements();
+      child.loadDescendants();
+    }
+  }
+
   /** Returns whether this transaction created the element. */
   boolean isNew() {
     return isNew;

@@ -7,6 +7,7 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
+import io.tierflow.engine.schema.TimerRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Instance {
 
   private static final int MAX_INLINE_ELEMENTS = 16;
   private static final int MAX_INLINE_SUBSCRIPTIONS = 8;
+  private static final int MAX_SEARCHED_ELEMENTS = 256;
   private static final int SPARE_BYTES = 96;
   private static final int PREFETCH_KEY_COUNT = 128;
 
@@ -152,7 +154,7 @@ public final class Instance {
   /** Returns whether the job keys are used up, and {@link #startKeyBlock} is possible. */
   public boolean needsKeyBlock() {
     return usedBlockKeyCount == KEY_BLOCK_SIZE - 1
-        && elements.getSize() == elements.getLoadedEntries().size()
+        && areAllElementsLoaded()
         && (attributes.getPreviousJobKeyBlock() == 0 || !mayHideRemoval);
   }
 
@@ -180,12 +182,48 @@ public final class Instance {
     return getElement(key);
   }
 
+  /** A spilled element's record does not name its instance, so only a key record can tell that. */
+  boolean hasLoadedElement(long elementKey) {
+    for (Element element : elements.getLoadedEntries()) {
+      if (element.getKey() == elementKey) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** {@code elementKey} must not belong to another instance. */
   public @Nullable Element findElement(long elementKey) {
     return elements.findEntry(elementKey);
   }
 
   public int getElementCount() {
     return elements.getSize();
+  }
+
+  /** Returns a live view of the inline elements and the spilled ones that this transaction used. */
+  public Collection<Element> getLoadedElements() {
+    return elements.getLoadedEntries();
+  }
+
+  /**
+   * Loads the elements that may have a due timer. Returns false if the instance has too many
+   * elements to search them.
+   */
+  public boolean tryLoadDueElements() {
+    if (areAllElementsLoaded()
+        || attributes.getTimerBoundMillis() > state.getTransaction().getTimeMillis()) {
+      return true;
+    }
+    if (getElementCount() > MAX_SEARCHED_ELEMENTS) {
+      return false;
+    }
+    getRoot().loadDescendants();
+    return true;
+  }
+
+  public boolean areAllElementsLoaded() {
+    return elements.getSize() == elements.getLoadedEntries().size();
   }
 
   public @Nullable Subscription findSubscription(long subscriptionKey) {
@@ -316,6 +354,7 @@ public final class Instance {
   void saveInstance() {
     // Saving the elements invalidates their count.
     boolean hadEnded = getElementCount() == 0;
+    updateTimerBound();
     RecordWriter writer = new RecordWriter(stored.length + SPARE_BYTES, key);
     writer.writeLong(usedBlockKeyCount);
     writer.writeMessage(attributes.build());
@@ -333,6 +372,20 @@ public final class Instance {
     } else if (!updated.hasSameBytes(stored)) {
       putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
     }
+  }
+
+  private void updateTimerBound() {
+    if (!elements.maySpill()) {
+      attributes.clearTimerBoundMillis();
+      return;
+    }
+    long boundMillis = areAllElementsLoaded() ? Long.MAX_VALUE : attributes.getTimerBoundMillis();
+    for (Element element : elements.getLoadedEntries()) {
+      for (TimerRecord timer : element.getDetails().getTimersList()) {
+        boundMillis = Math.min(boundMillis, timer.getDueMillis());
+      }
+    }
+    attributes.setTimerBoundMillis(boundMillis);
   }
 
   private void countUndrained(Subscription subscription, int delta) {

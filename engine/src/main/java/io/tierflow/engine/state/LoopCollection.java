@@ -7,6 +7,7 @@ import io.tierflow.engine.schema.LoopChunk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A multi-instance input or output collection, stored in chunks so that one item is cheap. */
 public final class LoopCollection {
@@ -43,6 +44,18 @@ public final class LoopCollection {
   /** Returns the item, or JSON null if it was never set. */
   public byte[] readItem(int index) {
     return getItem(readChunk(index), index);
+  }
+
+  /** Returns null if the item was never set. */
+  public byte @Nullable [] findItem(int index) {
+    return findItem(readChunk(index), index);
+  }
+
+  private static byte @Nullable [] findItem(LoopChunk chunk, int index) {
+    int offset = index % CHUNK_ITEM_COUNT;
+    return offset < chunk.getItemsCount() && !chunk.getItems(offset).isEmpty()
+        ? chunk.getItems(offset).toByteArray()
+        : null;
   }
 
   /** Returns all items as a JSON array. */
@@ -83,10 +96,8 @@ public final class LoopCollection {
   }
 
   private static byte[] getItem(LoopChunk chunk, int index) {
-    int offset = index % CHUNK_ITEM_COUNT;
-    return offset < chunk.getItemsCount() && !chunk.getItems(offset).isEmpty()
-        ? chunk.getItems(offset).toByteArray()
-        : JsonDocuments.encodeNull();
+    byte[] item = findItem(chunk, index);
+    return item == null ? JsonDocuments.encodeNull() : item;
   }
 
   private LoopChunk readChunk(int index) {

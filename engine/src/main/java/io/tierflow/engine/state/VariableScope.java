@@ -108,8 +108,9 @@ public final class VariableScope implements VariableLookup {
   @Override
   public long nextRandomLong() {
     Transaction transaction = state.getTransaction();
-    long seed = transaction.generateKey() ^ Long.reverse(transaction.getTimeMillis());
-    return new SplittableRandom(seed).nextLong();
+    // The time is mixed first, or its bits could cancel those in which two keys differ.
+    long timeBits = new SplittableRandom(transaction.getTimeMillis()).nextLong();
+    return new SplittableRandom(transaction.generateKey() ^ timeBits).nextLong();
   }
 
   public byte @Nullable [] findLocal(String name) {

@@ -46,6 +46,9 @@ public final class WorkBudget {
   /** The work of reads and writes, without the size of what was read. */
   private long chargedWork;
 
+  /** The work that is the same wherever a transaction ends: steps, expressions and writes. */
+  private long repeatableWork;
+
   private long stepCost;
   private long stepVariableBytes;
   private @Nullable Set<VariableId> stepVariables;
@@ -62,6 +65,11 @@ public final class WorkBudget {
     return (meter.getWork() - startWork) / UNITS_PER_STEP;
   }
 
+  /** Returns the work so far that no cache and no budget affects, in units of the meter. */
+  public long getRepeatableWork() {
+    return repeatableWork;
+  }
+
   /** Resets the limits of a step. */
   public void beginStep() {
     stepCost = 0;
@@ -76,6 +84,7 @@ public final class WorkBudget {
 
   public void chargeStep() {
     meter.addWork(UNITS_PER_STEP);
+    repeatableWork += UNITS_PER_STEP;
     hasStepped = true;
     if (++stepCount % STEPS_PER_CLOCK_READ == 0 && meter.isOverdue()) {
       close();
@@ -91,6 +100,7 @@ public final class WorkBudget {
   public void chargeBytes(int byteCount) {
     meter.addWork(byteCount / WRITTEN_BYTES_PER_UNIT);
     chargedWork += byteCount / WRITTEN_BYTES_PER_UNIT;
+    repeatableWork += byteCount / WRITTEN_BYTES_PER_UNIT;
   }
 
   /** Charges for work that another limit bounds, in units of {@link WorkMeter}. */
@@ -106,6 +116,7 @@ public final class WorkBudget {
 
   private void addStepCost(long units) {
     stepCost += units;
+    repeatableWork += units;
     if (stepCost > Expression.MAX_COST) {
       throw new LimitExceededException(
           "the cost of the step exceeds the limit of " + Expression.MAX_COST + " units");

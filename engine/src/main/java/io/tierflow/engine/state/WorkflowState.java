@@ -144,7 +144,7 @@ public final class WorkflowState {
       return null;
     }
     for (Instance loaded : loadedInstances) {
-      if (loaded.isInKeyBlock(key) || loaded.findElement(key) != null) {
+      if (loaded.isInKeyBlock(key) || loaded.hasLoadedElement(key)) {
         return loaded;
       }
     }

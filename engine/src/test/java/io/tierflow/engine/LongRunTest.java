@@ -1,0 +1,152 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createSubProcess;
+import static io.tierflow.engine.Models.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Steps that take very many transactions: finite ones are atomic, and all can be cancelled. */
+class LongRunTest extends EngineFixture {
+  /** Costs about as much as 1,000 simple steps. */
+  private static final String COSTLY_SUM = "=count + count(for i in 1..2500 return i) / 2500";
+
+  private static final String WAIT = createCatch("wait", createMessage("scan"));
+  private static final String AGAIN = createNode("exclusiveGateway", "again");
+
+  @Test
+  void costlyMultiInstanceIsAcknowledgedAfterItsWaitsExist() {
+    String script = createScript("sum", "count", COSTLY_SUM, createLoop(false, "", ""));
+    assertNextMessageArrives(500, connectItems(START, script, WAIT));
+  }
+
+  @Test
+  void costlyCycleIsAcknowledgedAfterItsWaitsExist() {
+    assertNextMessageArrives(
+        500,
+        connectItems(START, createScript("sum", "count", COSTLY_SUM), AGAIN, "=count < 500", "sum"),
+        connectItems("again", "=count >= 500", WAIT));
+  }
+
+  @Test
+  void mergesOfDifferentLoopInstancesAreNoCycle() {
+    String instance =
+        createNode(
+            "subProcess",
+            "each",
+            createLoop(false, "", ""),
+            connectItems(
+                createNode("startEvent", "eachStart"),
+                AGAIN,
+                "=item < 0",
+                createScript("sum", "count", "=count + 1")),
+            connectItems("again", "=item >= 0", createNode("task", "other"), "sum"));
+    assertNextMessageArrives(30_000, connectItems(START, instance, WAIT));
+  }
+
+  @Test
+  void cancellationEndsAFiniteRunThatWouldTakeHours() {
+    String script = createScript("sum", "count", "=count + 1", createLoop(true, "", ""));
+    String outer =
+        createNode(
+            "subProcess",
+            "each",
+            createLoop(true, "", ""),
+            connectItems(createNode("startEvent", "eachStart"), script));
+    long key =
+        deployAndStart(
+            "{'count':0,'items':" + formatRange(50_000) + "}",
+            connectItems(START, createTask("begin"), outer));
+    long jobKey = client.activateJob("begin").getLease().getJobKey();
+    cluster.pauseTasks();
+    long completionId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
+    long repeatId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
+    Request.Builder cancellation = client.startRequestForKey(key);
+    cancellation.getCancelInstanceBuilder().setInstanceKey(key);
+    long cancellationId = client.submitHeldRequest(cancellation);
+
+    for (int round = 0; round < 1_000 && !cluster.responses.containsKey(cancellationId); round++) {
+      cluster.runPausedTasksOnce();
+    }
+
+    assertThat(cluster.responses.get(cancellationId).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.resumeTasks();
+    assertThat(client.waitForResponse(completionId).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(client.waitForResponse(repeatId).getStatus()).isEqualTo(Response.Status.NOT_FOUND);
+    cluster.assertNoRecordRemains();
+  }
+
+  /** One of the two tokens is always in the sub-process, and waits for a new key. */
+  @Test
+  void endlessLoopThatOpensSubscriptionsInOtherSlotsTakesInputs() {
+    String attempt =
+        createSubProcess("attempt", createTasks("step", 20))
+            + createBoundary("abort", "attempt", true, createMessage("scan"));
+    String xml =
+        createProcess(
+            PROCESS,
+            connectItems(START, createTask("begin"), AGAIN),
+            connectItems("again", createScript("add", "count", "=count + 1"), "attempt", "again"),
+            attempt,
+            connectItems(createTasks("offset", 12)),
+            connectItems("begin", "offset0"),
+            connectItems("offset11", "again"));
+    client.deployResource(xml.replace("'=key'", "'=string(count)'"));
+    long key = client.createInstance(PROCESS, "k", "{'count':0}");
+    long jobKey = client.activateJob("begin").getLease().getJobKey();
+    cluster.minDelayMillis = 30;
+    cluster.missProbability = 0;
+
+    long callId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
+    cluster.runFor(3_000);
+
+    assertThat(cluster.responses).containsKey(callId);
+    assertThat(client.isRunning(key)).isTrue();
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+  }
+
+  @Test
+  void endlessLoopOfLinksTakesInputs() {
+    String link = "<linkEventDefinition name='again'/>";
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createNode("intermediateThrowEvent", "enter", link)),
+            connectItems(
+                createCatch("target", link), createNode("intermediateThrowEvent", "repeat", link)));
+
+    assertThat(client.isRunning(key)).isTrue();
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+  }
+
+  private void assertNextMessageArrives(int itemCount, String... parts) {
+    cluster.missProbability = 0;
+    long key =
+        deployAndStart("{'key':'k','count':0,'items':" + formatRange(itemCount) + "}", parts);
+
+    client.publishMessage("scan", "k", 0, "{'isReceived':true}");
+
+    assertThat(client.isRunning(key)).isFalse();
+    assertThat(client.awaitResult(key))
+        .containsEntry("isReceived", "true")
+        .containsEntry("count", Integer.toString(itemCount));
+  }
+
+  private static String[] createTasks(String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> createNode("task", prefix + index))
+        .toArray(String[]::new);
+  }
+}

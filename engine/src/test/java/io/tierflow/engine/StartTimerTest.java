@@ -1,0 +1,106 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.schema.StartTimersRecord;
+import io.tierflow.engine.state.Definitions;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.ProcessDefinition;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A start timer does not repeat its firings when another version comes and goes. */
+class StartTimerTest extends EngineFixture {
+  private static final String PAST_DATE = "2020-01-01T00:00:00Z";
+  private static final String WITHOUT_TIMER = createProcess(PROCESS, connectItems(START, END));
+
+  @ParameterizedTest
+  @CsvSource({
+    "timeDate, " + PAST_DATE + ", 1, 0",
+    "timeCycle, R2/PT1S, 2, 0",
+    "timeCycle, R5/PT1S, 2, 3",
+    "timeDate, =now() + duration(\"PT5S\"), 0, 1"
+  })
+  void restoredVersionFiresOnlyWhatRemained(
+      String kind, String value, int earlierCount, int laterCount) {
+    client.deployResource(createModel(kind, value));
+    cluster.runFor(2_500);
+    assertThat(client.activateJobs("work")).hasSize(earlierCount);
+    client.deployResource(WITHOUT_TIMER);
+    cluster.runFor(10_000);
+
+    deleteSecondVersion();
+    cluster.runFor(10_000);
+
+    assertThat(client.activateJobs("work")).hasSize(laterCount);
+  }
+
+  /** Release 0.2.0 kept no record of the versions that it replaced. */
+  @Test
+  void restoredVersionWithoutARecordSkipsAPastDate() {
+    client.deployResource(createModel("timeDate", PAST_DATE));
+    cluster.runFor(100);
+    client.deployResource(WITHOUT_TIMER);
+    for (Map.Entry<ByteString, ByteString> entry : cluster.store.entrySet()) {
+      if (RecordKind.getKind(entry.getKey()) == RecordKind.START_TIMERS) {
+        StartTimersRecord record =
+            Records.parseRecord(StartTimersRecord.parser(), entry.getValue());
+        entry.setValue(record.toBuilder().clearReplacedVersions().build().toByteString());
+        cluster.values.put(entry.getKey(), entry.getValue());
+      }
+    }
+
+    deleteSecondVersion();
+    cluster.runFor(1_000);
+
+    assertThat(client.activateJobs("work")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"timeDate, " + PAST_DATE + ", 0", "timeCycle, R5/PT1S, 3"})
+  void newVersionOfAnUnchangedFileContinuesItsTimers(String kind, String value, int laterCount) {
+    client.deployResource(createModel(kind, value));
+    cluster.runFor(2_500);
+    client.activateJobs("work");
+
+    client.deployResource(createModel(kind, value));
+    cluster.runFor(10_000);
+
+    assertThat(client.activateJobs("work"))
+        .hasSize(laterCount)
+        .allMatch(job -> job.getDefinition().getVersion() == 2);
+  }
+
+  private static String createModel(String kind, String value) {
+    String start = createNode("startEvent", "start", createTimer(kind, value));
+    return createProcess(PROCESS, connectItems(start, createTask("work")));
+  }
+
+  private void deleteSecondVersion() {
+    Deployment.Builder deployment = Deployment.newBuilder();
+    deployment
+        .getDeletionBuilder()
+        .setDefinition(getDefinition(2))
+        .setRestored(getDefinition(1))
+        .setRestoredSequence(1);
+    cluster.installDeployment(deployment.build());
+  }
+
+  private ProcessDefinition getDefinition(int version) {
+    return Records.parseRecord(
+        ProcessDefinition.parser(),
+        cluster.values.get(Definitions.createVersionKey(PROCESS, version)));
+  }
+}

@@ -1,0 +1,26 @@
+# Finite work counted as an endless loop
+
+**Found by** an independent model tester of BPMN.
+
+**Symptom.** A multi-instance of 500 items with a costly mapping was acknowledged before its waits existed, so the next message was lost.
+Separately, an endless loop that kept opening subscriptions in other slots could not be cancelled with 15 ms between nodes.
+
+**Cause.** Any steps counted as endless after the work of 300,000 simple ones, including work that depended on where transactions ended.
+An endless loop's task never waited, so each transaction opened a new subscription before the last one was registered.
+
+**Fix.** Only a cycle can be endless. `Repetitions` counts, per scope, how often a node at which a cycle can be entered is activated,
+and only work that is the same for every budget. A cycle is endless after more than 1,000 repetitions and that work. An endless
+loop's task queues with the instance's other inputs. A cancellation overtakes any steps after that work, since a nested multi-instance can take hours.
+
+| Option | Outcome |
+| --- | --- |
+| No bound: always wait for the end | An endless loop's creation is never answered, and no boundary event can end it |
+| Count repetitions only, about 30,000 | A loop of 5 ms per iteration would take no input for ten minutes |
+| Count per instance instead of per scope | The merges inside 30,000 loop instances look like one cycle |
+
+No rule tells every long finite cycle from an endless one, because that is the halting problem. A finite cycle beyond both bounds still takes inputs between its steps.
+
+**Cost.** A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
+out. An endless loop whose iterations cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
+
+**Test.** `LongRunTest`.

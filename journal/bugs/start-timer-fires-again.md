@@ -1,0 +1,15 @@
+# A start timer that had fired fired again
+
+**Found by** independent model testers of BPMN and of the operator's tools.
+
+**Symptom.** A date start event started a second instance after a later version was deleted, and after its unchanged file was deployed beside a changed one.
+
+**Cause.** Each change of the latest version created the timers anew from the model, and a past date fires at once.
+
+**Fix.** A new version with the same bytes keeps the timers. Otherwise the record keeps the timers of the last 64 replaced versions, and a restored
+version continues from its counts. Its due times are computed anew, so that a cron schedule does not make up for an occurrence that the deleted version ran.
+Release 0.2.0 kept no such record; then a date that has passed counts as fired.
+
+**Cost.** A change of the latest version of a process with a start timer reads both files.
+
+**Test.** `StartTimerTest`.
