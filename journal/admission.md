@@ -111,7 +111,7 @@ kept it unadmitted, but only until a `confirm-disk` for another group's sake.
 
 ## Limits
 
-- A rollback of a majority, or of a sole voter, cannot be detected.
+- A rollback of a majority cannot be detected. An only replica is [checked against the record](bugs/restored-disks.md), which does not restore its writes.
 - A disk restored to a configuration all of whose other voters have since been removed and wiped is
   protected only if its node's metadata names the newer assignment.
 - A virtual machine resumed with its memory is not a restart, and skips admission.

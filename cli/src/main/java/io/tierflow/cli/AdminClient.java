@@ -43,11 +43,14 @@ final class AdminClient implements AutoCloseable {
   }
 
   ControlResponse submitOperation(ControlRequest.Builder request) {
-    ControlResponse response =
+    return requireSuccess(
         callAnyNode(
             AdminService.SUBMIT_OPERATION,
             request.build(),
-            AdminService.CONTROL_TIMEOUT_MILLIS + VIEW_TIMEOUT_MILLIS);
+            AdminService.CONTROL_TIMEOUT_MILLIS + VIEW_TIMEOUT_MILLIS));
+  }
+
+  static ControlResponse requireSuccess(ControlResponse response) {
     return switch (response.getStatus()) {
       case OK -> response;
       case TIMEOUT ->

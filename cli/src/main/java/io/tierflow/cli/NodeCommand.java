@@ -1,6 +1,6 @@
 package io.tierflow.cli;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.warmup.TrainingRun;
@@ -131,8 +131,9 @@ final class NodeCommand {
     for (Member member : members) {
       if (runningIds.contains(member.getNodeId())) {
         try (AdminClient client = connection.openClient(List.of(member.getGrpcAddress()))) {
-          client.callAnyNode(
-              AdminService.CONTINUE_WITHOUT, Int32Value.of(nodeId), CONFIRM_TIMEOUT_MILLIS);
+          AdminClient.requireSuccess(
+              client.callAnyNode(
+                  AdminService.CONTINUE_WITHOUT, Int32Value.of(nodeId), CONFIRM_TIMEOUT_MILLIS));
         }
       }
     }
@@ -149,6 +150,11 @@ final class NodeCommand {
   void confirmDisk(
       @Option(names = "--id", paramLabel = "N", required = true, description = "The node's id.")
           int nodeId,
+      @Option(
+              names = "--accept-data-loss",
+              description =
+                  "Continue although the disk is known to be old or empty. A partition whose only replica is lost starts again without its data.")
+          boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
     String address;
     try (AdminClient client = connection.openClient()) {
@@ -162,8 +168,9 @@ final class NodeCommand {
               .getGrpcAddress();
     }
     try (AdminClient client = connection.openClient(List.of(address))) {
-      client.callAnyNode(
-          AdminService.CONFIRM_DISK, Empty.getDefaultInstance(), CONFIRM_TIMEOUT_MILLIS);
+      AdminClient.requireSuccess(
+          client.callAnyNode(
+              AdminService.CONFIRM_DISK, BoolValue.of(acceptsDataLoss), CONFIRM_TIMEOUT_MILLIS));
     }
     command
         .commandLine()

@@ -116,6 +116,10 @@ final class ClusterBootstrap {
     }
   }
 
+  boolean isOwnNonce(long candidate) {
+    return candidate == nonce;
+  }
+
   void sendProbe(int nodeId) {
     if (nodeId != localMember.getNodeId()) {
       channel.sendMessage(
@@ -236,7 +240,8 @@ final class ClusterBootstrap {
       LOG.warn("Waiting to join the cluster: {}", refusal);
     } else if (copy.isInitialized()) {
       LOG.warn(
-          "The local metadata is damaged; waiting for a copy from one of the nodes {}",
+          "The local metadata is damaged or quarantined; waiting for a copy from one of the nodes {}."
+              + " To give up the cluster's data and create a new one, empty the data directories of all nodes",
           initialNodeIds);
     } else if (isCreator() && unansweredIds.isEmpty()) {
       LOG.info("Creating a cluster, unless an existing one contacts this node first");

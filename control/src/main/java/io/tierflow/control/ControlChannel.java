@@ -4,6 +4,7 @@ import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.Timelines;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -90,7 +91,13 @@ final class ControlChannel {
   }
 
   Envelope createEnvelope(ControlMessage.Builder message) {
-    return Envelope.newBuilder().setControl(message.setClusterId(getClusterId())).build();
+    return Envelope.newBuilder()
+        .setControl(
+            message
+                .setClusterId(getClusterId())
+                .setMetadataIndex(metadata.getIndex())
+                .setTimelineId(Timelines.getTimelineId(metadata, metadata.getIndex())))
+        .build();
   }
 
   void sendMessage(int nodeId, ControlMessage.Builder message) {

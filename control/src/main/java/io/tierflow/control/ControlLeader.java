@@ -13,6 +13,7 @@ import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
 import io.tierflow.control.state.MetadataTable;
+import io.tierflow.control.state.Timelines;
 import io.tierflow.protocol.schema.ControlCallLog;
 import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlStatus;
@@ -68,10 +69,15 @@ final class ControlLeader {
   /** What the store holds once all proposals have committed. */
   private Metadata proposed;
 
+  /** The version that precedes the next one. Before the first proposal, the store may lack it. */
+  private Metadata sealed;
+
   private long elapsedMillis;
   private boolean stopped;
 
-  /** {@code committed} is the stored metadata, or the genesis if the store is empty. */
+  /**
+   * {@code committed} is the stored metadata, or a newer copy if the store is empty or restored.
+   */
   ControlLeader(
       LeaderSession session,
       ControlChannel channel,
@@ -82,6 +88,8 @@ final class ControlLeader {
     this.channel = channel;
     proposed = stored.metadata();
     state = new ClusterState(committed);
+    sealed = committed;
+    Timelines.beginTimeline(state, channel.createNonce());
     FeatureLevelRules.raiseToMinimum(state, settings.localMember().getFeatureLevels());
     deployments = new DeploymentRegistry(stored.deployments());
     stored.callLogs().forEach(log -> callLogByNode.put(log.getNodeId(), log));
@@ -110,6 +118,20 @@ final class ControlLeader {
 
   void stop() {
     stopped = true;
+  }
+
+  Metadata getCommitted() {
+    return publisher.getCommitted();
+  }
+
+  void sendSnapshot(int nodeId) {
+    channel.sendMessage(
+        nodeId,
+        ControlMessage.newBuilder()
+            .setUpdate(
+                ControlMessage.Update.newBuilder()
+                    .setTerm(session.getTerm())
+                    .setSnapshot(getCommitted())));
   }
 
   /** The reader may be used on any thread. */
@@ -300,8 +322,13 @@ final class ControlLeader {
       resizes.advanceMoves();
     }
     Metadata result = state.sealChanges();
-    MetadataDelta delta = MetadataTable.computeDelta(proposed, result);
-    ControlStore.putDelta(batch, delta);
+    MetadataDelta delta = MetadataTable.computeDelta(sealed, result);
+    ControlStore.putDelta(
+        batch,
+        proposed.getIndex() == sealed.getIndex()
+            ? delta
+            : MetadataTable.computeDelta(proposed, result));
+    sealed = result;
     List<Deployment> added = deployments.takeUnstoredEntries();
     added.forEach(deployment -> ControlStore.putDeployment(batch, deployment));
     proposed = result;

@@ -13,6 +13,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.LoopContext;
 import java.util.function.Consumer;
@@ -34,19 +35,26 @@ public final class ControlPlane {
   private final HeartbeatSender heartbeats;
   private final CallClient calls;
   private final DeploymentSender deploymentSender;
+  private final HistoryFilter historyFilter;
+  private final RecordCheck recordCheck;
+  private final DiskOrigin origin;
   private @Nullable LeaderLifecycle lifecycle;
   private long lastUpdateTerm;
 
   /**
    * @param listener receives the metadata in index order, each version after it is durable. It may
    *     skip versions.
+   * @param evidenceListener learns why the last version that {@code listener} received is current
    */
   public ControlPlane(
       LoopContext context,
       ControlSettings settings,
       FileStore metadataFiles,
       long diskId,
-      Consumer<Metadata> listener) {
+      DiskOrigin origin,
+      Consumer<Metadata> listener,
+      Consumer<RecordEvidence> evidenceListener) {
+    this.origin = origin;
     this.settings = settings;
     this.listener = listener;
     Member localMember =
@@ -58,12 +66,27 @@ public final class ControlPlane {
     channel = new ControlChannel(context, settings);
     copy =
         new MetadataCopy(
-            channel, metadataFiles, localMember.getFeatureLevels(), this::onMetadataPublished);
+            channel,
+            metadataFiles,
+            localMember.getFeatureLevels(),
+            origin.hasQuarantinedDisk(),
+            this::onMetadataPublished);
     bootstrap = new ClusterBootstrap(channel, copy, settings, localMember);
     addressCheck = new AddressCheck(channel, bootstrap, settings, localMember);
     heartbeats = new HeartbeatSender(channel, copy, localMember);
     calls = new CallClient(channel, copy, heartbeats);
     deploymentSender = new DeploymentSender(channel, this::getDeploymentSource);
+    historyFilter = new HistoryFilter(channel, copy, bootstrap);
+    recordCheck =
+        new RecordCheck(
+            channel,
+            copy,
+            bootstrap,
+            calls,
+            localMember,
+            settings,
+            origin.isCopy(),
+            evidenceListener);
   }
 
   /**
@@ -88,17 +111,45 @@ public final class ControlPlane {
       return;
     }
     long clusterId = channel.getClusterId();
+    boolean isOwnCluster =
+        clusterId == 0 || message.getClusterId() == 0 || message.getClusterId() == clusterId;
+    if (!isOwnCluster || !historyFilter.acceptMessage(fromNodeId, message, getLeader())) {
+      return;
+    }
     if (clusterId == 0 && message.getClusterId() != 0 && !message.hasProbeReply()) {
       bootstrap.onClusterContact(fromNodeId);
     }
-    if (message.hasProbe()
-        && (clusterId == 0 || message.getClusterId() == 0 || message.getClusterId() == clusterId)) {
+    if (message.hasProbe()) {
       bootstrap.onProbe(fromNodeId, message.getProbe());
     } else if (clusterId == 0 && message.hasProbeReply()) {
       bootstrap.onProbeReply(fromNodeId, message.getProbeReply());
     } else if (clusterId != 0 && message.getClusterId() == clusterId) {
       dispatchMessage(fromNodeId, message);
     }
+    if (message.hasProbeReply() && bootstrap.isOwnNonce(message.getProbeReply().getNonce())) {
+      recordCheck.onProbeReply(fromNodeId, message.getClusterId() != 0);
+    }
+  }
+
+  /** Returns whether the Raft messages, hints and commands of {@code nodeId} may take effect. */
+  public boolean acceptSender(int nodeId) {
+    return historyFilter.acceptSender(nodeId);
+  }
+
+  /** Asks all members for a newer copy of the metadata. */
+  public void probeMembers() {
+    copy.getNewest().getMembersList().forEach(member -> bootstrap.sendProbe(member.getNodeId()));
+  }
+
+  /** Whether the record names a process of this disk that its files do not know. */
+  public boolean isDiskOutdated() {
+    return heartbeats.isDiskOutdated();
+  }
+
+  /** All replicas have caught up, so from now on only a disk that knows this process is current. */
+  public void acceptDisk() {
+    heartbeats.reportProcess();
+    channel.context.backgroundPool().execute(origin.acceptCopy());
   }
 
   /** Ignores hints for other groups than the control group. */
@@ -169,6 +220,7 @@ public final class ControlPlane {
     channel.context.loop().schedule(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
     if (channel.getClusterId() == 0) {
       bootstrap.onTick();
+      recordCheck.advanceCheck();
       return;
     }
     onLeaderHint(Groups.getLeader(copy.getNewest().getGroups(CONTROL_GROUP_ID)));
@@ -180,6 +232,9 @@ public final class ControlPlane {
     bootstrap.probeDownMembers();
     copy.getDeployments().onTick();
     calls.onTick();
+    if (!addressCheck.hasConflict()) {
+      recordCheck.advanceCheck();
+    }
   }
 
   private void onMetadataPublished(Metadata metadata) {
@@ -190,10 +245,18 @@ public final class ControlPlane {
   }
 
   private void dispatchMessage(int fromNodeId, ControlMessage message) {
+    copy.acceptSnapshot(message.getProbeReply().getSnapshot());
+    boolean isRequest =
+        message.hasHeartbeat() || message.hasCall() || message.hasFetchDeployments();
+    if (!isRequest && !historyFilter.acceptSender(fromNodeId)) {
+      return;
+    }
     switch (message.getBodyCase()) {
       case PROBE_REPLY -> {
         onLeaderHint(message.getProbeReply().getLeader());
-        copy.acceptSnapshot(message.getProbeReply().getSnapshot());
+        if (message.getProbeReply().hasSnapshot()) {
+          copy.getDeployments().fetchMissingFrom(fromNodeId);
+        }
       }
       case HEARTBEAT, CALL -> forwardToLeader(fromNodeId, message);
       case UPDATE -> onUpdate(fromNodeId, message.getUpdate());

@@ -92,6 +92,13 @@ final class DeploymentCopy {
         stored -> completeWrite(fromNodeId, stored));
   }
 
+  /** The recorded leader, which is asked first, may be this node with a restored disk. */
+  void fetchMissingFrom(int nodeId) {
+    if (!isWriting && summaries.size() < requiredCount) {
+      fetchChunk(nodeId);
+    }
+  }
+
   void onTick() {
     if (!isWriting && isChunkRequired() && channel.getNowMillis() >= fetchDeadlineMillis) {
       fetchChunk(

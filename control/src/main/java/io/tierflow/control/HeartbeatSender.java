@@ -64,6 +64,20 @@ final class HeartbeatSender {
     template.getMemberBuilder().setDiskNearlyFull(isNearlyFull);
   }
 
+  void reportProcess() {
+    template.getMemberBuilder().setProcessId(copy.getProcessId());
+    requestHeartbeat();
+  }
+
+  /** False once this process has caught up, even before the record shows that. */
+  boolean isDiskOutdated() {
+    Member recorded = MetadataTable.MEMBERS.findRow(copy.getNewest(), channel.context.nodeId());
+    return template.getMember().getProcessId() == 0
+        && recorded != null
+        && recorded.getDiskId() == template.getMember().getDiskId()
+        && copy.lacksProcess(recorded.getProcessId());
+  }
+
   void setDiskUsage(long usableBytes, long totalBytes) {
     template.setUsableBytes(usableBytes).setTotalBytes(totalBytes);
   }

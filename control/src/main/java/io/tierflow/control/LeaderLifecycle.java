@@ -3,11 +3,15 @@ package io.tierflow.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.control.placement.Genesis;
+import io.tierflow.control.state.Timelines;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.IdentityConflictException;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,14 +74,20 @@ final class LeaderLifecycle implements LeaderSession.Listener {
         .submit(() -> ControlStore.loadContents(store, knownDeployments), this::startLeader);
   }
 
-  /** The first leader finds an empty store, and fills it from its node's copy of the genesis. */
+  /**
+   * Continues from the node's copy if that is newer than the store. The first leader thus starts
+   * from the genesis, and a restored only replica from the versions that other members have kept.
+   */
   private void startLeader(ControlStore.Contents stored) {
     if (ended) {
       return;
     }
-    Metadata committed =
-        stored.metadata().getIndex() == 0 ? copy.getPublished() : stored.metadata();
-    if (stored.metadata().getIndex() == 0 && committed.getIndex() != Genesis.INDEX) {
+    Metadata newest = copy.getNewest();
+    boolean isStoreBehind =
+        stored.metadata().getIndex() < Math.max(Genesis.INDEX, newest.getIndex());
+    Metadata committed = isStoreBehind ? newest : stored.metadata();
+    if (isStoreBehind
+        && copy.getPublished().getIndex() < Math.max(Genesis.INDEX, newest.getIndex())) {
       scheduleRetry();
       return;
     }
@@ -85,6 +95,15 @@ final class LeaderLifecycle implements LeaderSession.Listener {
       throw new IllegalStateException(
           "The control log belongs to cluster %x, but the metadata file to cluster %x"
               .formatted(committed.getClusterId(), channel.getClusterId()));
+    }
+    if (Timelines.haveDiverged(stored.metadata(), newest)) {
+      throw new IdentityConflictException(
+          "The control log and the metadata file belong to different histories of the cluster."
+              + " Start the node with an empty data directory");
+    }
+    if (stored.deployments().size() < committed.getDeploymentCount()) {
+      storeDeployment(stored.deployments().size() + 1L);
+      return;
     }
     copy.acceptSnapshot(committed);
     LOG.info(
@@ -94,6 +113,23 @@ final class LeaderLifecycle implements LeaderSession.Listener {
     ControlLeader started = new ControlLeader(session, channel, settings, stored, committed);
     leader = started;
     started.start();
+  }
+
+  /** Copies one deployment from the node's files into the log, and loads the state again. */
+  private void storeDeployment(long sequence) {
+    channel
+        .context
+        .bindExecutor(channel.context.readPool())
+        .submit(
+            () -> Optional.ofNullable(copy.getDeployments().readDeployment(sequence)),
+            deployment -> {
+              MutationBatch.Builder batch = MutationBatch.newBuilder();
+              deployment.ifPresent(found -> {
+                ControlStore.putDeployment(batch, found);
+                session.proposeEntry(batch.build());
+              });
+              session.confirmLeadership(this::scheduleRetry);
+            });
   }
 
   private void scheduleRetry() {

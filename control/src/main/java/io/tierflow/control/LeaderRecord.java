@@ -15,6 +15,10 @@ final class LeaderRecord {
     if (report.getCommitted().getEpoch() > group.getCommitted().getEpoch()) {
       merged.setCommitted(report.getCommitted());
     }
+    // A group that an operator has started again chooses its own epoch.
+    if (merged.getCommitted().getEpoch() > group.getTarget().getEpoch()) {
+      merged.setTarget(merged.getCommitted());
+    }
     if (merged.getCommitted().getEpoch() >= group.getTarget().getEpoch()) {
       merged.clearSuperseded();
     }

@@ -59,8 +59,12 @@ final class MemberMonitor {
             member, heartbeat.getMember(), state.getMembers().size())) {
       return false;
     }
+    boolean keepsProcessId =
+        heartbeat.getMember().getProcessId() == 0
+            && heartbeat.getMember().getDiskId() == member.getDiskId();
     Member reported =
         heartbeat.getMember().toBuilder()
+            .setProcessId((keepsProcessId ? member : heartbeat.getMember()).getProcessId())
             .setNodeId(nodeId)
             .setState(member.getState())
             .setIntent(member.getIntent())

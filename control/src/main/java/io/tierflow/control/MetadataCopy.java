@@ -9,6 +9,7 @@ import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.FileStore;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's copy of the metadata. It follows deltas and snapshots, fetches the deployments that they
@@ -27,14 +28,23 @@ final class MetadataCopy {
 
   private Metadata published = Metadata.getDefaultInstance();
   private boolean loaded;
+  private long loadedIndex;
   private boolean initialized;
   private boolean saving;
+
+  private final long processId;
+
+  /** The processes that have run on this disk, or null if that is unknown. */
+  private @Nullable List<Long> processIds;
 
   MetadataCopy(
       ControlChannel channel,
       FileStore fileStore,
       VersionRange featureLevels,
+      boolean wasInitialized,
       Consumer<Metadata> listener) {
+    initialized = wasInitialized;
+    processId = channel.createNonce();
     this.featureLevels = featureLevels;
     this.channel = channel;
     this.listener = listener;
@@ -43,15 +53,20 @@ final class MetadataCopy {
     diskExecutor = channel.context.bindExecutor(channel.context.backgroundPool());
   }
 
+  private record Loaded(MetadataFiles.Contents contents, @Nullable List<Long> processIds) {}
+
   void loadFiles(Runnable onLoaded) {
     diskExecutor.submit(
-        files::loadContents,
-        contents -> {
+        () -> new Loaded(files.loadContents(), files.appendProcessId(processId)),
+        result -> {
+          MetadataFiles.Contents contents = result.contents();
+          processIds = result.processIds();
           loaded = true;
-          initialized = contents.initialized();
+          initialized |= contents.initialized();
           deployments.addLoadedSummaries(contents.deployments());
           Metadata snapshot = contents.snapshot();
           if (snapshot != null) {
+            loadedIndex = snapshot.getIndex();
             setNewest(snapshot);
             if (deployments.requireDeployments(snapshot)) {
               publishVersion(snapshot);
@@ -60,6 +75,19 @@ final class MetadataCopy {
           }
           onLoaded.run();
         });
+  }
+
+  /** The disk lists this id before the copy counts as loaded. */
+  long getProcessId() {
+    return processId;
+  }
+
+  boolean lacksProcess(long id) {
+    return id != 0 && processIds != null && !processIds.contains(id);
+  }
+
+  long getLoadedIndex() {
+    return loadedIndex;
   }
 
   boolean isLoaded() {

@@ -9,6 +9,7 @@ import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.ProcessHistory;
 import io.tierflow.runtime.FileStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ final class MetadataFiles {
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
   private static final String TEMPORARY_FILE = "metadata.tmp";
+  private static final String PROCESS_FILE = "processes";
+  private static final int MAX_PROCESS_COUNT = 1_000;
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -92,6 +95,24 @@ final class MetadataFiles {
     if (!isGenesis && files.listFiles().contains(GENESIS_FILE)) {
       files.deleteFile(GENESIS_FILE);
     }
+  }
+
+  /** Returns the processes that have run on this disk, or null if their file was damaged. */
+  @Nullable List<Long> appendProcessId(long processId) {
+    ProcessHistory stored =
+        files.listFiles().contains(PROCESS_FILE)
+            ? readFile(PROCESS_FILE, ProcessHistory.parser())
+            : ProcessHistory.getDefaultInstance();
+    List<Long> ids = new ArrayList<>(stored == null ? List.of() : stored.getProcessIdsList());
+    ids.add(processId);
+    writeFile(
+        TEMPORARY_FILE,
+        ProcessHistory.newBuilder()
+            .addAllProcessIds(ids.subList(Math.max(0, ids.size() - MAX_PROCESS_COUNT), ids.size()))
+            .build());
+    files.renameFile(TEMPORARY_FILE, PROCESS_FILE);
+    files.syncDirectory();
+    return stored == null ? null : ids;
   }
 
   static String getDeploymentFile(long sequence) {

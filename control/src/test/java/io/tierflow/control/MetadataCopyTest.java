@@ -105,7 +105,7 @@ class MetadataCopyTest {
     node.files.deleteFile(MetadataFiles.getDeploymentFile(1));
     cluster.expectOk(TestCluster.createDeploy("b", LARGE_CONTENT));
 
-    assertThat(node.files.listFiles()).containsExactly("deployment-2", "metadata");
+    assertThat(node.files.listFiles()).containsExactly("deployment-2", "metadata", "processes");
     assertThat(node.files.getWrittenSize(MetadataFiles.SNAPSHOT_FILE)).isLessThan(1_000);
   }
 

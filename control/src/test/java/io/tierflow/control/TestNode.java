@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
@@ -67,7 +68,15 @@ final class TestNode implements Network.Listener, ReplicaObserver {
             new SnapshotPacer(
                 new SnapshotRateLimiter(raft.snapshotBytesPerSecond()), new CopyThrottle()),
             this);
-    control = new ControlPlane(context, settings, files, log.getDiskId(), this::onMetadata);
+    control =
+        new ControlPlane(
+            context,
+            settings,
+            files,
+            log.getDiskId(),
+            DiskOrigin.ORIGINAL,
+            this::onMetadata,
+            this::onRecordConfirmed);
     endpoint.setListener(this);
     process.runTask(() -> {
       host.start(_ -> true);
@@ -129,6 +138,14 @@ final class TestNode implements Network.Listener, ReplicaObserver {
   @Override
   public void onLeaderLearned(LeaderHint leader) {
     control.onLeaderHint(leader);
+  }
+
+  private void onRecordConfirmed(RecordEvidence evidence) {
+    if (evidence == RecordEvidence.CONTROL_QUORUM) {
+      host.confirmRecords();
+    } else {
+      host.confirmRecordByMembers(0);
+    }
   }
 
   private void onMetadata(Metadata next) {

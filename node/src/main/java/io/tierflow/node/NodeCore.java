@@ -19,15 +19,22 @@ import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.StatusQuery;
 import io.tierflow.protocol.schema.Traffic;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.api.RecordEvidence;
+import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
 import io.tierflow.raft.policy.SnapshotRateLimiter;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * All deterministic components of one node, and the dispatch of messages and metadata among them.
@@ -37,6 +44,14 @@ public final class NodeCore implements Network.Listener {
   /** Recovered replicas wait this long for the stored metadata, which balances the loops. */
   private static final long METADATA_TIMEOUT_NANOS = 200_000_000;
 
+  private static final long CATCH_UP_POLL_NANOS = 200_000_000;
+  private static final long HEARD_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** These change nothing on the sender's word, or are filtered by the control plane. */
+  private static final Set<Envelope.BodyCase> ACCEPTED_FROM_ANY_NODE =
+      EnumSet.of(
+          Envelope.BodyCase.CONTROL, Envelope.BodyCase.REQUESTS, Envelope.BodyCase.STATUS_QUERY);
+
   private final LoopContext context;
   private final ReplicaLoops replicaLoops;
   private final ControlPlane control;
@@ -44,7 +59,9 @@ public final class NodeCore implements Network.Listener {
   private final StatusCollector statusCollector;
   private final ClusterHealthTracker clusterHealth;
   private final HealthMonitor healthMonitor;
+  private final RecoveryCommands recoveryCommands;
   private final long diskId;
+  private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
   private boolean diskNearlyFull;
   private boolean warmingUp;
@@ -67,7 +84,9 @@ public final class NodeCore implements Network.Listener {
             settings.control(),
             disk.metadataFiles(),
             disk.log().getDiskId(),
-            this::onMetadata);
+            disk.origin(),
+            this::onMetadata,
+            this::onRecordConfirmed);
     SnapshotRateLimiter snapshotRate =
         new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
     List<ReplicaLoop> loops = new ArrayList<>();
@@ -94,6 +113,8 @@ public final class NodeCore implements Network.Listener {
     healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
     diskId = disk.log().getDiskId();
     statusCollector = new StatusCollector(context, control, this::getMetadata);
+    recoveryCommands =
+        new RecoveryCommands(context.nodeId(), statusCollector, control, replicaLoops);
   }
 
   public void start() {
@@ -114,6 +135,10 @@ public final class NodeCore implements Network.Listener {
 
   public ControlPlane getControlPlane() {
     return control;
+  }
+
+  public RecoveryCommands getRecoveryCommands() {
+    return recoveryCommands;
   }
 
   public ClusterHealthTracker getClusterHealth() {
@@ -178,6 +203,10 @@ public final class NodeCore implements Network.Listener {
 
   @Override
   public void onMessage(int fromNodeId, Envelope envelope) {
+    if (!ACCEPTED_FROM_ANY_NODE.contains(envelope.getBodyCase())
+        && !control.acceptSender(fromNodeId)) {
+      return;
+    }
     switch (envelope.getBodyCase()) {
       case RAFT ->
           replicaLoops.runOnOwner(
@@ -186,7 +215,10 @@ public final class NodeCore implements Network.Listener {
       case HEARTBEAT ->
           replicaLoops.runOnAll(
               loop -> loop.getReplicas().onHeartbeat(fromNodeId, envelope.getHeartbeat()));
-      case HEALTH_PROBE -> healthMonitor.onProbe(fromNodeId, envelope.getHealthProbe());
+      case HEALTH_PROBE -> {
+        lastProbeNanosByNode.put(fromNodeId, context.loop().getMonotonicNanos());
+        healthMonitor.onProbe(fromNodeId, envelope.getHealthProbe());
+      }
       case REQUESTS ->
           sendToPartition(envelope.getRequests().getPartitionId(), fromNodeId, envelope);
       case SLOT_COMMANDS ->
@@ -210,6 +242,7 @@ public final class NodeCore implements Network.Listener {
 
   @Override
   public void onConnectionReset(int nodeId) {
+    lastProbeNanosByNode.remove(nodeId);
     replicaLoops.runOnAll(loop -> {
       loop.getReplicas().onConnectionReset(nodeId);
       loop.getPartitions().onConnectionReset(nodeId);
@@ -248,6 +281,28 @@ public final class NodeCore implements Network.Listener {
     healthMonitor.onMetadata(updated);
   }
 
+  private void onRecordConfirmed(RecordEvidence evidence) {
+    replicaLoops.onRecordConfirmed(evidence);
+    if (evidence == RecordEvidence.CONTROL_QUORUM) {
+      acceptDiskAfterCatchUp();
+    }
+  }
+
+  private void acceptDiskAfterCatchUp() {
+    replicaLoops.collectStatus(local -> {
+      Set<Integer> caughtUpGroupIds =
+          local.replicas().stream()
+              .filter(replica -> replica.admitted() && replica.catchUp().caughtUp())
+              .map(ReplicaStatus::groupId)
+              .collect(Collectors.toSet());
+      if (caughtUpGroupIds.containsAll(getAssignedGroupIds())) {
+        control.acceptDisk();
+      } else {
+        context.loop().schedule(CATCH_UP_POLL_NANOS, this::acceptDiskAfterCatchUp);
+      }
+    });
+  }
+
   /** Failover does not wait for the control tier: a new leader notifies every node directly. */
   private void announceLeadership(LeaderHint leader) {
     Envelope announcement = Envelope.newBuilder().setLeader(leader).build();
@@ -269,7 +324,13 @@ public final class NodeCore implements Network.Listener {
             .setWallClockMillis(context.loop().getWallClockMillis())
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
             .setDiskId(diskId)
+            .setDiskOutdated(control.isDiskOutdated())
             .setTraffic(trafficSource.get());
+    lastProbeNanosByNode.forEach((nodeId, nanos) -> {
+      if (context.loop().getMonotonicNanos() - nanos < HEARD_TIMEOUT_NANOS) {
+        status.addHeardNodeIds(nodeId);
+      }
+    });
     if (!warmingUp && !gateway.isJobDeliveryStopped()) {
       status.setWorkers(gateway.getWorkerCounts());
     }

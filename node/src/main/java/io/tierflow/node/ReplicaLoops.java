@@ -6,6 +6,7 @@ import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
+import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -81,6 +83,18 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
     }
   }
 
+  /** Follows the metadata that {@code evidence} confirms. */
+  void onRecordConfirmed(RecordEvidence evidence) {
+    start();
+    if (evidence == RecordEvidence.CONTROL_QUORUM) {
+      runOnAll(loop -> loop.getReplicas().confirmRecords());
+    } else {
+      runOnOwner(
+          Groups.CONTROL_GROUP_ID,
+          loop -> loop.getReplicas().confirmRecordByMembers(Groups.CONTROL_GROUP_ID));
+    }
+  }
+
   /** Runs {@code task} on the loop of {@code groupId}, and assigns one if there is none. */
   void runOnOwner(int groupId, Consumer<ReplicaLoop> task) {
     if (isStarted) {
@@ -126,17 +140,17 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
   }
 
   /** Admits the existing replicas without the answers of the other voters. */
-  public void confirmDisk() {
+  void confirmDisk() {
     start();
     runOnAll(loop -> loop.getReplicas().confirmDisk());
   }
 
   /**
-   * Lets the groups without a leader, whose two voters include node {@code nodeId}, go on without
-   * it.
+   * Lets the groups without a leader, whose even number of voters includes node {@code nodeId}, go
+   * on without it.
    */
-  public void continueWithout(int nodeId) {
-    runOnAll(loop -> loop.getReplicas().continueWithout(nodeId));
+  void continueWithout(int nodeId, Set<Integer> skippedGroupIds) {
+    runOnAll(loop -> loop.getReplicas().continueWithout(nodeId, skippedGroupIds));
   }
 
   private <T> void collectResults(

@@ -71,7 +71,10 @@ final class StatusCollector {
               .setTerm(replica.term())
               .setCommitIndex(replica.commitIndex())
               .setAppliedIndex(replica.appliedIndex())
+              .setLastIndex(replica.lastIndex())
               .setAdmitted(replica.admitted())
+              .setAwaitsRecord(replica.awaitsRecord())
+              .setHasLostEntries(replica.hasLostEntries())
               .addAllAwaitedNodeIds(replica.awaitedNodeIds())
               .addAllRequiredNodeIds(replica.requiredNodeIds())
               .addAllVoterNodeIds(replica.voters().stream().map(ReplicaId::getNodeId).toList())
@@ -123,10 +126,12 @@ final class StatusCollector {
           Envelope.newBuilder()
               .setStatusQuery(StatusQuery.newBuilder().setQueryId(queryId))
               .build();
-      for (Member member : metadataSource.get().getMembersList()) {
-        if (queriedNodeIds.add(member.getNodeId())) {
-          awaitedNodeIds.add(member.getNodeId());
-          context.network().send(member.getNodeId(), query);
+      List<Integer> nodeIds =
+          metadataSource.get().getMembersList().stream().map(Member::getNodeId).toList();
+      for (int nodeId : nodeIds.isEmpty() ? List.of(context.nodeId()) : nodeIds) {
+        if (queriedNodeIds.add(nodeId)) {
+          awaitedNodeIds.add(nodeId);
+          context.network().send(nodeId, query);
         }
       }
     }

@@ -4,6 +4,7 @@ import io.tierflow.engine.Engine;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.SlotMove;
@@ -32,6 +33,7 @@ final class ActivePartition {
   private long nextReportMillis;
   private long reportedAssignmentEpoch;
   private long stateBytes;
+  private long recordedDeploymentSequence;
 
   ActivePartition(PartitionState state) {
     this.state = state;
@@ -81,6 +83,11 @@ final class ActivePartition {
         .reduce(0, (first, second) -> Math.abs(first) >= Math.abs(second) ? first : second);
   }
 
+  /** False while a restored log lacks deployments that were acknowledged without it. */
+  boolean isAcceptingMessages() {
+    return state.counters.deploymentSequence >= recordedDeploymentSequence;
+  }
+
   void onMessage(int fromNodeId, Envelope envelope) {
     if (envelope.hasRequests()) {
       RequestBatch batch = envelope.getRequests();
@@ -102,6 +109,13 @@ final class ActivePartition {
   void onMetadataChanged() {
     state.counters.featureLevel =
         Math.max(state.counters.featureLevel, state.environment.metadata.getFeatureLevel());
+    SlotMapCheck.applyMissedMoves(state, engine);
+    recordedDeploymentSequence =
+        state.environment.metadata.getGroupsList().stream()
+            .filter(group -> group.getGroupId() == state.getPartitionId())
+            .mapToLong(Group::getDeploymentSequence)
+            .findFirst()
+            .orElse(0);
     List<SlotMove> moves = state.environment.metadata.getMovesList();
     int partitionId = state.getPartitionId();
     outgoingMoves =

@@ -69,7 +69,7 @@ public final class PartitionHost {
   /** Handles requests, slot commands and handoff messages for {@code partitionId}. */
   public void onMessage(int partitionId, int fromNodeId, Envelope envelope) {
     ActivePartition partition = activePartitions.get(partitionId);
-    if (partition != null) {
+    if (partition != null && partition.isAcceptingMessages()) {
       partition.onMessage(fromNodeId, envelope);
     } else if (isAboutToLead(partitionId) && heldBytes < MAX_HELD_BYTES) {
       heldBytes += envelope.getSerializedSize();
@@ -151,7 +151,7 @@ public final class PartitionHost {
     heldMessages.clear();
     for (HeldMessage held : messages) {
       ActivePartition partition = activePartitions.get(held.partitionId());
-      if (partition != null) {
+      if (partition != null && partition.isAcceptingMessages()) {
         partition.onMessage(held.fromNodeId(), held.envelope());
       } else if (isAboutToLead(held.partitionId())
           && environment.getMonotonicMillis() < held.deadlineMillis()) {

@@ -100,6 +100,21 @@ final class SlotDirectory {
         .build();
   }
 
+  /**
+   * Returns the first slot from {@code fromSlot} on that this partition owns, here or in {@code
+   * recorded}, at a lower epoch than that of {@code recorded}; or else the end of its range.
+   */
+  int findOutdatedSlot(int fromSlot, SlotAssignment recorded) {
+    int end = recorded.getSlots().getEnd();
+    int slot = fromSlot;
+    while (slot < end
+        && (epochBySlot[slot] >= recorded.getEpoch()
+            || (ownerBySlot[slot] != partitionId && recorded.getPartitionId() != partitionId))) {
+      slot++;
+    }
+    return slot;
+  }
+
   long getMaxEpoch(SlotRange slots) {
     return Arrays.stream(epochBySlot, slots.getStart(), slots.getEnd()).max().orElse(0);
   }

@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class ReplicaPlanner {
       ClusterState state, ClusterStatistics statistics, IntPredicate isNodeDead) {
     ReplicaPlanner planner = new ReplicaPlanner(state, statistics, isNodeDead);
     state.getLiveGroups().forEach(planner::renewIdentities);
+    state.getLivePartitions().forEach(planner::releaseDeployments);
     state.getLiveGroups().forEach(planner::demoteDrainingLeader);
     planner.resizeControlGroup();
     state.getLiveGroups().forEach(planner::evacuateReplica);
@@ -96,6 +98,20 @@ public final class ReplicaPlanner {
   private static boolean isRemovedFrom(Assignment committed, ReplicaId replica) {
     return replica.getEpoch() <= committed.getEpoch()
         && !committed.getReplicasList().contains(replica);
+  }
+
+  /**
+   * A partition whose only replica is on a lost disk serves nothing, so no deployment waits for it.
+   * If that disk returns, the replica installs the recorded sequence before it serves.
+   */
+  private void releaseDeployments(Group group) {
+    Member member = layout.getNode(group.getTarget().getReplicas(0)).member;
+    if (ReplicaHost.hasLostOnlyReplica(group, member.getNodeId(), member.getDiskId())
+        && Groups.streamPossibleVoters(group)
+            .allMatch(replica -> replica.getNodeId() == member.getNodeId())) {
+      state.putGroup(
+          group.toBuilder().setDeploymentSequence(state.getHeader().getDeploymentCount()).build());
+    }
   }
 
   private void demoteDrainingLeader(Group group) {

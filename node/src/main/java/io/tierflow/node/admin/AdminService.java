@@ -1,6 +1,6 @@
 package io.tierflow.node.admin;
 
-import com.google.protobuf.Empty;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -34,14 +34,15 @@ public final class AdminService {
           ControlRequest.getDefaultInstance(),
           ControlResponse.getDefaultInstance());
 
-  /** Applies to the node that receives the call. */
-  public static final MethodDescriptor<Empty, Empty> CONFIRM_DISK =
-      describeMethod("ConfirmDisk", Empty.getDefaultInstance(), Empty.getDefaultInstance());
+  /** Applies to the node that receives the call. The request is whether data may be lost. */
+  public static final MethodDescriptor<BoolValue, ControlResponse> CONFIRM_DISK =
+      describeMethod(
+          "ConfirmDisk", BoolValue.getDefaultInstance(), ControlResponse.getDefaultInstance());
 
   /** Applies to the node that receives the call. The request is the id of the lost node. */
-  public static final MethodDescriptor<Int32Value, Empty> CONTINUE_WITHOUT =
+  public static final MethodDescriptor<Int32Value, ControlResponse> CONTINUE_WITHOUT =
       describeMethod(
-          "ContinueWithout", Int32Value.getDefaultInstance(), Empty.getDefaultInstance());
+          "ContinueWithout", Int32Value.getDefaultInstance(), ControlResponse.getDefaultInstance());
 
   private AdminService() {}
 
@@ -67,18 +68,14 @@ public final class AdminService {
             CONFIRM_DISK,
             createHandler(
                 loop,
-                (Empty request, Consumer<Empty> callback) -> {
-                  core.getReplicaLoops().confirmDisk();
-                  callback.accept(request);
-                }))
+                (BoolValue request, Consumer<ControlResponse> callback) ->
+                    core.getRecoveryCommands().confirmDisk(request.getValue(), callback)))
         .addMethod(
             CONTINUE_WITHOUT,
             createHandler(
                 loop,
-                (Int32Value request, Consumer<Empty> callback) -> {
-                  core.getReplicaLoops().continueWithout(request.getValue());
-                  callback.accept(Empty.getDefaultInstance());
-                }))
+                (Int32Value request, Consumer<ControlResponse> callback) ->
+                    core.getRecoveryCommands().continueWithout(request.getValue(), callback)))
         .build();
   }
 

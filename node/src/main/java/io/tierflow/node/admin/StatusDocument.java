@@ -171,7 +171,11 @@ public final class StatusDocument {
             .map(ReplicaId::getNodeId)
             .sorted()
             .toList();
-    if (!nodeIds.isEmpty()) {
+    if (!nodeIds.isEmpty() && assignment.getReplicasCount() == 1) {
+      problems.add(
+          "%s has lost its only replica with the disk of node %d. Restore that data directory or, to continue without its data, run 'tierflow node confirm-disk --id %<d --accept-data-loss'"
+              .formatted(formatGroup(group), nodeIds.getFirst()));
+    } else if (!nodeIds.isEmpty()) {
       boolean hasMajority = 2 * nodeIds.size() < assignment.getReplicasCount();
       problems.add(
           "%s has lost its replicas on nodes %s with their disks%s"
@@ -273,7 +277,22 @@ public final class StatusDocument {
 
   private void checkReplica(Group group, int nodeId, NodeStatus.Replica replica, long commitIndex) {
     String subject = "%s: the replica on node %d".formatted(formatGroup(group), nodeId);
-    if (replica.getAwaitedNodeIdsCount() > 0) {
+    NodeStatus status = statusByNodeId.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
+    boolean isWaiting = replica.getAwaitedNodeIdsCount() > 0 || replica.getAwaitsRecord();
+    if (isWaiting && (replica.getHasLostEntries() || status.getDiskOutdated())) {
+      problems.add(
+          "%s awaits admission by %s, and its disk is old or empty. Start the nodes that are down or, if they cannot return, run 'tierflow node confirm-disk --id %d --accept-data-loss'"
+              .formatted(
+                  subject,
+                  replica.getAwaitsRecord()
+                      ? "the cluster's record"
+                      : "nodes " + replica.getAwaitedNodeIdsList(),
+                  nodeId));
+    } else if (replica.getAwaitsRecord()) {
+      problems.add(
+          "%s awaits admission by the cluster's record, because it is the only one. Start the nodes that are down or, if the cluster has not changed since its disk was written, run 'tierflow node confirm-disk --id %d'"
+              .formatted(subject, nodeId));
+    } else if (isWaiting) {
       problems.add(
           "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
               .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));

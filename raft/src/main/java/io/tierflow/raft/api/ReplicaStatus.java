@@ -10,6 +10,8 @@ import java.util.List;
  * @param voters the voters of the newest configuration in the log; of both sets if it is joint
  * @param requiredNodeIds the other nodes without which that configuration has no quorum
  * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
+ * @param awaitsRecord whether this is the group's only replica, and needs {@link RecordEvidence}
+ * @param hasLostEntries whether it is not admitted, and is known to lack entries that it once had
  * @param electionCount the elections that this replica has started since it was opened, without
  *     pre-votes
  */
@@ -25,6 +27,8 @@ public record ReplicaStatus(
     List<Integer> requiredNodeIds,
     boolean admitted,
     List<Integer> awaitedNodeIds,
+    boolean awaitsRecord,
+    boolean hasLostEntries,
     long electionCount,
     CatchUpStatus catchUp) {
   public static final int NO_LEADER = -1;

@@ -186,8 +186,11 @@ final class Leader implements RoleState, Leadership {
       return Optional.of("a read of the local log has stalled before the term's first commit");
     }
     replica.retainedIndex = computeRetainedIndex();
+    replica.demotionPending = membershipChange.isDemotionPending();
     for (PeerReplicator peer : peers.getAll()) {
       peer.onTick(isConfigurationSettled());
+      replica.storedIndexByPeer.merge(
+          peer.id, Math.min(peer.getCountedIndex(), log.getCommitIndex()), Math::max);
     }
     // Changes start one at a time, and only after a commit in the leader's own term.
     if (isConfigurationSettled() && !transfer.isActive()) {

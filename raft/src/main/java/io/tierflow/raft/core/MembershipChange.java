@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,12 +70,33 @@ final class MembershipChange {
   }
 
   /** At most one voter is demoted at a time. */
+  static boolean permitsDemotion(Configuration configuration) {
+    return configuration.getVotersCount() > MIN_VOTER_COUNT && configuration.getMembersCount() == 0;
+  }
+
+  /** Whether a voter that stopped now would, after its restart, wait for one that has failed. */
+  boolean isDemotionPending() {
+    Configuration committed = replica.log.getCommittedConfiguration();
+    return (permitsDemotion(committed) || Configurations.isJoint(committed))
+        && Configurations.getAllVoters(committed).stream()
+            .anyMatch(voter -> hasFailed(voter, PeerHealth::isSuspected));
+  }
+
+  /** A voter that has announced its stop is expected back, and keeps the usual delay. */
+  private boolean hasFailed(ReplicaId voter, Predicate<PeerHealth> isSilent) {
+    PeerReplicator peer = peers.findPeer(voter);
+    return peer != null && isSilent.test(peer.health) && !replica.stoppingReplicas.contains(voter);
+  }
+
   private Optional<Configuration.Builder> findDemotion(Configuration current) {
-    if (current.getVotersCount() <= MIN_VOTER_COUNT || current.getMembersCount() > 0) {
+    if (!permitsDemotion(current)) {
       return Optional.empty();
     }
+    boolean isUrgent = replica.stoppingReplicas.stream().anyMatch(this::isPresent);
     return current.getVotersList().stream()
-        .filter(this::isPresumedDead)
+        .filter(voter ->
+            isPresumedDead(voter)
+                || (isUrgent && hasFailed(voter, PeerHealth::hasResponseTimedOut)))
         .findFirst()
         .flatMap(voter ->
             beginChange(createStep(current, current.getVotersList(), List.of(voter)), List.of()));

@@ -63,6 +63,11 @@ final class PeerHealth {
     return ticksSinceResponse > DEAD_ELECTION_TIMEOUTS * electionTicks;
   }
 
+  /** Also true from a reset, or the start of the term, until the next response. */
+  boolean isSuspected() {
+    return !isResponsive() || status.equals(FollowerStatus.getDefaultInstance());
+  }
+
   boolean hasResponseTimedOut() {
     return ticksSinceResponse > electionTicks;
   }

@@ -153,6 +153,7 @@ final class PeerReplicator {
         Heartbeat.newBuilder()
             .setCommitIndex(log.getCommitIndex())
             .setRound(sentRound)
+            .setDemotionPending(replica.demotionPending)
             .setRetainedIndex(replica.retainedIndex)
             .setPeriodic(periodic);
     if (!health.isResponsive() && isConfigurationSettled) {

@@ -7,9 +7,11 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
+import io.tierflow.protocol.schema.RaftMessage.StopNotice;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.RoleState.Candidate;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * only to the log's buffer; it learns that a write is durable from {@link #onSynced}.
  */
 public final class RaftCore {
+  /** After a reset, the leader's heartbeats need this long to reflect the failure. */
+  private static final int SUSPICION_TICKS = 6;
+
   private final ReplicaState replica;
   private final ReplicaLog log;
   private final Output output;
@@ -36,6 +41,8 @@ public final class RaftCore {
 
   /** Belongs to the newest term in which a leader's message arrived. */
   private LogReceiver logReceiver;
+
+  private long suspicionEndTick;
 
   /** A sync of the log that the driver performs, and then passes to {@link #onSynced}. */
   public static final class PendingSync {
@@ -171,15 +178,28 @@ public final class RaftCore {
                 .toList()),
         recovery.isAdmitted(),
         recovery.getAwaitedNodeIds(),
+        recovery.awaitsRecord(),
+        recovery.hasLostEntries(),
         election.getElectionCount(),
         new CatchUpStatus(isCaughtUp, catchUp.getLagMillis(), snapshot));
   }
 
   public void onGroupChanged(Group group) {
+    replica.record = group;
     recovery.recordCommittedConfiguration(Configurations.fromAssignment(group.getCommitted()));
     if (group.getTarget().getEpoch() >= replica.target.getEpoch()) {
       replica.target = group.getTarget();
     }
+    // No peer reveals the terms that a restored only replica has forgotten.
+    if (group.getLeaderTerm() > getTerm() && recovery.isOnlyReplica()) {
+      roles.becomeFollower("the record has term " + group.getLeaderTerm());
+      replica.enterTerm(group.getLeaderTerm());
+    }
+  }
+
+  /** {@code evidence} holds for the last record that {@link #onGroupChanged} has received. */
+  public void onRecordConfirmed(RecordEvidence evidence) {
+    advanceRecovery(() -> recovery.onRecordConfirmed(evidence));
   }
 
   public void onTick() {
@@ -206,6 +226,10 @@ public final class RaftCore {
   }
 
   public void onConnectionReset(int nodeId) {
+    if (Configurations.getNodeIds(Configurations.getAllVoters(getConfiguration()))
+        .contains(nodeId)) {
+      suspicionEndTick = replica.tickCount + SUSPICION_TICKS;
+    }
     if (roles.getRole() instanceof Leader leader) {
       leader.onConnectionReset(nodeId);
     } else if (roles.getRole() instanceof Follower(ReplicaId leaderId)) {
@@ -215,6 +239,31 @@ public final class RaftCore {
         election.suspectLeader("the connection to node " + nodeId + " was reset");
       }
     }
+  }
+
+  /**
+   * Tells the other members of a planned stop, for which a leader demotes a failed voter at once.
+   */
+  public void announceStop() {
+    replica.stoppingReplicas.add(replica.id);
+    for (ReplicaId member : Configurations.getAllMembers(getConfiguration())) {
+      if (!member.equals(replica.id)) {
+        output.sendMessage(createMessage(member).setStopNotice(StopNotice.getDefaultInstance()));
+      }
+    }
+  }
+
+  /** Whether the stop should wait, because the group may be about to demote a failed voter. */
+  public boolean isAwaitingDemotion() {
+    if (!recovery.isAdmitted()
+        || !replica.isVoter()
+        || !replica.stoppingReplicas.stream().allMatch(replica.id::equals)) {
+      return false;
+    }
+    boolean isLeaderInformed = roles.getLeaderId() != null && replica.tickCount >= suspicionEndTick;
+    return isLeaderInformed
+        ? replica.demotionPending
+        : MembershipChange.permitsDemotion(log.getCommittedConfiguration());
   }
 
   /** Starts the transfer of the leadership without waiting for a tick. */
@@ -330,6 +379,7 @@ public final class RaftCore {
           leader.onPeerMessage(message);
         }
       }
+      case STOP_NOTICE -> replica.stoppingReplicas.add(sender);
       case ABSENCE -> election.onAbsence(sender, message.getAbsence());
       case ADMISSION_QUERY, RESUMPTION, BODY_NOT_SET -> {}
     }
@@ -369,7 +419,9 @@ public final class RaftCore {
     if (message.hasAppend()) {
       logReceiver.onAppend(sender, message.getAppend());
     } else if (message.hasHeartbeat()) {
+      replica.demotionPending = message.getHeartbeat().getDemotionPending();
       catchUp.onHeartbeat(message.getHeartbeat().getCommitIndex());
+      replica.storedIndexByPeer.merge(sender, message.getHeartbeat().getCommitIndex(), Math::max);
       logReceiver.onHeartbeat(sender, message.getHeartbeat());
     } else if (message.hasTimeoutNow() && election.canCampaign()) {
       logReceiver.updateCommitIndex(message.getTimeoutNow().getCommitIndex());
@@ -378,12 +430,15 @@ public final class RaftCore {
   }
 
   /** Returns this replica's state, without the fields that identify the query. */
-  public AdmissionAnswer.Builder createAdmissionAnswer() {
-    return recovery.createAnswer();
+  public AdmissionAnswer.Builder createAdmissionAnswer(ReplicaId asker) {
+    return recovery
+        .createAnswer()
+        .setAskerStoredIndex(replica.storedIndexByPeer.getOrDefault(asker, 0L));
   }
 
   /** The sender of {@code query} has restarted, and may have lost entries that it acknowledged. */
   public void onAdmissionQuery(RaftMessage query) {
+    replica.stoppingReplicas.remove(query.getSender());
     if (roles.getRole() instanceof Leader leader) {
       leader.onPeerMessage(query);
     }

@@ -2,9 +2,14 @@ package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
+import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.RaftSettings;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,18 @@ final class ReplicaState {
   long retainedIndex;
 
   Assignment target = Assignment.getDefaultInstance();
+
+  /** The control group's newest known record of this group. */
+  Group record = Group.getDefaultInstance();
+
+  /** For each peer, the committed index up to which this replica has seen it store the log. */
+  final Map<ReplicaId, Long> storedIndexByPeer = new HashMap<>();
+
+  /** The replicas, this one included, that have begun a planned stop and not restarted. */
+  final Set<ReplicaId> stoppingReplicas = new HashSet<>();
+
+  /** See {@link MembershipChange#isDemotionPending}. The leader's heartbeats copy it. */
+  boolean demotionPending;
 
   /** The node is shutting down, so a local leader transfers its leadership. */
   boolean handoverDue;

@@ -4,6 +4,7 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionQuery;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.RecordEvidence;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * <p>The replica queries all other voters and all announced learners in two consecutive rounds. It
  * then votes only in terms above the highest reported one, and only for a log that is as up to date
  * as the best reported one.
+ *
+ * <p>Where no other voter has to know what followed this disk, the cluster's record replaces it:
+ * for a group's only replica, and if every quorum contains an absent voter.
  */
 final class VoterRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(VoterRecovery.class);
@@ -43,6 +47,8 @@ final class VoterRecovery {
   /** A later report replaces an earlier one, whose configurations may have been overwritten. */
   private final Map<ReplicaId, List<Configuration>> uncommittedByReporter = new LinkedHashMap<>();
 
+  private final long startTerm;
+  private RecordEvidence evidence = RecordEvidence.NONE;
   private int round = 1;
   private boolean admitted;
   private long waitingTicks;
@@ -56,6 +62,7 @@ final class VoterRecovery {
     this.log = replica.log;
     this.admitted = admitted;
     reportedCommitted = log.getHardState().getSuccessor();
+    startTerm = replica.getTerm();
   }
 
   boolean isAdmitted() {
@@ -94,6 +101,32 @@ final class VoterRecovery {
     return roles.getLeaderId() == null
         ? Configurations.getNodeIds(getVotersAheadOf(log.getLastPosition()))
         : List.of();
+  }
+
+  boolean isOnlyReplica() {
+    return getPossibleConfigurations().stream()
+        .anyMatch(configuration ->
+            Configurations.getAllMembers(configuration).equals(List.of(replica.id)));
+  }
+
+  boolean awaitsRecord() {
+    return !admitted && evidence == RecordEvidence.NONE && isOnlyReplica();
+  }
+
+  /** A voter's log is empty only after the loss of its disk. */
+  boolean hasLostEntries() {
+    return !admitted
+        && isPossibleVoter()
+        && (isEmpty(replica.id)
+            || answers.values().stream()
+                .anyMatch(answer -> answer.getAskerStoredIndex() > log.getLastIndex()));
+  }
+
+  void onRecordConfirmed(RecordEvidence newEvidence) {
+    if (newEvidence.compareTo(evidence) > 0) {
+      evidence = newEvidence;
+      sendQueries();
+    }
   }
 
   Configuration getNewestCommitted() {
@@ -135,18 +168,29 @@ final class VoterRecovery {
     if (!isPossibleVoter()) {
       return List.of();
     }
-    return getPossibleConfigurations().stream()
-        .flatMap(this::streamRequiredReplicas)
+    return Stream.concat(
+            getPossibleConfigurations().stream().flatMap(this::streamRequiredReplicas),
+            isOnlyReplica() || isBlockedByAbsence() ? streamRecordedReplicas() : Stream.empty())
         .distinct()
         .filter(member -> !member.equals(replica.id))
         .toList();
+  }
+
+  /** The group may have promoted any of these without a report. */
+  private Stream<ReplicaId> streamRecordedReplicas() {
+    return Stream.concat(
+            replica.record.getSupersededList().stream(),
+            replica.record.getTarget().getReplicasList().stream())
+        .filter(member ->
+            member.getNodeId() != replica.id.getNodeId()
+                && member.getEpoch() > getNewestCommitted().getEpoch());
   }
 
   /** A sole voter may have promoted any demoted replica, and no other voter can report that. */
   private Stream<ReplicaId> streamRequiredReplicas(Configuration configuration) {
     boolean isSoleVoter = Configurations.hasQuorum(configuration, replica.id::equals);
     List<ReplicaId> members =
-        isSoleVoter
+        isSoleVoter || isBlockedByAbsence()
             ? Configurations.getAllMembers(configuration)
             : Configurations.getAllVoters(configuration);
     return Stream.concat(members.stream(), configuration.getAnnouncedList().stream());
@@ -182,13 +226,40 @@ final class VoterRecovery {
    * disk would take a removed and wiped node for a partner that has lost nothing.
    */
   private boolean hasAnswered(ReplicaId member) {
-    AdmissionAnswer answer = answers.get(member);
-    return answer != null
-        && !(answer.getAbsent()
-            && getPossibleConfigurations().stream()
-                .anyMatch(configuration ->
-                    Configurations.isVoter(configuration, member)
-                        && Configurations.blocksEveryQuorum(configuration, this::isAbsent)));
+    return answers.containsKey(member)
+        && !(isAbsent(member)
+            && isVoterInAnyConfiguration(member)
+            && isBlockedByAbsence()
+            && !isIntactByRecord());
+  }
+
+  private boolean isVoterInAnyConfiguration(ReplicaId member) {
+    return getPossibleConfigurations().stream()
+        .anyMatch(configuration -> Configurations.isVoter(configuration, member));
+  }
+
+  private boolean isBlockedByAbsence() {
+    return getPossibleConfigurations().stream()
+        .anyMatch(configuration ->
+            configuration.getVotersCount() > 0
+                && Configurations.blocksEveryQuorum(configuration, this::isAbsent));
+  }
+
+  /**
+   * The current record shows that the absent voters were still replicas when they lost their disks.
+   * If they and this one are half of the replicas, the limit of damaged disks excludes this one.
+   */
+  private boolean isIntactByRecord() {
+    List<ReplicaId> recorded = replica.record.getCommitted().getReplicasList();
+    List<ReplicaId> absent =
+        answers.keySet().stream()
+            .filter(this::isAbsent)
+            .filter(this::isVoterInAnyConfiguration)
+            .toList();
+    return evidence == RecordEvidence.CONTROL_QUORUM
+        && startTerm >= replica.record.getLeaderTerm()
+        && recorded.containsAll(absent)
+        && absent.size() == (recorded.size() - 1) / 2;
   }
 
   private boolean isAbsent(ReplicaId member) {
@@ -239,14 +310,14 @@ final class VoterRecovery {
   private void logLongWait() {
     List<Integer> nodeIds = getAwaitedNodeIds();
 
-    if (!nodeIds.isEmpty()
+    if ((!nodeIds.isEmpty() || awaitsRecord())
         && ++waitingTicks % replica.settings.toTicks(WARNING_INTERVAL_MILLIS)
             == replica.settings.toTicks(FIRST_WARNING_MILLIS)) {
       LOG.warn(
-          "{} awaits admission by nodes {}. If they cannot return"
+          "{} awaits admission by {}. If the nodes that are down cannot return"
               + " and this node's disk was not restored from a copy, run `tierflow node confirm-disk` for node {}",
           replica,
-          nodeIds,
+          awaitsRecord() ? "the cluster's record" : "nodes " + nodeIds,
           replica.id.getNodeId());
     }
   }
@@ -284,7 +355,7 @@ final class VoterRecovery {
   }
 
   private void advanceRound() {
-    while (!admitted && isPossibleVoter() && getAwaitedReplicas().isEmpty()) {
+    while (!admitted && isPossibleVoter() && !awaitsRecord() && getAwaitedReplicas().isEmpty()) {
       if (round == LAST_ROUND) {
         answers.keySet().retainAll(getRequiredReplicas());
         admitReplica("all other voters answered");
@@ -313,6 +384,10 @@ final class VoterRecovery {
 
   /** The disk is not an old copy, so no reported log can hold an entry that this one has lost. */
   void confirmDisk() {
+    if (hasLostEntries()) {
+      admitReplica("an operator accepted the loss of entries");
+      return;
+    }
     answers.clear();
     admitWithoutAnswers("an operator confirmed the disk");
   }

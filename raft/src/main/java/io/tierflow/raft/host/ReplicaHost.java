@@ -4,7 +4,9 @@ import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeHeartbeat;
 import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.RaftSettings;
+import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
@@ -17,6 +19,8 @@ import io.tierflow.runtime.StateStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -29,6 +33,7 @@ import java.util.function.IntPredicate;
 public final class ReplicaHost {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int HANDOVER_ELECTION_TIMEOUTS = 3;
+  private static final int DEMOTION_ELECTION_TIMEOUTS = 6;
 
   private final HostServices host;
   private final LogStorage logStorage;
@@ -36,6 +41,8 @@ public final class ReplicaHost {
 
   /** Before the start no group is owned, so no recovered replica is reported as absent. */
   private IntPredicate ownsGroup = _ -> false;
+
+  private boolean isRecordConfirmed;
 
   public ReplicaHost(
       LoopContext context,
@@ -84,6 +91,38 @@ public final class ReplicaHost {
 
   public static boolean hasReplicaOn(Group group, int nodeId) {
     return ReplicaLifecycle.streamReplicas(group).anyMatch(id -> id.getNodeId() == nodeId);
+  }
+
+  /** Whether the only replica of {@code group} is on node {@code nodeId}, but not on this disk. */
+  public static boolean hasLostOnlyReplica(Group group, int nodeId, long diskId) {
+    List<ReplicaId> replicas = group.getCommitted().getReplicasList();
+    return !group.getRetired()
+        && replicas.size() == 1
+        && replicas.getFirst().getNodeId() == nodeId
+        && replicas.getFirst().getDiskId() != diskId;
+  }
+
+  /** A control quorum has confirmed the records that {@link #reconcileGroup} has received. */
+  public void confirmRecords() {
+    isRecordConfirmed = true;
+    lifecyclesByGroupId
+        .values()
+        .forEach(lifecycle -> lifecycle.confirmRecord(RecordEvidence.CONTROL_QUORUM));
+  }
+
+  /** See {@link RecordEvidence#ALL_MEMBERS}. For the control group, which has nothing above it. */
+  public void confirmRecordByMembers(int groupId) {
+    if (!isRecordConfirmed && ownsGroup.test(groupId)) {
+      getLifecycle(groupId).confirmRecord(RecordEvidence.ALL_MEMBERS);
+    }
+  }
+
+  /** Gives up the data of each of {@code groupIds} that {@link #hasLostOnlyReplica}. */
+  public void discardLostReplicas(Set<Integer> groupIds) {
+    groupIds.stream()
+        .map(lifecyclesByGroupId::get)
+        .filter(Objects::nonNull)
+        .forEach(ReplicaLifecycle::discardLostReplica);
   }
 
   public void onRaftMessage(int fromNodeId, RaftMessage message) {
@@ -139,24 +178,51 @@ public final class ReplicaHost {
   }
 
   /** See {@link RaftCore#continueWithout}. */
-  public void continueWithout(int nodeId) {
-    getReplicas().forEach(replica -> replica.deliverInput(core -> core.continueWithout(nodeId)));
+  public void continueWithout(int nodeId, Set<Integer> skippedGroupIds) {
+    getReplicas().stream()
+        .filter(replica -> !skippedGroupIds.contains(replica.getStatus().groupId()))
+        .forEach(replica -> replica.deliverInput(core -> core.continueWithout(nodeId)));
   }
 
   /**
    * Transfers each led group to another voter. From now on the replicas still vote and replicate,
    * but never campaign. {@code onDone} runs when all those groups have a new leader, or three
    * election timeouts later.
+   *
+   * <p>Before that, groups get up to six election timeouts to demote a voter that has just failed.
+   * Otherwise this node's next process would wait for that voter.
    */
   public void handOverLeadership(Runnable onDone) {
+    waitForDemotions(computeDeadlineNanos(DEMOTION_ELECTION_TIMEOUTS), onDone);
+  }
+
+  private long computeDeadlineNanos(int electionTimeoutCount) {
+    return host.context.loop().getMonotonicNanos()
+        + TimeUnit.MILLISECONDS.toNanos(
+            electionTimeoutCount * host.settings.electionTimeoutMillis());
+  }
+
+  private void waitForDemotions(long deadlineNanos, Runnable onDone) {
+    EventLoop loop = host.context.loop();
+    // The notice is repeated, because it may be lost.
+    loop.execute(
+        () -> getReplicas().forEach(replica -> replica.deliverInput(RaftCore::announceStop)));
+    if (loop.getMonotonicNanos() < deadlineNanos
+        && getReplicas().stream().anyMatch(replica -> replica.getCore().isAwaitingDemotion())) {
+      loop.schedule(
+          TimeUnit.MILLISECONDS.toNanos(host.settings.heartbeatIntervalMillis()),
+          () -> waitForDemotions(deadlineNanos, onDone));
+    } else {
+      transferLeaderships(onDone);
+    }
+  }
+
+  private void transferLeaderships(Runnable onDone) {
     host.beginHandover();
     EventLoop loop = host.context.loop();
 
     List<Replica> leaders = getReplicas().stream().filter(ReplicaHost::needsHandover).toList();
-    long deadlineNanos =
-        loop.getMonotonicNanos()
-            + TimeUnit.MILLISECONDS.toNanos(
-                HANDOVER_ELECTION_TIMEOUTS * host.settings.electionTimeoutMillis());
+    long deadlineNanos = computeDeadlineNanos(HANDOVER_ELECTION_TIMEOUTS);
     loop.execute(() -> {
       leaders.forEach(leader -> leader.deliverInput(RaftCore::handOverLeadership));
       waitForHandover(leaders, deadlineNanos, onDone);
@@ -187,7 +253,13 @@ public final class ReplicaHost {
   }
 
   private ReplicaLifecycle getLifecycle(int groupId) {
-    return lifecyclesByGroupId.computeIfAbsent(groupId, _ -> new ReplicaLifecycle(host, groupId));
+    return lifecyclesByGroupId.computeIfAbsent(
+        groupId,
+        _ ->
+            new ReplicaLifecycle(
+                host,
+                groupId,
+                isRecordConfirmed ? RecordEvidence.CONTROL_QUORUM : RecordEvidence.NONE));
   }
 
   private List<Replica> getReplicas() {

@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.RaftMessage.Absence;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.RaftCore;
@@ -49,6 +50,7 @@ final class ReplicaLifecycle {
 
   private boolean flushRequested;
   private boolean diskConfirmed;
+  private RecordEvidence evidence;
 
   /** 0 unless this node has reported the absence of a voter. */
   private long resumptionNonce;
@@ -56,7 +58,8 @@ final class ReplicaLifecycle {
   private record OpenedStore(
       KeyValueStore store, RaftAppliedState applied, @Nullable StoreDamage damage) {}
 
-  ReplicaLifecycle(HostServices host, int groupId) {
+  ReplicaLifecycle(HostServices host, int groupId, RecordEvidence evidence) {
+    this.evidence = evidence;
     this.host = host;
     this.groupId = groupId;
     storeQueue = new StoreQueue(host.context);
@@ -82,6 +85,44 @@ final class ReplicaLifecycle {
       group = newGroup;
       host.context.loop().execute(this::reconcileReplica);
     }
+  }
+
+  /** Follows the reconciliation of the record that {@code newEvidence} confirms. */
+  void confirmRecord(RecordEvidence newEvidence) {
+    host.context
+        .loop()
+        .execute(() -> {
+          evidence = newEvidence;
+          reconcileReplica();
+        });
+  }
+
+  /**
+   * Starts the group again with an empty log, if its only replica was on an earlier disk of this
+   * node. The new epoch excludes that replica and every learner.
+   */
+  void discardLostReplica() {
+    Group current = group;
+    if (busy
+        || current == null
+        || !ReplicaHost.hasLostOnlyReplica(current, host.context.nodeId(), host.diskId)
+        || (replica != null && replica.getStatus().role() != Role.LEARNER)) {
+      return;
+    }
+    LOG.warn(
+        "Group {}: node {} replaces the only replica, which is lost, by an empty one",
+        groupId,
+        host.context.nodeId());
+    long epoch = current.getTarget().getEpoch() + 1;
+    ReplicaId id =
+        ReplicaId.newBuilder()
+            .setNodeId(host.context.nodeId())
+            .setDiskId(host.diskId)
+            .setEpoch(epoch)
+            .build();
+    closeLearner(
+        "the group starts again",
+        () -> createReplica(id, Assignment.newBuilder().setEpoch(epoch).addReplicas(id).build()));
   }
 
   void confirmDisk() {
@@ -110,6 +151,13 @@ final class ReplicaLifecycle {
   }
 
   private void reconcileReplica() {
+    applyRecord();
+    if (!busy && replica != null) {
+      replica.deliverInput(core -> core.onRecordConfirmed(evidence));
+    }
+  }
+
+  private void applyRecord() {
     Group current = group;
     if (busy || current == null) {
       return;
@@ -326,8 +374,16 @@ final class ReplicaLifecycle {
         groupId,
         id.getNodeId());
     resumptionNonce = 0;
+    closeLearner(
+        "an earlier replica of this node is resumed",
+        () ->
+            resetStorage(
+                getHardState().toBuilder().setReplica(id).build(), null, () -> openReplica(false)));
+  }
+
+  private void closeLearner(String reason, Runnable onDurable) {
     if (replica != null) {
-      replica.deliverInput(core -> core.close("an earlier replica of this node is resumed"));
+      replica.deliverInput(core -> core.close(reason));
       replica = null;
     }
     // The tombstone keeps a restart from opening the learner without its store.
@@ -335,8 +391,7 @@ final class ReplicaLifecycle {
         getHardState().toBuilder().clearReplica().clearVote().clearCommitIndex().build();
     busy = true;
     log.saveHardState(tombstone);
-    host.logSession.syncLogs(() ->
-        resetStorage(tombstone.toBuilder().setReplica(id).build(), null, () -> openReplica(false)));
+    host.logSession.syncLogs(onDurable);
   }
 
   /**
@@ -366,7 +421,7 @@ final class ReplicaLifecycle {
     AdmissionAnswer.Builder answer =
         replica == null
             ? AdmissionAnswer.newBuilder().setCommitted(getHardState().getSuccessor())
-            : replica.getCore().createAdmissionAnswer();
+            : replica.getCore().createAdmissionAnswer(query.getSender());
     if (replica != null && exists) {
       replica.deliverInput(core -> core.onAdmissionQuery(query));
     } else {

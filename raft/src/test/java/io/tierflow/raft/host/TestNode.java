@@ -42,6 +42,7 @@ final class TestNode implements ReplicaObserver, Network.Listener {
   private final Map<Integer, Integer> metadataVersionsByGroupId = new HashMap<>();
   private EventLoop loop;
   private boolean receivingMetadata = true;
+  private int metadataPollCount;
 
   record Backup(InMemoryLogStorage logStorage, SimulatedStateStorage stateStorage) {}
 
@@ -93,6 +94,7 @@ final class TestNode implements ReplicaObserver, Network.Listener {
                 new SnapshotRateLimiter(cluster.settings.snapshotBytesPerSecond()), copyThrottle),
             this);
     endpoint.setListener(this);
+    metadataPollCount = 0;
     // A node's persisted metadata may be arbitrarily old.
     cluster.groups.forEach(group ->
         metadataVersionsByGroupId.put(group.groupId, random.nextInt(group.versions.size())));
@@ -160,6 +162,10 @@ final class TestNode implements ReplicaObserver, Network.Listener {
         host.reconcileGroup(group.versions.get(metadataVersionsByGroupId.get(group.groupId)));
         metadataVersionsByGroupId.put(group.groupId, group.versions.size() - 1);
       }
+    }
+    // The first poll delivers the stored metadata, and the second one the current.
+    if (receivingMetadata && ++metadataPollCount == 2) {
+      host.confirmRecords();
     }
     sessionsByGroupId.forEach((groupId, session) ->
         cluster.groups.get(groupId).recordCommitted(session.getCommittedAssignment()));

@@ -1,5 +1,6 @@
 package io.tierflow.simulation.cluster;
 
+import io.tierflow.control.DiskOrigin;
 import io.tierflow.node.NodeDisk;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedProcess;
@@ -30,6 +31,7 @@ public final class MachineDisk {
   private final SimulatedFileStore metadataFiles;
   private final SimulatedStateStorage state;
   private boolean damageInjected;
+  private DiskOrigin origin = DiskOrigin.ORIGINAL;
 
   MachineDisk(RandomGenerator random) {
     this.random = random;
@@ -59,6 +61,15 @@ public final class MachineDisk {
   /** Without this call, recovery must find the disk intact, whatever crashes have happened. */
   public void expectDamage() {
     damageInjected = true;
+  }
+
+  /** A restore is otherwise that of a whole volume, which leaves no trace. */
+  public void markAsFileCopy() {
+    origin = new DiskOrigin(true, false, () -> origin = DiskOrigin.ORIGINAL);
+  }
+
+  public void markAsQuarantined() {
+    origin = new DiskOrigin(false, true, () -> {});
   }
 
   public MachineDisk createCopy() {
@@ -123,6 +134,6 @@ public final class MachineDisk {
             process.createConcurrentExecutor(),
             settings,
             identity.diskId());
-    return new NodeDisk(log, state, metadataFiles);
+    return new NodeDisk(log, state, metadataFiles, origin);
   }
 }

@@ -3,11 +3,13 @@ package io.tierflow.simulation.cluster;
 import io.tierflow.gateway.core.InstancePlacement;
 import io.tierflow.node.NodeCore;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.testing.SimulatedProcess;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -46,13 +48,22 @@ public record RunningNode(
   }
 
   /** Runs this node's part of {@code tierflow node continue-without}. */
-  public void continueWithout(int nodeId) {
-    loop.execute(() -> core.getReplicaLoops().continueWithout(nodeId));
+  public List<ControlResponse> continueWithout(int nodeId) {
+    List<ControlResponse> responses = new ArrayList<>();
+    loop.execute(() -> core.getRecoveryCommands().continueWithout(nodeId, responses::add));
+    return responses;
   }
 
   /** Runs {@code tierflow node confirm-disk} for this node. */
-  public void confirmDisk() {
-    loop.execute(core.getReplicaLoops()::confirmDisk);
+  public List<ControlResponse> confirmDisk() {
+    return confirmDisk(false);
+  }
+
+  /** The list receives the response. */
+  public List<ControlResponse> confirmDisk(boolean acceptsDataLoss) {
+    List<ControlResponse> responses = new ArrayList<>();
+    loop.execute(() -> core.getRecoveryCommands().confirmDisk(acceptsDataLoss, responses::add));
+    return responses;
   }
 
   /** Starts or ends the warm-up. */

@@ -1,6 +1,7 @@
 package io.tierflow.simulation.cluster;
 
 import com.google.protobuf.TextFormat;
+import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
@@ -49,6 +50,7 @@ public final class SimulatedCluster {
   private final Map<Integer, Metadata> observedMetadataByNodeId = new HashMap<>();
   private Metadata newestMetadata = Metadata.getDefaultInstance();
   private int brokenNodeId = -1;
+  private int ignoredNodeId = -1;
   private boolean duplicatedMessages;
 
   /** Creates the initial members, which are not started. */
@@ -61,6 +63,15 @@ public final class SimulatedCluster {
     network.setAddressRequired(true);
     network.setLatency(settings.networkLatency());
     network.addFilter(this::observeMessage);
+    addInvariants();
+    for (int index = 0; index < settings.nodeCount(); index++) {
+      addMachine();
+    }
+    SimulationLog.attachScheduler(scheduler);
+    pollMetadata();
+  }
+
+  private void addInvariants() {
     observers.addAll(
         List.of(
             new SingleLeaderInvariant(),
@@ -70,11 +81,6 @@ public final class SimulatedCluster {
             new SlotOwnershipInvariant(),
             new SlotTransferInvariant(),
             timeInvariant));
-    for (int index = 0; index < settings.nodeCount(); index++) {
-      addMachine();
-    }
-    SimulationLog.attachScheduler(scheduler);
-    pollMetadata();
   }
 
   public Scheduler getScheduler() {
@@ -173,6 +179,25 @@ public final class SimulatedCluster {
     observers.add(observer);
   }
 
+  /** For a restore beyond the limit of damaged disks, after which indexes and terms repeat. */
+  public void forgetHistory() {
+    observers.clear();
+    addInvariants();
+    for (RunningNode node : getRunningNodes()) {
+      for (EngineStatus engine : node.getEngineStatuses()) {
+        notifyObservers(
+            observer -> observer.onEngineStarted(node, engine.partitionId(), engine.term()));
+      }
+    }
+    observedMetadataByNodeId.clear();
+    newestMetadata = Metadata.getDefaultInstance();
+  }
+
+  /** The machine's metadata belongs to another history than that of the cluster. */
+  public void ignoreMetadataOf(Machine machine) {
+    ignoredNodeId = machine.getNodeId();
+  }
+
   public void removeObserver(ClusterObserver observer) {
     observers.remove(observer);
   }
@@ -258,6 +283,7 @@ public final class SimulatedCluster {
     for (RunningNode node : getRunningNodes()) {
       Metadata metadata = node.core().getMetadata();
       if (metadata.getIndex() > 0
+          && node.getNodeId() != ignoredNodeId
           && observedMetadataByNodeId.put(node.getNodeId(), metadata) != metadata) {
         newestMetadata =
             metadata.getIndex() > newestMetadata.getIndex() ? metadata : newestMetadata;

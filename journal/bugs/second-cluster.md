@@ -1,0 +1,11 @@
+# Empty members created a second cluster
+
+- **Found by** reading the code, and reproduced by independent model testers of Raft and of the operator's tools.
+- **Symptom.** Initial members without data created a new cluster, which answered 404 for acknowledged instances.
+- **Cause.** A quarantine moves the metadata too, so the node took itself for one that had never been a member. Erased members take 2 s of silence as proof that no cluster exists.
+- **Fix.** A node with a quarantined disk counts as initialized: it creates no cluster, and tells the creator that one exists.
+- **Not fixed.** All initial members are erased, their `members` names no later node, and every later node is cut off. Their disks, settings and received messages
+  then equal those of a first start, which must create a cluster. No timeout separates the two, since the cut can outlast it. Only a statement from outside can, such as
+  a command that every first start needs. That would stop every existing installation procedure, and one that is kept in a start script has the same fault.
+- **Cost.** To create a new cluster on directories with a quarantine, delete it first.
+- **Test.** `RestoreTest.membersWithQuarantinedDisksCreateNoCluster`. `erasedInitialMemberThatIsCutOffCreatesNoSecondCluster` is expected to fail.

@@ -1,0 +1,140 @@
+package io.tierflow.node;
+
+import io.tierflow.control.ControlPlane;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.raft.api.Role;
+import io.tierflow.raft.host.ReplicaHost;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs this node's part of {@code confirm-disk} and {@code continue-without}, unless a node that it
+ * can reach has evidence against the operator's statement. Confined to the main loop.
+ */
+public final class RecoveryCommands {
+  private static final ControlResponse SUCCESS = ControlResponse.getDefaultInstance();
+
+  private final int nodeId;
+  private final StatusCollector statusCollector;
+  private final ControlPlane control;
+  private final ReplicaLoops replicaLoops;
+
+  RecoveryCommands(
+      int nodeId,
+      StatusCollector statusCollector,
+      ControlPlane control,
+      ReplicaLoops replicaLoops) {
+    this.nodeId = nodeId;
+    this.statusCollector = statusCollector;
+    this.control = control;
+    this.replicaLoops = replicaLoops;
+  }
+
+  /** With {@code acceptsDataLoss}, it also starts again the groups whose only replica is lost. */
+  public void confirmDisk(boolean acceptsDataLoss, Consumer<ControlResponse> callback) {
+    control.probeMembers();
+    runWithView(
+        callback,
+        view -> {
+          NodeStatus local = findLocalStatus(view);
+          Set<Integer> lostGroupIds = findLostGroupIds(view, local.getDiskId());
+          Set<Integer> damagedGroupIds = new TreeSet<>(lostGroupIds);
+          local.getReplicasList().stream()
+              .filter(NodeStatus.Replica::getHasLostEntries)
+              .forEach(replica -> damagedGroupIds.add(replica.getGroupId()));
+          if (!acceptsDataLoss && (control.isDiskOutdated() || !damagedGroupIds.isEmpty())) {
+            return createRefusal(
+                ("the disk of node %d %s. Start the nodes that are down, or restore its latest data directory."
+                        + " If neither is possible, --accept-data-loss continues without the acknowledged data that only they had")
+                    .formatted(
+                        nodeId,
+                        damagedGroupIds.isEmpty()
+                            ? "is older than the node's last run"
+                            : "has lost entries of groups " + damagedGroupIds));
+          }
+          replicaLoops.confirmDisk();
+          replicaLoops.runOnAll(loop -> loop.getReplicas().discardLostReplicas(lostGroupIds));
+          return SUCCESS;
+        });
+  }
+
+  public void continueWithout(int lostNodeId, Consumer<ControlResponse> callback) {
+    runWithView(
+        callback,
+        view -> {
+          for (NodeStatus status : view.getNodesList()) {
+            if (status.getNodeId() == lostNodeId
+                || status.getHeardNodeIdsList().contains(lostNodeId)) {
+              return createRefusal(
+                  "node %d is running, and reaches node %d; stop it first"
+                      .formatted(lostNodeId, status.getNodeId()));
+            }
+          }
+          // A survivor holds every committed entry, unless the group has already continued without
+          // it.
+          Set<Integer> outdatedGroupIds =
+              findLocalStatus(view).getReplicasList().stream()
+                  .filter(local ->
+                      streamReplicas(view, local.getGroupId())
+                          .anyMatch(other -> other.getCommitIndex() > local.getLastIndex()))
+                  .map(NodeStatus.Replica::getGroupId)
+                  .collect(Collectors.toSet());
+          replicaLoops.continueWithout(lostNodeId, outdatedGroupIds);
+          return SUCCESS;
+        });
+  }
+
+  private void runWithView(
+      Consumer<ControlResponse> callback, Function<ClusterView, ControlResponse> command) {
+    statusCollector.collectClusterView(
+        ClusterViewRequest.getDefaultInstance(),
+        view ->
+            callback.accept(
+                findLocalStatus(view).getDiskId() == 0
+                    ? createRefusal(
+                        "node %d has not reported its replicas in time; repeat the command"
+                            .formatted(nodeId))
+                    : command.apply(view)));
+  }
+
+  /** A group that has moved to another node without a report is not lost. */
+  private Set<Integer> findLostGroupIds(ClusterView view, long diskId) {
+    return view.getMetadata().getGroupsList().stream()
+        .filter(group -> ReplicaHost.hasLostOnlyReplica(group, nodeId, diskId))
+        .map(Group::getGroupId)
+        .filter(groupId ->
+            streamReplicas(view, groupId)
+                .allMatch(replica -> replica.getRole().equals(Role.LEARNER.name())))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private NodeStatus findLocalStatus(ClusterView view) {
+    return view.getNodesList().stream()
+        .filter(status -> status.getNodeId() == nodeId)
+        .findFirst()
+        .orElse(NodeStatus.getDefaultInstance());
+  }
+
+  private static Stream<NodeStatus.Replica> streamReplicas(ClusterView view, int groupId) {
+    return view.getNodesList().stream()
+        .map(NodeStatus::getReplicasList)
+        .flatMap(List::stream)
+        .filter(replica -> replica.getGroupId() == groupId);
+  }
+
+  private static ControlResponse createRefusal(String reason) {
+    return ControlResponse.newBuilder()
+        .setStatus(ControlResponse.Status.REFUSED)
+        .setErrorMessage(reason)
+        .build();
+  }
+}

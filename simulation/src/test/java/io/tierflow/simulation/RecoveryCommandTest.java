@@ -1,0 +1,243 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.control.state.Groups;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.cluster.RunningNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Outages of a group with the leader A and the followers B and C, and the commands that end them.
+ */
+class RecoveryCommandTest {
+  private static final int PARTITION_ID = 1;
+  private static final long DEMOTION_MILLIS = 15_000;
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Machine nodeA = scenario.getLeader(PARTITION_ID);
+  private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
+  private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
+  private final long registerKey = scenario.createRegister();
+
+  @Test
+  void confirmDiskIsRefusedForACopyThatLacksEntriesWhichAPeerHasSeenOnIt() {
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.runForMillis(1_000);
+    nodeC.stop(Termination.KILL);
+    nodeB.stop(Termination.KILL);
+    scenario.runForMillis(2_000);
+    nodeB.getDisk().restoreFrom(backup);
+    nodeB.start();
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .contains("has lost entries");
+    assertThat(nodeB.getNode().getReplicas()).noneMatch(ReplicaStatus::admitted);
+    assertThat(scenario.getStatusProblems(nodeA)).contains("--accept-data-loss");
+
+    nodeB.getNode().confirmDisk(true);
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+  }
+
+  @Test
+  void confirmDiskIsRefusedForACopyThatPredatesARestartAlthoughAllPeersHaveRestarted() {
+    nodeB.stop(Termination.KILL);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeB.start();
+    scenario.runForMillis(5_000);
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().restoreFrom(backup);
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeC.getNode().confirmDisk()).getErrorMessage()).isEmpty();
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .contains("is older than the node's last run");
+  }
+
+  @Test
+  @ExpectedFailure(message = "refusal of the old copy")
+  void confirmDiskIsRefusedForACopyWhoseOnlyWitnessIsDown() {
+    scenario.runForMillis(2_000);
+    scenario.isolateMachine(nodeC);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().restoreFrom(backup);
+    scenario.network.healLinks();
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .as("refusal of the old copy")
+        .isNotEmpty();
+  }
+
+  @Test
+  void continueWithoutIsRefusedWhileAnotherNodeHearsTheNamedOne() {
+    scenario.isolateMachine(nodeC);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.network.setLinkCut(nodeA.getNodeId(), nodeB.getNodeId(), true);
+    for (Machine machine : List.of(nodeA, nodeB)) {
+      scenario.network.setLinkCut(machine.getNodeId(), nodeC.getNodeId(), false);
+      scenario.network.setLinkCut(nodeC.getNodeId(), machine.getNodeId(), false);
+    }
+    scenario.network.setLinkCut(nodeB.getNodeId(), nodeA.getNodeId(), true);
+    scenario.runForMillis(3_000);
+
+    assertThat(
+            scenario
+                .waitForResult(nodeA.getNode().continueWithout(nodeB.getNodeId()))
+                .getErrorMessage())
+        .contains("is running, and reaches node " + nodeC.getNodeId());
+  }
+
+  @Test
+  void runningVoterThatItsPartnerHasExcludedDoesNotContinue() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    nodeC.start();
+    scenario.isolateMachine(nodeB);
+    scenario.runForMillis(3_000);
+    nodeA.getNode().continueWithout(nodeB.getNodeId());
+    scenario.runForMillis(5_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeA.stop(Termination.KILL);
+    scenario.network.healLinks();
+    scenario.runForMillis(3_000);
+
+    nodeB.getNode().continueWithout(nodeA.getNodeId());
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.cluster.findLeader(PARTITION_ID)).isNull();
+    nodeC.getNode().continueWithout(nodeA.getNodeId());
+    assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,0", "1,2"})
+  void plannedRestartDirectlyAfterAFailureNeedsNoOperator(int failedIndex, int restartedIndex) {
+    List<Machine> machines = List.of(nodeA, nodeB, nodeC);
+    Machine restarted = machines.get(restartedIndex);
+    machines.get(failedIndex).stop(Termination.KILL);
+    scenario.runForMillis(5);
+
+    stopGracefully(restarted);
+    restarted.start();
+
+    scenario.runForMillis(3_000);
+    assertThat(restarted.getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
+    scenario.writeRegister(restarted, registerKey, 1);
+  }
+
+  /** With a demotion, the loss of one of the two other disks would need an operator. */
+  @Test
+  void plannedStopOfAllNodesDemotesNone() {
+    for (Machine machine : List.of(nodeC, nodeB)) {
+      stopGracefully(machine);
+      scenario.runForMillis(2_000);
+    }
+
+    assertThat(nodeA.getNode().getReplicas()).allMatch(replica -> replica.voters().size() == 3);
+  }
+
+  @Test
+  void partitionServesAfterAWipeAndARestartIfTheControlGroupConfirmsItsReplicas() {
+    Scenario large = new Scenario(1, 8, 8);
+    List<Integer> controlIds = Groups.getNodeIds(large.getGroup(0).getCommitted());
+    Group group =
+        large.cluster.getActiveGroups().stream()
+            .filter(candidate ->
+                Groups.getNodeIds(candidate.getCommitted()).stream()
+                        .filter(controlIds::contains)
+                        .count()
+                    < 3)
+            .findFirst()
+            .orElseThrow();
+    List<Machine> machines =
+        Groups.getNodeIds(group.getCommitted()).stream().map(large.cluster::getMachine).toList();
+    machines.getLast().stop(Termination.KILL);
+    large.runForMillis(DEMOTION_MILLIS);
+    machines.forEach(machine -> machine.stop(Termination.KILL));
+    machines.get(1).getDisk().wipe();
+
+    machines.forEach(Machine::start);
+
+    large.getLeader(group.getGroupId());
+    large.finishAndVerify();
+  }
+
+  @Test
+  @ExpectedFailure(message = "leader of the partition")
+  void groupServesAfterACrashThatPrecedesADemotion() {
+    Stream.of(nodeC, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.start();
+    assertLeaderAfterOutage("confirm-disk --id " + nodeB.getNodeId());
+  }
+
+  @Test
+  @ExpectedFailure(message = "leader of the partition")
+  void demotedReplicaRestoresTheQuorum() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    nodeB.stop(Termination.KILL);
+    nodeC.start();
+    assertLeaderAfterOutage("continue-without --id " + nodeB.getNodeId());
+  }
+
+  @Test
+  @ExpectedFailure(message = "leader of the partition")
+  void threeNodesServeAfterADemotionAWipeAndARestart() {
+    wipeAndRestartAfterDemotion();
+    assertLeaderAfterOutage("confirm-disk --id " + nodeA.getNodeId());
+  }
+
+  @Test
+  void confirmDiskEndsTheOutageAfterADemotionAWipeAndARestart() {
+    wipeAndRestartAfterDemotion();
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.waitForResult(nodeA.getNode().confirmDisk()).getErrorMessage()).isEmpty();
+
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify();
+  }
+
+  private void wipeAndRestartAfterDemotion() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().wipe();
+    scenario.cluster.getMachines().forEach(Machine::start);
+  }
+
+  private void assertLeaderAfterOutage(String expectedCommand) {
+    scenario.runForMillis(30_000);
+    if (scenario.cluster.findLeader(PARTITION_ID) == null) {
+      assertThat(scenario.getStatusProblems(nodeA)).contains(expectedCommand + "'");
+    }
+    assertThat(scenario.cluster.findLeader(PARTITION_ID)).as("leader of the partition").isNotNull();
+  }
+
+  private void stopGracefully(Machine machine) {
+    RunningNode node = machine.getNode();
+    List<Boolean> results = new ArrayList<>();
+    node.loop()
+        .execute(() -> node.core().getReplicaLoops().handOverLeadership(() -> results.add(true)));
+    scenario.waitForResult(results);
+    machine.stop(Termination.KILL);
+  }
+}

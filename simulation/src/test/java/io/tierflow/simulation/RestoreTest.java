@@ -1,0 +1,284 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores that no other voter can correct: of an only replica, and of a whole cluster. */
+class RestoreTest {
+  private static final int PARTITION_ID = 1;
+
+  @Test
+  void copyOfAOneNodeClusterServesNothingAfterTheClusterHasGrown() {
+    Scenario scenario = createScenario(1, 1, 1);
+    Machine first = scenario.cluster.getMachine(0);
+    long registerKey = scenario.createRegister();
+    MachineDisk backup = first.getDisk().createCopy();
+    List<Machine> later = List.of(scenario.addNewNode(), scenario.addNewNode());
+    drainNode(scenario, first);
+    scenario.addNode(first);
+    scenario.runForMillis(10_000);
+    scenario.writeRegister(first, registerKey, 1);
+    later.forEach(machine -> machine.stop(Termination.KILL));
+
+    restoreDisk(first, backup);
+    first.getDisk().markAsFileCopy();
+    first.start();
+    scenario.runForMillis(20_000);
+
+    assertThat(first.getNode().getReplicas()).hasSize(2).noneMatch(ReplicaStatus::admitted);
+    later.forEach(Machine::start);
+    assertThat(scenario.readRegister(first, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  @ExpectedFailure(message = "engines of the restored node")
+  void volumeSnapshotOfAOneNodeClusterServesNothingAfterTheClusterHasGrown() {
+    Scenario scenario = createScenario(1, 1, 1);
+    Machine first = scenario.cluster.getMachine(0);
+    MachineDisk backup = first.getDisk().createCopy();
+    List<Machine> later = List.of(scenario.addNewNode(), scenario.addNewNode());
+    drainNode(scenario, first);
+    later.forEach(machine -> machine.stop(Termination.KILL));
+
+    restoreDisk(first, backup);
+    scenario.cluster.forgetHistory();
+    first.start();
+    scenario.runForMillis(5_000);
+
+    assertThat(first.getNode().getEngineStatuses()).as("engines of the restored node").isEmpty();
+  }
+
+  @Test
+  void copyOfAOneNodeClusterServesOnceItIsConfirmed() {
+    Scenario scenario = createScenario(1, 1, 1);
+    Machine machine = scenario.cluster.getMachine(0);
+    long registerKey = scenario.createRegister();
+    scenario.writeRegister(machine, registerKey, 1);
+    machine.stop(Termination.KILL);
+    machine.getDisk().markAsFileCopy();
+    machine.start();
+    scenario.runForMillis(5_000);
+    assertThat(scenario.getStatusProblems(machine)).contains("node confirm-disk --id 0'");
+
+    machine.getNode().confirmDisk();
+
+    assertThat(scenario.readRegister(machine, registerKey)).isEqualTo(1);
+    scenario.runForMillis(2_000);
+    machine.stop(Termination.KILL);
+    machine.start();
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void restoredOnlyReplicaServesNothingAfterItsPartitionHasMoved() {
+    Scenario scenario = createScenario(4, 1, 1);
+    Machine source = scenario.getLeader(PARTITION_ID);
+    long registerKey = scenario.createRegister();
+    MachineDisk backup = source.getDisk().createCopy();
+    drainNode(scenario, source);
+    scenario.writeRegister(source, registerKey, 1);
+
+    restoreDisk(source, backup);
+    scenario.isolateMachine(source);
+    source.start();
+    scenario.runForMillis(10_000);
+
+    assertThat(source.getNode().getEngineStatuses()).isEmpty();
+    scenario.network.healLinks();
+    assertThat(scenario.readRegister(source, registerKey)).isEqualTo(1);
+    scenario.finishAndVerify();
+  }
+
+  /** With two nodes, node 0 has the only replica of the control group too. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void restoredOnlyReplicaTakesItsTermSlotsAndDeploymentsFromTheRecord(int nodeCount) {
+    Scenario scenario = createScenario(nodeCount, 1, 1);
+    List<Machine> machines = scenario.cluster.getMachines();
+    List<MachineDisk> backups =
+        machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    scenario.startResize(nodeCount);
+    scenario.runForMillis(30_000);
+    assertThat(deployProcess(scenario, "before").getStatus()).isEqualTo(ControlResponse.Status.OK);
+    int deploymentCount = scenario.cluster.getNewestMetadata().getDeploymentCount();
+
+    for (Machine machine : machines) {
+      for (int restart = 0; restart < 3; restart++) {
+        machine.stop(Termination.KILL);
+        machine.start();
+        scenario.runForMillis(3_000);
+      }
+      restoreDisk(machine, backups.get(machine.getNodeId()));
+      scenario.cluster.forgetHistory();
+      machine.start();
+      scenario.runForMillis(3_000);
+
+      assertThat(machine.getNode().getEngineStatuses())
+          .singleElement()
+          .satisfies(engine ->
+              assertThat(engine.slotCount()).isCloseTo(Slots.COUNT / nodeCount, within(1)));
+      assertThat(deployProcess(scenario, "after" + machine.getNodeId()).getStatus())
+          .isEqualTo(ControlResponse.Status.OK);
+      scenario.waitForConvergence();
+    }
+    assertThat(scenario.cluster.getNewestMetadata().getDeploymentCount())
+        .isEqualTo(deploymentCount + nodeCount);
+  }
+
+  @Test
+  void partitionWithoutItsOnlyReplicaBlocksNoDeploymentAndStartsAgainOnCommand() {
+    Scenario scenario = createScenario(3, 3, 1);
+    Machine machine = scenario.getLeader(PARTITION_ID);
+    machine.stop(Termination.KILL);
+    machine.getDisk().wipe();
+    machine.start();
+    scenario.runForMillis(5_000);
+
+    assertThat(deployProcess(scenario, "later").getStatus()).isEqualTo(ControlResponse.Status.OK);
+    assertThat(scenario.waitForResult(machine.getNode().confirmDisk()).getErrorMessage())
+        .contains("has lost entries of groups [1]");
+    assertThat(scenario.getStatusProblems(machine)).contains("--accept-data-loss");
+
+    scenario.cluster.forgetHistory();
+    machine.getNode().confirmDisk(true);
+
+    scenario.runForMillis(5_000);
+    scenario.waitForConvergence();
+    scenario.writeRegister(machine, scenario.createRegister(machine), 1);
+  }
+
+  @Test
+  void onlyControlReplicaStartsAgainFromAnotherMembersCopy() {
+    Scenario scenario = createScenario(2, 2, 1);
+    Machine machine = scenario.getLeader(Scenario.CONTROL_GROUP_ID);
+    machine.stop(Termination.KILL);
+    machine.getDisk().wipe();
+    machine.start();
+    scenario.runForMillis(5_000);
+
+    scenario.cluster.forgetHistory();
+    machine.getNode().confirmDisk(true);
+
+    scenario.runForMillis(5_000);
+    scenario.waitForConvergence();
+    scenario.writeRegister(machine, scenario.createRegister(machine), 1);
+  }
+
+  @Test
+  void restoredClusterEndsANodeWithALaterDisk() {
+    Scenario scenario = createScenario(3, 3, 3);
+    long registerKey = scenario.createRegister();
+    List<Machine> restored = scenario.cluster.getMachines();
+    restored.forEach(machine -> machine.stop(Termination.KILL));
+    List<MachineDisk> backups =
+        restored.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    restored.forEach(Machine::start);
+    Machine later = scenario.addNewNode();
+    scenario.startResize(6);
+    scenario.runForMillis(30_000);
+    later.stop(Termination.KILL);
+    restored.forEach(machine -> restoreDisk(machine, backups.get(machine.getNodeId())));
+    scenario.runForMillis(1_000);
+    scenario.cluster.forgetHistory();
+    restored.forEach(Machine::start);
+    scenario.runForMillis(3_000);
+    scenario.writeRegister(restored.getFirst(), registerKey, 1);
+    scenario.addNode(later);
+
+    scenario.cluster.forgetHistory();
+    scenario.cluster.ignoreMetadataOf(later);
+    later.start();
+
+    assertThatThrownBy(() -> scenario.runForMillis(10_000))
+        .hasMessageContaining("The data directory of node 3 does not belong to the history");
+    later.stop(Termination.KILL);
+    later.getDisk().wipe();
+    later.start();
+    scenario.runForMillis(10_000);
+    scenario.waitForConvergence();
+    assertThat(scenario.cluster.getActiveGroups()).hasSize(4);
+    assertThat(scenario.readRegister(later, registerKey)).isEqualTo(1);
+  }
+
+  @Test
+  void membersWithQuarantinedDisksCreateNoCluster() {
+    Scenario scenario = createScenario(3, 1, 3);
+    List<Machine> machines = scenario.cluster.getMachines();
+    for (Machine machine : machines) {
+      machine.stop(Termination.KILL);
+      machine.getDisk().wipe();
+    }
+    machines.getLast().getDisk().markAsQuarantined();
+    scenario.cluster.forgetHistory();
+
+    machines.forEach(Machine::start);
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.cluster.getNewestMetadata().getClusterId()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(message = "cluster id of the erased member")
+  void erasedInitialMemberThatIsCutOffCreatesNoSecondCluster() {
+    Scenario scenario = createScenario(1, 1, 1);
+    Machine first = scenario.cluster.getMachine(0);
+    scenario.addNewNode();
+    drainNode(scenario, first);
+    scenario.cluster.ignoreMetadataOf(first);
+    first.stop(Termination.KILL);
+    first.getDisk().wipe();
+    scenario.isolateMachine(first);
+    scenario.cluster.forgetHistory();
+
+    first.start();
+    scenario.scheduler.runUntil(
+        () -> first.findNode() != null && first.getNode().core().getMetadata().getClusterId() != 0,
+        Duration.ofSeconds(5));
+
+    assertThat(first.getNode().core().getMetadata().getClusterId())
+        .as("cluster id of the erased member")
+        .isZero();
+  }
+
+  private static Scenario createScenario(int nodeCount, int partitionCount, int replicationFactor) {
+    return new Scenario(
+        1,
+        ClusterSettings.createDefault(nodeCount, partitionCount)
+            .withReplicationFactor(replicationFactor));
+  }
+
+  private static void drainNode(Scenario scenario, Machine machine) {
+    scenario.runForMillis(3_000);
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(machine.getNodeId()));
+    scenario.cluster.waitUntil(
+        "the drain", () -> machine.getNode().getReplicas().isEmpty(), Scenario.TIMEOUT);
+  }
+
+  private static void restoreDisk(Machine machine, MachineDisk backup) {
+    machine.stop(Termination.KILL);
+    machine.getDisk().restoreFrom(backup);
+  }
+
+  private static ControlResponse deployProcess(Scenario scenario, String revision) {
+    return scenario.submitOperation(
+        Commands.deployModels(List.of("versioned"), revision).toBuilder());
+  }
+}
