@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, Self
 from xml.sax.saxutils import quoteattr
 
@@ -35,10 +35,13 @@ def require_success(response: Response) -> Any:
 class Cluster:
     """Node N uses the ports base_port + 10 * N (gRPC), + 1 (HTTP) and + 2 (cluster)."""
 
-    def __init__(self, launcher: str, base_port: int, node_count: int = 1) -> None:
+    def __init__(self, launcher: str, base_port: int, node_count: int = 1, flags: Sequence[str] = (),
+                 advertised_host: str = "127.0.0.1") -> None:
         self.launcher = os.path.abspath(launcher)
         self.base_port = base_port
         self.node_count = node_count
+        self.flags = flags
+        self.advertised_host = advertised_host
         self.directory = tempfile.mkdtemp(prefix="tierflow-history-")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -62,12 +65,14 @@ class Cluster:
 
     def start_node(self, node_id: int) -> None:
         port = self.get_grpc_port(node_id)
-        members = ",".join(f"{member}=127.0.0.1:{self.get_grpc_port(member) + 2}" for member in range(self.node_count))
+        members = ",".join(f"{member}={self.advertised_host}:{self.get_grpc_port(member) + 2}"
+                           for member in range(self.node_count))
         with open(f"{self.directory}/node-{node_id}.log", "ab") as log:
             self.processes[node_id] = subprocess.Popen(
                 [self.launcher, "node", "start", f"--id={node_id}", f"--grpc-port={port}", f"--http-port={port + 1}",
                  f"--cluster-port={port + 2}", f"--members={members}", "--warm-up=0s", "--state-memory=256MiB",
-                 f"--data-dir={self.directory}/data-{node_id}"],
+                 f"--data-dir={self.directory}/data-{node_id}", f"--advertised-host={self.advertised_host}",
+                 *self.flags],
                 stdout=log, stderr=log, env={"TIERFLOW_JAVA_OPTIONS": JAVA_OPTIONS, **os.environ})
 
     def stop_node(self, node_id: int, signal_number: int = signal.SIGTERM) -> None:
@@ -81,6 +86,11 @@ class Cluster:
             if time.monotonic() > deadline:
                 raise SetupError(f"the nodes are not ready after {timeout_s} s")
             time.sleep(0.3)
+
+    def run_command(self, *arguments: str) -> None:
+        """Runs an operator command against node 0. Raises CalledProcessError if it fails."""
+        subprocess.run([self.launcher, *arguments, "--address", f"127.0.0.1:{self.base_port}"], check=True,
+                       stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, timeout=120)
 
     def send_request(self, method: str, path: str, body: Any = None, node_id: int = 0,
                      headers: dict[str, str] | None = None) -> Response:
