@@ -129,7 +129,14 @@ public final class EventIngester {
   }
 
   private static String getText(JsonNode event, String field) {
-    return event.required(field).asText();
+    JsonNode value = event.required(field);
+    // Otherwise all events with "id": null would have the id "null", and count as duplicates.
+    if (!(value.isTextual() || value.isIntegralNumber())
+        || (value.asText().isEmpty() && !field.equals("key"))) {
+      throw new IllegalArgumentException(
+          "The field %s must be a non-empty string or an integer, but is %s".formatted(field, value));
+    }
+    return value.asText();
   }
 
   private static void saveOffset(Path offsetFile, long offset) throws IOException {

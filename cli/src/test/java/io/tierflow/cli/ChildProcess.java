@@ -37,6 +37,11 @@ record ChildProcess(Process process, Path outputFile) implements AutoCloseable {
     return readOutput().lines().filter(line -> line.startsWith(prefix)).count();
   }
 
+  String awaitFailure() {
+    assertThat(process.onExit().join().exitValue()).as(readOutput()).isNotZero();
+    return readOutput();
+  }
+
   String awaitSuccess() {
     assertThat(process.onExit().join().exitValue()).as(readOutput()).isZero();
     return readOutput();

@@ -71,6 +71,21 @@ class ExampleRecoveryTest extends ClusterTest {
   }
 
   @Test
+  void ingesterRefusesEventsWithoutAnIdInsteadOfTreatingThemAsDuplicates() throws IOException {
+    String line =
+        toJson("{'id':null,'name':'%s','key':'k','variables':{}}").formatted(qualifyName("scan"));
+    Path events = Files.write(directory.resolve("events.jsonl"), List.of(line, line));
+    Path offset = directory.resolve("offset");
+
+    ChildProcess ingester =
+        startExample(
+            "EventIngester.java", Map.of(), "" + events, "" + offset, "" + getRestAddress(0));
+
+    assertThat(ingester.awaitFailure()).contains("The field id must be");
+    assertThat(offset).doesNotExist();
+  }
+
+  @Test
   void workerRepeatsAFailedCompletionInsteadOfItsJob() throws IOException {
     deployResource(Files.readAllBytes(EXAMPLE.resolve("shipment.bpmn")));
     AtomicInteger completionCount = new AtomicInteger();

@@ -102,6 +102,7 @@ class ListedRecordTest extends EngineFixture {
     long callId = client.submitHeldRequest(createConfirmation(page.getUnconfirmedHits(0)));
 
     assertThat(page.getUnconfirmedHitsCount()).isGreaterThan(page.getUserTasksCount());
+    assertThat(page.getUnconfirmedHits(0).getIsUnsettled()).isTrue();
     cluster.lossProbability = 0;
     client.waitForResponse(callId);
     cluster.runFor(1_000);
@@ -127,6 +128,7 @@ class ListedRecordTest extends EngineFixture {
         client.sendAndExpectOk(list.setListUserTasks(createQuery(key).setLimit(limit))).getPage();
 
     assertThat(page.getUserTasksList()).hasSize(limit);
+    assertThat(page.getUnconfirmedHitsList()).noneMatch(ConfirmHit::getIsUnsettled);
     assertThat(page.getUnconfirmedHitsList())
         .filteredOn(
             hit -> client.sendRequest(createConfirmation(hit)).getStatus() == Status.NOT_FOUND)
@@ -134,6 +136,22 @@ class ListedRecordTest extends EngineFixture {
         .containsAll(page.getUserTasksList().stream().map(UserTaskView::getUserTaskKey).toList());
     cluster.resumeTasks();
     cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 250})
+  void anInstanceViewTellsWhetherItMayOmitElements(int taskCount) {
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(taskCount) + "}",
+            connectItems(
+                START, createNode("userTask", "task", USER_TASK, createLoop(false, "", ""))));
+
+    assertThat(client.queryInstance(key).getInstance().getMayOmitElements())
+        .isEqualTo(taskCount > 200);
+    assertThat(listUserTasks(key).getUserTasksList())
+        .hasSize(taskCount)
+        .allMatch(task -> task.getRootInstanceKey() == key);
   }
 
   private Page listUserTasks(long instanceKey) {

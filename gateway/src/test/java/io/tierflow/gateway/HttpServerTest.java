@@ -3,6 +3,8 @@ package io.tierflow.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
@@ -10,15 +12,20 @@ import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.gateway.testing.FakeJobs;
+import io.tierflow.gateway.testing.TestModels;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpServerTest {
   private static final String HOST = "Host: localhost:8080\r\n";
   private static final String PUBLISH = "POST /v2/messages/publication";
+
+  private static final byte[] MODEL = TestModels.createShipment("key");
 
   private ServerFixture fixture;
 
@@ -82,7 +91,7 @@ class HttpServerTest {
         + " HTTP/1.1\r\n"
         + headers
         + "Content-Length: "
-        + body.length()
+        + body.getBytes(UTF_8).length
         + "\r\n\r\n"
         + body;
   }
@@ -193,6 +202,166 @@ class HttpServerTest {
                 HOST,
                 "{\"filter\":{\"correlationKey\":\"s\"}}"))
         .contains("\"processInstanceKey\":\"" + Slots.getSlotOfCorrelationKey("s") + "\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          incidents         | 'processInstanceKey': {'$in': []}
+          user-tasks        | 'processInstanceKey': {'$in': [], '$notIn': []}
+          incidents         | 'processInstanceKey': {'$eq': '1', '$in': ['2']}
+          incidents         | 'processInstanceKey': {'$eq': '1', '$exists': false}
+          incidents         | 'processInstanceKey': {'$exists': false}
+          incidents         | 'processInstanceKey': {'$eq': null}
+          incidents         | 'processInstanceKey': ''
+          incidents         | 'errorType': {}
+          user-tasks        | 'state': ''
+          user-tasks        | 'assignee': ''
+          user-tasks        | 'candidateGroup': []
+          process-instances | 'correlationKey': 's', 'hasIncident': false
+          messages          | 'correlationKey': 's', 'name': ''
+          messages          | 'correlationKey': {'$in': []}
+          """)
+  void refusesAConditionThatASearchCannotApply(String kind, String conditions) throws IOException {
+    assertThat(sendSearch(kind, "{'filter': {" + conditions + "}}")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void acceptsAnOffsetOnlyForTheFirstPage() throws IOException {
+    assertThat(sendSearch("incidents", "{'page': {'from': 0}}")).startsWith("HTTP/1.1 200");
+    assertThat(sendSearch("incidents", "{'page': {'from': 1}}")).startsWith("HTTP/1.1 400");
+  }
+
+  @Test
+  void sortsUserTasksByCreationDateAcrossPages() throws IOException {
+    respondWithTasks(List.of(30L, 10L, 20L, 10L));
+    String search = "{'sort': [{'field': 'creationDate', 'order': '%s'}], 'page': {'limit': 3%s}}";
+
+    JsonNode first = parseBody(sendSearch("user-tasks", search.formatted("asc", ", 'from': 0")));
+    String after = ", 'after': " + first.path("page").path("endCursor");
+    JsonNode second = parseBody(sendSearch("user-tasks", search.formatted("asc", after)));
+    JsonNode descending = parseBody(sendSearch("user-tasks", search.formatted("DESC", "")));
+
+    assertThat(first.findValuesAsText("userTaskKey")).containsExactly("2", "4", "3");
+    assertThat(second.findValuesAsText("userTaskKey")).containsExactly("1");
+    assertThat(second.path("page").path("endCursor").isNull()).isTrue();
+    assertThat(descending.findValuesAsText("userTaskKey")).containsExactly("1", "3", "4");
+  }
+
+  @Test
+  void refusesAnOrderThatItCannotApply() throws IOException {
+    respondWithTasks(Collections.nCopies(1_001, 1L));
+
+    assertThat(sendSearch("user-tasks", "{'sort': [{'field': 'creationDate'}]}"))
+        .startsWith("HTTP/1.1 400")
+        .contains("fewer than 1000");
+    assertThat(sendSearch("user-tasks", "{'sort': [{'field': 'priority'}]}"))
+        .startsWith("HTTP/1.1 400");
+  }
+
+  /** The keys of the tasks count from 1. */
+  private void respondWithTasks(List<Long> creationTimesMillis) {
+    fixture.cluster.responder =
+        request -> {
+          Page.Builder page = Page.newBuilder();
+          int count = Math.min(request.getListUserTasks().getLimit(), creationTimesMillis.size());
+          for (int index = 0; index < count; index++) {
+            page.addUserTasksBuilder()
+                .setUserTaskKey(index + 1)
+                .setCreationTimeMillis(creationTimesMillis.get(index));
+          }
+          return Response.newBuilder()
+              .setPage(count < creationTimesMillis.size() ? page.setNextKey(count + 1) : page);
+        };
+  }
+
+  private String sendSearch(String kind, String body) throws IOException {
+    return sendRequest("POST /v2/" + kind + "/search", HOST, body.replace('\'', '"'));
+  }
+
+  private static JsonNode parseBody(String response) throws IOException {
+    assertThat(response).startsWith("HTTP/1.1 200");
+    return new ObjectMapper().readTree(response.substring(response.indexOf("\r\n\r\n")));
+  }
+
+  @Test
+  void writesTheFieldsThatTheApiDescriptionRequires() throws IOException {
+    fixture.cluster.responder =
+        _ ->
+            Response.newBuilder()
+                .setInstance(InstanceView.getDefaultInstance())
+                .setPage(
+                    Page.newBuilder()
+                        .addIncidents(IncidentView.getDefaultInstance())
+                        .addUserTasks(UserTaskView.getDefaultInstance()));
+    JsonNode page = parseBody(sendSearch("incidents", "{}"));
+    fixture.execute(() -> fixture.cluster.jobs.createJob(0, "{}"));
+    String poll =
+        "{\"type\":\"%s\",\"timeout\":60000,\"maxJobsToActivate\":1}".formatted(FakeJobs.TYPE);
+
+    assertHasFields(page.path("page"), "startCursor");
+    assertHasFields(page.path("items").get(0), "rootProcessInstanceKey");
+    assertHasFields(
+        page.path("items").get(1),
+        "name assignee candidateGroups candidateUsers completionDate customHeaders dueDate"
+            + " followUpDate externalFormReference formKey priority processName tags"
+            + " rootProcessInstanceKey");
+    assertHasFields(
+        parseBody(sendRequest("GET /v2/process-instances/1", HOST, "")),
+        "processDefinitionName processDefinitionVersionTag endDate parentElementInstanceKey"
+            + " rootProcessInstanceKey");
+    assertHasFields(
+        parseBody(sendRequest("POST /v2/jobs/activation", HOST, poll)).path("jobs").get(0),
+        "userTask rootProcessInstanceKey");
+    assertHasFields(parseBody(sendRequest("GET /v2/topology", HOST, "")), "lastCompletedChangeId");
+    assertHasFields(
+        deployFile("filename=a.bpmn"), "decisionDefinition decisionRequirements form resource");
+  }
+
+  private static void assertHasFields(JsonNode view, String names) {
+    assertThat(view.fieldNames()).toIterable().contains(names.split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          filename="Customs, EU; a=b: c.bpmn"                    | Customs, EU; a=b: c.bpmn
+          filename="Zürich \\"1\\".bpmn"                         | Zürich "1".bpmn
+          filename="models\\a.bpmn"                              | models\\a.bpmn
+          filename="a.bpmn"; filename*=UTF-8''Z%C3%BCrich+1.bpmn | Zürich+1.bpmn
+          """)
+  void keepsTheNameOfADeployedFile(String parameter, String expectedName) throws IOException {
+    assertThat(deployFile(parameter).path("processDefinition").path("resourceName").asText())
+        .isEqualTo(expectedName);
+    assertThat(
+            fixture.core.getMetadata().getDeployments(0).getResources(0).getContent().toByteArray())
+        .isEqualTo(MODEL);
+  }
+
+  /** Returns the deployment's entry. */
+  private JsonNode deployFile(String fileNameParameter) throws IOException {
+    String form =
+        "--b\r\nContent-Disposition: form-data; name=\"tenantId\"\r\n\r\n<default>\r\n"
+            + ("--b\r\nContent-Disposition: form-data; name=\"resources\"; " + fileNameParameter)
+            + ("\r\nContent-Type: text/xml\r\n\r\n" + new String(MODEL, UTF_8) + "\r\n--b--\r\n");
+    String headers = "Content-Type: multipart/form-data; boundary=\"b\"; charset=UTF-8\r\n";
+    return parseBody(sendRequest("POST /v2/deployments", headers, form)).path("deployments").get(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"a\", \"a\"", "\"1a\"", "\"a b\"", "\"\""})
+  void refusesInvalidTags(String tags) throws IOException {
+    String creation = "{\"processDefinitionId\": \"p\", \"tags\": [%s]}";
+    assertThat(sendRequest("POST /v2/process-instances", HOST, creation.formatted(tags)))
+        .startsWith("HTTP/1.1 400");
+    assertThat(sendRequest("POST /v2/process-instances", HOST, creation.formatted("\"aZ0_-:.\"")))
+        .startsWith("HTTP/1.1 200");
   }
 
   @Test

@@ -28,6 +28,8 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             .setElementId(task.getId())
             .setElementInstanceKey(element.getKey())
             .setCreationTimeMillis(nowMillis)
+            .setRootInstanceKey(element.getInstance().getKey())
+            .addAllTags(element.getInstance().getAttributes().getTagsList())
             .build();
     element.indexKey();
     element.editDetails().setUserTask(true);

@@ -50,6 +50,7 @@ public final class Incidents {
     IncidentView.Builder view =
         IncidentView.newBuilder()
             .setIncidentKey(incidentKey)
+            .setRootInstanceKey(element.getInstance().getKey())
             .setInstanceKey(element.getProcess().getKey())
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())

@@ -17,7 +17,8 @@ import java.util.List;
  *
  * <p>That fails for a step with too many changes, and for elements that are removed in the
  * background. A <em>marker</em> then precedes the slot's records, in the same key range, and makes
- * a list confirm its hits and wait for the marker's owner.
+ * a list confirm its hits and wait for the marker's owner. An instance can own the markers of a
+ * step and of a removal at once, so they have different keys.
  */
 public final class ListedRecords {
   private static final List<RecordKind> KINDS = List.of(RecordKind.INCIDENT, RecordKind.USER_TASK);
@@ -36,6 +37,11 @@ public final class ListedRecords {
     return startMarkerKey(kind, slot).buildRange();
   }
 
+  /** A step's marker has one more field than a removal's, and precedes it. */
+  public static boolean isStepMarker(RecordKind kind, ByteString markerKey) {
+    return markerKey.size() > createMarkerKey(kind, 0).size();
+  }
+
   public void putRecord(Instance instance, ByteString key, ByteString value) {
     execution.getState().getBudget().chargeBytes(value.size());
     instance.getAttributes().addHeldChanges(RecordChange.newBuilder().setKey(key).setValue(value));
@@ -51,7 +57,13 @@ public final class ListedRecords {
     writeChanges(attributes);
     if (attributes.getHasListMarker()) {
       attributes.clearHasListMarker();
-      deleteMarker(instance.getKey());
+      Transaction transaction = execution.getTransaction();
+      for (RecordKind kind : KINDS) {
+        ByteString key = createStepMarkerKey(kind, instance.getKey());
+        // Format 2 gave a step's marker the key of a removal's.
+        transaction.delete(
+            transaction.get(key) == null ? createMarkerKey(kind, instance.getKey()) : key);
+      }
     }
   }
 
@@ -60,14 +72,18 @@ public final class ListedRecords {
     InstanceAttributes.Builder attributes = instance.getAttributes();
     if (!attributes.getHasListMarker() && getHeldBytes(attributes) > MAX_HELD_BYTES) {
       attributes.setHasListMarker(true);
-      putMarker(instance.getKey());
+      for (RecordKind kind : KINDS) {
+        execution
+            .getTransaction()
+            .put(createStepMarkerKey(kind, instance.getKey()), ByteString.EMPTY);
+      }
     }
     if (attributes.getHasListMarker()) {
       writeChanges(attributes);
     }
   }
 
-  /** {@code ownerKey} is that of an unsettled instance, or of the element of a removal task. */
+  /** {@code ownerKey} is that of the element of a removal task. */
   void putMarker(long ownerKey) {
     KINDS.forEach(
         kind -> execution.getTransaction().put(createMarkerKey(kind, ownerKey), ByteString.EMPTY));
@@ -102,6 +118,10 @@ public final class ListedRecords {
 
   private static ByteString createMarkerKey(RecordKind kind, long ownerKey) {
     return startMarkerKey(kind, Keys.getSlot(ownerKey)).addLong(ownerKey).build();
+  }
+
+  private static ByteString createStepMarkerKey(RecordKind kind, long instanceKey) {
+    return startMarkerKey(kind, Keys.getSlot(instanceKey)).addLong(0).addLong(instanceKey).build();
   }
 
   /** No record has a key with the counter 0. */

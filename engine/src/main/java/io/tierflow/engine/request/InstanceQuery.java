@@ -48,7 +48,12 @@ final class InstanceQuery {
         Lifecycle.describeProcess(process).setVariables(joinLocalVariables(process));
     addIncident(builder, process);
     addChildren(builder, process);
-    InstanceView view = builder.build();
+    InstanceView view =
+        builder
+            .setMayOmitElements(builder.getActiveElementsCount() == MAX_ELEMENT_COUNT)
+            .setRootInstanceKey(process.getInstance().getKey())
+            .setParentElementInstanceKey(process.isRoot() ? 0 : process.getParent().getKey())
+            .build();
     return maxBytes != 0 && (exceedsMaxBytes || view.getSerializedSize() > maxBytes)
         ? InstanceView.newBuilder().setExceedsMaxBytes(true).build()
         : view;

@@ -135,7 +135,11 @@ final class RecordListing {
             scanWithMarkers(startKey, records, 2 * pageSize);
             return;
           }
-          markers.forEach(marker -> addHit(true, KeyBuilder.readLastLong(marker.key()), 0));
+          for (KeyValue marker : markers) {
+            page.addUnconfirmedHitsBuilder()
+                .setKey(KeyBuilder.readLastLong(marker.key()))
+                .setIsUnsettled(ListedRecords.isStepMarker(kind, marker.key()));
+          }
           addResults(startKey, pageSize, List.of(results.getLast()), !markers.isEmpty());
         });
   }

@@ -32,6 +32,7 @@ import io.tierflow.protocol.schema.SetVariables;
 import io.tierflow.protocol.schema.ThrowError;
 import io.tierflow.protocol.schema.UpdateJob;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Validates Zeebe requests and translates them to commands. Throws InvalidRequestException. */
@@ -39,6 +40,7 @@ public final class Commands {
   private static final int MAX_BUSINESS_ID_CHARS = 256;
   private static final int MAX_TAGS = 10;
   private static final int MAX_TAG_CHARS = 100;
+  private static final Pattern TAG = Pattern.compile("[a-zA-Z][a-zA-Z0-9_:.-]*");
 
   /** Workers send whole stack traces, so a longer message is truncated instead of refused. */
   private static final int MAX_ERROR_MESSAGE_CHARS = 10_000;
@@ -80,6 +82,10 @@ public final class Commands {
         request.getTagsCount() <= MAX_TAGS
             && request.getTagsList().stream().allMatch(tag -> tag.length() <= MAX_TAG_CHARS),
         "tags is limited to " + MAX_TAGS + " tags of " + MAX_TAG_CHARS + " characters");
+    Checks.requireCondition(
+        request.getTagsList().stream().filter(TAG.asMatchPredicate()).distinct().count()
+            == request.getTagsCount(),
+        "tags must be distinct, start with a letter, and have only letters, digits and _-:.");
     CreateInstance.Builder creation =
         CreateInstance.newBuilder()
             .setVariables(Checks.checkVariables(request.getVariables()))

@@ -29,7 +29,7 @@ public final class Deployer {
   private static final int MAX_PENDING_BYTES = 8 * Limits.MAX_PAYLOAD_BYTES;
   private static final int DEPLOYMENT_OVERHEAD_BYTES = 32 << 10;
   private static final int RESOURCE_OVERHEAD_BYTES = 256;
-  private static final int MAX_RESOURCES = 1000;
+  public static final int MAX_RESOURCES = 1000;
 
   public static final String RESOURCE_COUNT_LIMIT =
       "A deployment must have 1 to " + MAX_RESOURCES + " resources";

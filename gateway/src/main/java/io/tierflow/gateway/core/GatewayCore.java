@@ -13,11 +13,8 @@ import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.LeasedJob;
-import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Metadata;
-import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.LoopContext;
@@ -35,6 +32,7 @@ public final class GatewayCore {
 
   private final CoreContext context;
   private final RequestRouter router;
+  private final RecordListings listings;
   private final InstanceQueries instanceQueries;
   private boolean isWarmingUp;
   private ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
@@ -44,7 +42,8 @@ public final class GatewayCore {
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
     router = new RequestRouter(context, this::handleLinkChange);
-    instanceQueries = new InstanceQueries(context, router);
+    listings = new RecordListings(context, router);
+    instanceQueries = new InstanceQueries(context, router, listings);
     jobs =
         new JobBroker(
             new JobRouting(context, router),
@@ -178,39 +177,7 @@ public final class GatewayCore {
    * slot is reached. The result's page has {@code next_key} if more records may follow.
    */
   public void listRecords(Request request, long timeoutMillis, ResultCallback callback) {
-    continueListing(
-        request,
-        Page.newBuilder(),
-        getMonotonicMillis() + timeoutMillis,
-        HitConfirmation.wrapCallback(context, router, timeoutMillis, callback));
-  }
-
-  private void continueListing(
-      Request request, Page.Builder page, long deadlineMillis, ResultCallback callback) {
-    router.submitCall(
-        Requests.addressToSlot(request.toBuilder()),
-        deadlineMillis - getMonotonicMillis(),
-        callback.deriveCallback(result -> {
-          if (!result.isOk()) {
-            callback.accept(result);
-            return;
-          }
-          Page part = result.response().getPage();
-          page.clearNextKey().mergeFrom(part);
-          Request.Builder next = request.toBuilder();
-          ListRecords.Builder list =
-              next.hasListIncidents()
-                  ? next.getListIncidentsBuilder()
-                  : next.getListUserTasksBuilder();
-          list.setStartKey(part.getNextKey())
-              .setLimit(list.getLimit() - part.getIncidentsCount() - part.getUserTasksCount());
-          if (part.hasNextKey() && list.getLimit() > 0) {
-            continueListing(next.build(), page, deadlineMillis, callback);
-          } else {
-            callback.accept(
-                new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
-          }
-        }));
+    listings.listRecords(request, timeoutMillis, callback);
   }
 
   /** Opens a stream that survives leader changes. Returns null if there are too many workers. */

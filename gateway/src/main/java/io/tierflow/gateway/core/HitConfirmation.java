@@ -6,9 +6,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Asks the instance behind each unconfirmed hit of a search, and removes the hits that do not hold.
@@ -21,7 +24,7 @@ final class HitConfirmation {
   private final RequestRouter router;
   private final long deadlineNanos;
   private final ResultCallback callback;
-  private final CallResult search;
+  private final Consumer<Set<Long>> completion;
   private final Iterator<ConfirmHit> remainingHits;
   private final Set<Long> refutedKeys = new HashSet<>();
   private int pendingCount;
@@ -31,14 +34,32 @@ final class HitConfirmation {
       CoreContext context,
       RequestRouter router,
       long deadlineNanos,
-      CallResult search,
-      ResultCallback callback) {
+      List<ConfirmHit> hits,
+      ResultCallback callback,
+      Consumer<Set<Long>> completion) {
     this.context = context;
     this.router = router;
     this.deadlineNanos = deadlineNanos;
-    this.search = search;
     this.callback = callback;
-    remainingHits = search.response().getPage().getUnconfirmedHitsList().iterator();
+    this.completion = completion;
+    remainingHits = hits.iterator();
+  }
+
+  /**
+   * Passes the keys of the refuted hits to {@code completion}, or a failure to {@code callback}.
+   */
+  static void confirmHits(
+      CoreContext context,
+      RequestRouter router,
+      long deadlineNanos,
+      List<ConfirmHit> hits,
+      ResultCallback callback,
+      Consumer<Set<Long>> completion) {
+    new HitConfirmation(context, router, deadlineNanos, hits, callback, completion).continueCalls();
+  }
+
+  static long getRecordKey(ConfirmHit hit) {
+    return hit.getIncidentKey() == 0 ? hit.getKey() : hit.getIncidentKey();
   }
 
   /** Returns a callback for a call that starts now, which confirms the hits of its result first. */
@@ -49,7 +70,18 @@ final class HitConfirmation {
       if (result.response().getPage().getUnconfirmedHitsCount() == 0) {
         callback.accept(result);
       } else {
-        new HitConfirmation(context, router, deadlineNanos, result, callback).continueCalls();
+        Page found = result.response().getPage();
+        confirmHits(
+            context,
+            router,
+            deadlineNanos,
+            found.getUnconfirmedHitsList(),
+            callback,
+            refutedKeys -> {
+              Response response =
+                  result.response().toBuilder().setPage(removeItems(found, refutedKeys)).build();
+              callback.accept(new CallResult(Outcome.OK, response));
+            });
       }
     });
   }
@@ -64,8 +96,7 @@ final class HitConfirmation {
           result -> recordResult(hit, result));
     }
     if (pendingCount == 0) {
-      callback.accept(
-          new CallResult(Outcome.OK, search.response().toBuilder().setPage(filterPage()).build()));
+      completion.accept(refutedKeys);
     }
   }
 
@@ -75,7 +106,7 @@ final class HitConfirmation {
       return;
     }
     if (result.outcome() == Outcome.NOT_FOUND) {
-      refutedKeys.add(hit.getIncidentKey() == 0 ? hit.getKey() : hit.getIncidentKey());
+      refutedKeys.add(getRecordKey(hit));
     } else if (!result.isOk()) {
       hasFailed = true;
       callback.accept(result);
@@ -84,8 +115,7 @@ final class HitConfirmation {
     continueCalls();
   }
 
-  private Page.Builder filterPage() {
-    Page found = search.response().getPage();
+  static Page removeItems(Page found, Set<Long> refutedKeys) {
     Page.Builder page =
         found.toBuilder()
             .clearUnconfirmedHits()
@@ -101,6 +131,6 @@ final class HitConfirmation {
     found.getUserTasksList().stream()
         .filter(task -> !refutedKeys.contains(task.getElementInstanceKey()))
         .forEach(page::addUserTasks);
-    return page;
+    return page.build();
   }
 }

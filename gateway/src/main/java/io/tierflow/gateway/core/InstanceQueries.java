@@ -4,9 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
@@ -20,6 +25,10 @@ final class InstanceQueries {
   private static final int MAX_SMALL_VIEW_BYTES = 32 << 10;
   private static final int MAX_RUNNING_COUNT = 2;
   private static final int MAX_WAITING_COUNT = 4_096;
+
+  /** One is enough, but a list may first have to pass incidents of ended elements. */
+  private static final int INCIDENT_PAGE_SIZE = 64;
+
   private static final CallResult OVERLOADED =
       CallResult.createFailure(
           Outcome.OVERLOADED, "Too many queries of large instances wait on this node; retry later");
@@ -29,12 +38,14 @@ final class InstanceQueries {
 
   private final CoreContext context;
   private final RequestRouter router;
+  private final RecordListings listings;
   private final SequencedMap<LargeQuery, EventLoop.Timer> timeoutByWaitingQuery =
       new LinkedHashMap<>();
   private int runningCount;
   private long lastNumber;
 
-  InstanceQueries(CoreContext context, RequestRouter router) {
+  InstanceQueries(CoreContext context, RequestRouter router, RecordListings listings) {
+    this.listings = listings;
     this.context = context;
     this.router = router;
   }
@@ -42,11 +53,65 @@ final class InstanceQueries {
   void submitQuery(Request request, long timeoutMillis, ResultCallback callback) {
     long deadlineNanos =
         context.getNanos() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Limits.MAX_RETRY_MILLIS));
+    readView(
+        request,
+        deadlineNanos,
+        callback.deriveCallback(result -> {
+          InstanceView view = result.response().getInstance();
+          if (view.getMayOmitElements() && view.getIncidentsCount() == 0) {
+            findOmittedIncident(request, deadlineNanos, callback);
+          } else {
+            callback.accept(result);
+          }
+        }));
+  }
+
+  /**
+   * A view has an incident whenever its instance has one. It is read again after the list, which is
+   * also empty if the instance has ended.
+   */
+  private void findOmittedIncident(Request request, long deadlineNanos, ResultCallback callback) {
+    long key = request.getGetInstance().getInstanceKey();
+    ListRecords.Builder list =
+        ListRecords.newBuilder().setInstanceKey(key).setStartKey(key).setLimit(INCIDENT_PAGE_SIZE);
+    listings.listRecords(
+        Request.newBuilder().setListIncidents(list).build(),
+        getRemainingMillis(deadlineNanos),
+        callback.deriveCallback(listed -> {
+          if (listed.isOk()) {
+            List<IncidentView> incidents =
+                listed.response().getPage().getIncidentsList().stream().limit(1).toList();
+            readView(
+                request,
+                deadlineNanos,
+                callback.deriveCallback(
+                    result -> callback.accept(addIncidents(result, incidents))));
+          } else {
+            callback.accept(listed);
+          }
+        }));
+  }
+
+  private static CallResult addIncidents(CallResult result, List<IncidentView> incidents) {
+    InstanceView view = result.response().getInstance();
+    if (!view.getMayOmitElements() || view.getIncidentsCount() > 0) {
+      return result;
+    }
+    Response.Builder response = result.response().toBuilder();
+    response.getInstanceBuilder().addAllIncidents(incidents);
+    return new CallResult(result.outcome(), response.build());
+  }
+
+  private long getRemainingMillis(long deadlineNanos) {
+    return NANOSECONDS.toMillis(deadlineNanos - context.getNanos());
+  }
+
+  private void readView(Request request, long deadlineNanos, ResultCallback callback) {
     Request.Builder small = request.toBuilder();
     small.getGetInstanceBuilder().setMaxBytes(MAX_SMALL_VIEW_BYTES);
     router.submitCall(
         small.build(),
-        timeoutMillis,
+        getRemainingMillis(deadlineNanos),
         callback.deriveCallback(result -> {
           if (!result.response().getInstance().getExceedsMaxBytes()) {
             callback.accept(result);
@@ -78,7 +143,7 @@ final class InstanceQueries {
       runningCount++;
       router.submitCall(
           query.request(),
-          NANOSECONDS.toMillis(query.deadlineNanos() - context.getNanos()),
+          getRemainingMillis(query.deadlineNanos()),
           query
               .callback()
               .deriveCallback(result -> {

@@ -1,6 +1,7 @@
 package io.tierflow.gateway.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -18,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON object of a request. Variables keep their exact text. A field that is null counts as
@@ -32,9 +35,16 @@ final class JsonBody {
   /** Above the limit of every list, whose own check has a more specific message. */
   private static final int MAX_ITEM_COUNT = 10_000;
 
+  /** The Java client sends these lists in every filter. Empty, they exclude nothing. */
+  private static final List<String> DEFAULT_FILTER_LISTS =
+      List.of("$or", "localVariables", "processInstanceVariables", "tags", "variables");
+
   private final String prefix;
   private final Map<String, byte[]> unreadFields = new LinkedHashMap<>();
   private final List<JsonBody> children = new ArrayList<>();
+
+  /** In a filter, an empty value is a condition too. */
+  private boolean isFilter;
 
   JsonBody(byte[] document) {
     this("", document);
@@ -76,10 +86,55 @@ final class JsonBody {
     return child;
   }
 
-  /** Returns the value of a search condition, which is a string or <code>{"$eq": string}</code>. */
-  String takeCondition(String name) {
+  JsonBody takeFilter() {
+    JsonBody filter = takeObject("filter");
+    filter.isFilter = true;
+    DEFAULT_FILTER_LISTS.stream().filter(filter::hasEmptyList).forEach(filter::takeJson);
+    return filter;
+  }
+
+  /**
+   * Returns the value of a search condition, which is a string or <code>{"$eq": string}</code>, or
+   * null if there is no condition.
+   */
+  @Nullable String takeCondition(String name) {
     byte[] value = unreadFields.get(name);
-    return value != null && value[0] == '{' ? takeObject(name).takeString("$eq") : takeString(name);
+    if (value == null || value[0] != '{') {
+      return value == null ? null : takeString(name);
+    }
+    JsonBody operators = takeObject(name);
+    operators.isFilter = true;
+    requireType(name, operators.hasField("$eq"), "a string, or an object with the operator $eq");
+    // The Java client adds these lists to every condition, so there they cannot be one themselves.
+    Stream.of("$in", "$notIn").filter(operators::hasEmptyList).forEach(operators::takeJson);
+    return operators.takeString("$eq");
+  }
+
+  /** Returns the only item of an array of objects, or null if the array is absent or empty. */
+  @Nullable JsonBody takeSingleItem(String name) {
+    boolean isEmpty = !hasField(name) || hasEmptyList(name);
+    String array = takeJson(name);
+    if (isEmpty) {
+      return null;
+    }
+    requireType(name, array.startsWith("["), "an array");
+    try {
+      byte[] item = array.substring(1, array.length() - 1).getBytes(UTF_8);
+      children.add(new JsonBody(prefix + name + "[0].", item));
+    } catch (InvalidRequestException e) {
+      throw new InvalidRequestException(prefix + name + " must have at most one object");
+    }
+    return children.getLast();
+  }
+
+  private boolean hasEmptyList(String name) {
+    return hasField(name) && removeWhitespace(requireNonNull(unreadFields.get(name))).equals("[]");
+  }
+
+  /** Keeps the text of a string, so that a blank one does not look empty. */
+  private static String removeWhitespace(byte[] json) {
+    String text = new String(json, UTF_8);
+    return json[0] == '"' ? text : text.replaceAll("\\s", "");
   }
 
   /** Also accepts a number, as correlation keys and entity keys may be written as one. */
@@ -144,7 +199,7 @@ final class JsonBody {
   void rejectUnreadFields() {
     unreadFields.forEach((name, value) ->
         Checks.requireCondition(
-            EMPTY_VALUES.contains(new String(value, UTF_8).replaceAll("\\s", "")),
+            !isFilter && EMPTY_VALUES.contains(removeWhitespace(value)),
             "The field " + prefix + name + " is not supported"));
     children.forEach(JsonBody::rejectUnreadFields);
   }

@@ -8,22 +8,28 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * A validated query, independent of its transport.
  *
- * @param spansPartitions whether the listing continues beyond the partition of the request's slot
+ * @param check may replace a result by a failure
  * @param view renders a successful response
  */
 public record JsonQuery(
-    Request request, boolean spansPartitions, Function<Response, JsonNode> view) {
+    Request request, UnaryOperator<CallResult> check, Function<Response, JsonNode> view) {
+  JsonQuery(Request request, Function<Response, JsonNode> view) {
+    this(request, UnaryOperator.identity(), view);
+  }
+
   /** Ignores the idempotency key of {@code options}, because a query has no effect. */
   public void submitQuery(ClientApi api, CallOptions options, Consumer<CallResult> callback) {
-    if (spansPartitions) {
-      api.listRecords(request, options, callback);
+    Consumer<CallResult> checking = result -> callback.accept(check.apply(result));
+    if (request.hasListIncidents() || request.hasListUserTasks()) {
+      api.listRecords(request, options, checking);
     } else {
       api.submitCommand(
-          request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), callback);
+          request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), checking);
     }
   }
 }

@@ -1,8 +1,6 @@
 package io.tierflow.gateway.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.gateway.api.Checks;
@@ -21,21 +19,23 @@ public final class MessageSearch {
 
   public static JsonQuery parseSearch(byte[] document) {
     JsonBody body = new JsonBody(document);
-    JsonBody filter = body.takeObject("filter");
+    JsonBody filter = body.takeFilter();
     JsonBody page = body.takeObject("page");
-    Checks.requireCondition(
-        filter.hasField("correlationKey"), "filter.correlationKey is required, and may be empty");
+    String correlationKey = filter.takeCondition("correlationKey");
+    if (correlationKey == null) {
+      throw new InvalidRequestException("filter.correlationKey is required, and may be empty");
+    }
+    String name = filter.takeCondition("name");
+    Checks.requireCondition(name == null || !name.isEmpty(), "filter.name must not be empty");
     ListMessages.Builder list =
         ListMessages.newBuilder()
-            .setCorrelationKey(
-                Checks.checkLength("correlationKey", filter.takeCondition("correlationKey")))
-            .setName(Checks.checkLength("name", filter.takeCondition("name")))
+            .setCorrelationKey(Checks.checkLength("correlationKey", correlationKey))
+            .setName(name == null ? "" : Checks.checkLength("name", name))
             .setStart(parseCursor(page.takeString("after")))
             .setLimit(RestQueries.takeLimit(page));
     body.rejectUnreadFields();
     return new JsonQuery(
         Requests.addressToSlot(Request.newBuilder().setListMessages(list)),
-        false,
         response -> describePage(response.getPage()));
   }
 
@@ -43,20 +43,16 @@ public final class MessageSearch {
     try {
       return MessagePosition.parseFrom(Base64.getUrlDecoder().decode(cursor));
     } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
-      throw new InvalidRequestException("page.after must be the endCursor of an earlier page");
+      throw new InvalidRequestException(RestQueries.INVALID_CURSOR);
     }
   }
 
   private static JsonNode describePage(Page page) {
-    ObjectNode view = JsonNodeFactory.instance.objectNode();
-    ArrayNode items = view.putArray("items");
-    page.getMessagesList().forEach(message -> items.add(describeMessage(message)));
     String cursor = Base64.getUrlEncoder().encodeToString(page.getNextMessage().toByteArray());
-    view.putObject("page")
-        .put("totalItems", items.size())
-        .put("hasMoreTotalItems", page.hasNextMessage())
-        .put("endCursor", page.hasNextMessage() ? cursor : null);
-    return view;
+    return RestViews.describeItems(
+        page.getMessagesList().stream().map(MessageSearch::describeMessage).toList(),
+        page.hasNextMessage(),
+        page.hasNextMessage() ? cursor : null);
   }
 
   private static JsonNode describeMessage(MessageView message) {

@@ -10,12 +10,15 @@ import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** The REST endpoints that read. All of them see committed, current state. */
 public final class RestQueries {
   private static final int DEFAULT_LIMIT = 100;
-  private static final int MAX_LIMIT = 1000;
+  static final int MAX_LIMIT = 1000;
+
+  static final String INVALID_CURSOR = "page.after must be the endCursor of an earlier page";
 
   /** The records that a search lists. All have one state, because ended records are deleted. */
   private enum RecordKind {
@@ -75,18 +78,16 @@ public final class RestQueries {
   public static JsonQuery getInstance(long instanceKey) {
     return new JsonQuery(
         Commands.getInstance(instanceKey),
-        false,
         response -> RestViews.describeInstance(response.getInstance()));
   }
 
   public static JsonQuery searchInstances(byte[] document) {
     JsonBody body = new JsonBody(document);
-    String correlationKey = body.takeObject("filter").takeCondition("correlationKey");
+    String correlationKey = body.takeFilter().takeCondition("correlationKey");
     int limit = takeLimit(body.takeObject("page"));
     body.rejectUnreadFields();
     return new JsonQuery(
-        Commands.findInstances(correlationKey, limit),
-        false,
+        Commands.findInstances(Objects.requireNonNullElse(correlationKey, ""), limit),
         response ->
             RestViews.describePage(response.getPage(), response.getPage().getHasMoreInstances()));
   }
@@ -97,30 +98,40 @@ public final class RestQueries {
 
   private static JsonQuery searchRecords(byte[] document, RecordKind kind) {
     JsonBody body = new JsonBody(document);
-    JsonBody filter = body.takeObject("filter");
+    JsonBody filter = body.takeFilter();
     JsonBody page = body.takeObject("page");
     String instanceKeyText = filter.takeCondition("processInstanceKey");
     String state = filter.takeCondition("state");
     Checks.requireCondition(
-        state.isEmpty() || state.equals(kind.state), "filter.state can only be " + kind.state);
-    long startKey = page.takeLong("after");
-    Checks.requireCondition(startKey >= 0, "page.after must be the endCursor of an earlier page");
+        state == null || state.equals(kind.state), "filter.state can only be " + kind.state);
     int limit = takeLimit(page);
+    JsonBody sort = kind == RecordKind.USER_TASK ? body.takeSingleItem("sort") : null;
+    SortedUserTasks sorting = sort == null ? null : new SortedUserTasks(sort, page, limit);
+    long startKey = page.takeLong("after");
+    Checks.requireCondition(startKey >= 0, INVALID_CURSOR);
     body.rejectUnreadFields();
-    ListRecords.Builder list = ListRecords.newBuilder().setStartKey(startKey).setLimit(limit);
-    if (!instanceKeyText.isEmpty()) {
+    ListRecords.Builder list =
+        ListRecords.newBuilder()
+            .setStartKey(startKey)
+            .setLimit(sorting == null ? limit : MAX_LIMIT);
+    if (instanceKeyText != null) {
       long instanceKey = Checks.parseLong("filter.processInstanceKey", instanceKeyText);
       Checks.requireCondition(instanceKey > 0, "filter.processInstanceKey must be positive");
       // An instance's records are in its slot and have higher keys.
       list.setInstanceKey(instanceKey).setStartKey(Math.max(startKey, instanceKey));
     }
-    return new JsonQuery(
-        kind.createRequest(list),
-        instanceKeyText.isEmpty(),
-        response -> RestViews.describePage(response.getPage(), response.getPage().hasNextKey()));
+    Request request = kind.createRequest(list);
+    return sorting != null
+        ? new JsonQuery(request, SortedUserTasks::checkIsComplete, sorting::describePage)
+        : new JsonQuery(
+            request,
+            response ->
+                RestViews.describePage(response.getPage(), response.getPage().hasNextKey()));
   }
 
   static int takeLimit(JsonBody page) {
+    Checks.requireCondition(
+        page.takeLong("from") == 0, "page.from can only be 0. Use page.after for further pages");
     int limit = page.hasField("limit") ? page.takeInt("limit") : DEFAULT_LIMIT;
     Checks.requireCondition(
         limit >= 1 && limit <= MAX_LIMIT, "page.limit must be from 1 to " + MAX_LIMIT);

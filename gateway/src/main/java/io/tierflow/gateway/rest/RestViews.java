@@ -23,6 +23,8 @@ import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class RestViews {
   private static final String INSTANCE_KEY = "processInstanceKey";
   private static final String ELEMENT_INSTANCE_KEY = "elementInstanceKey";
   private static final String ELEMENT_ID = "elementId";
+  private static final String ROOT_KEY = "rootProcessInstanceKey";
+  private static final int DEFAULT_PRIORITY = 50;
   private static final String VARIABLES = "variables";
 
   private RestViews() {}
@@ -62,7 +66,10 @@ final class RestViews {
             .put("state", instance.getCompleted() ? "COMPLETED" : "ACTIVE")
             .put("startDate", formatTime(instance.getStartTimeMillis()))
             .put("hasIncident", instance.getIncidentsCount() > 0)
-            .put("parentProcessInstanceKey", formatKey(instance.getParentInstanceKey()));
+            .put("parentProcessInstanceKey", formatKey(instance.getParentInstanceKey()))
+            .put("parentElementInstanceKey", formatKey(instance.getParentElementInstanceKey()))
+            .put(ROOT_KEY, formatKey(instance.getRootInstanceKey()));
+    putNulls(view, "processDefinitionName", "processDefinitionVersionTag", "endDate");
     ArrayNode elements = view.putArray("activeElements");
     for (ElementView element : instance.getActiveElementsList()) {
       elements
@@ -102,6 +109,8 @@ final class RestViews {
               .put(ELEMENT_INSTANCE_KEY, formatKey(job.getElementInstanceKey()))
               .put("retries", job.getRetries())
               .put("deadline", job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis())
+              .putNull(ROOT_KEY)
+              .putNull("userTask")
               .put("kind", "BPMN_ELEMENT")
               .put("listenerEventType", "UNSPECIFIED")
               .putRawValue("customHeaders", embedObject(job.getCustomHeaders()))
@@ -117,8 +126,12 @@ final class RestViews {
     ArrayNode entries = view.putArray("deployments");
     for (Resource resource : deployment.getResourcesList()) {
       for (ProcessDefinition process : resource.getProcessesList()) {
-        entries
-            .addObject()
+        putNulls(
+                entries.addObject(),
+                "decisionDefinition",
+                "decisionRequirements",
+                "form",
+                "resource")
             .set(
                 "processDefinition",
                 describeDefinition(process).put("resourceName", resource.getName()));
@@ -135,6 +148,7 @@ final class RestViews {
             .put("clusterSize", topology.getClusterSize())
             .put("partitionsCount", topology.getPartitionsCount())
             .put("replicationFactor", topology.getReplicationFactor())
+            .put("lastCompletedChangeId", "-1")
             .put("gatewayVersion", topology.getGatewayVersion());
     ArrayNode brokers = view.putArray("brokers");
     for (BrokerInfo broker : topology.getBrokersList()) {
@@ -157,18 +171,25 @@ final class RestViews {
     return view;
   }
 
-  /** {@code totalItems} counts only this page, because a total would need a scan. */
   static JsonNode describePage(Page page, boolean mayHaveMore) {
-    ObjectNode view = JsonNodeFactory.instance.objectNode();
-    ArrayNode items = view.putArray("items");
+    List<JsonNode> items = new ArrayList<>();
     page.getInstanceKeysList()
         .forEach(key -> items.add(createEntity().put(INSTANCE_KEY, formatKey(key))));
     page.getIncidentsList().forEach(incident -> items.add(describeIncident(incident)));
     page.getUserTasksList().forEach(task -> items.add(describeUserTask(task)));
+    return describeItems(items, mayHaveMore, formatKey(page.getNextKey()));
+  }
+
+  /** {@code totalItems} counts only this page, because a total would need a scan. */
+  static JsonNode describeItems(
+      List<JsonNode> items, boolean mayHaveMore, @Nullable String cursor) {
+    ObjectNode view = JsonNodeFactory.instance.objectNode();
+    view.putArray("items").addAll(items);
     view.putObject("page")
         .put("totalItems", items.size())
         .put("hasMoreTotalItems", mayHaveMore)
-        .put("endCursor", formatKey(page.getNextKey()));
+        .putNull("startCursor")
+        .put("endCursor", cursor);
     return view;
   }
 
@@ -179,20 +200,36 @@ final class RestViews {
         .put(ELEMENT_ID, incident.getElementId())
         .put(ELEMENT_INSTANCE_KEY, formatKey(incident.getElementInstanceKey()))
         .put("jobKey", formatKey(incident.getJobKey()))
+        .put(ROOT_KEY, formatKey(incident.getRootInstanceKey()))
         .put("errorType", incident.getErrorType())
         .put("errorMessage", incident.getErrorMessage())
         .put("creationTime", formatTime(incident.getCreationTimeMillis()))
         .put("state", "ACTIVE");
   }
 
-  private static JsonNode describeUserTask(UserTaskView task) {
-    return describeDefinition(task.getDefinition())
-        .put("userTaskKey", formatKey(task.getUserTaskKey()))
-        .put(INSTANCE_KEY, formatKey(task.getInstanceKey()))
-        .put(ELEMENT_ID, task.getElementId())
-        .put(ELEMENT_INSTANCE_KEY, formatKey(task.getElementInstanceKey()))
-        .put("creationDate", formatTime(task.getCreationTimeMillis()))
-        .put("state", "CREATED");
+  static JsonNode describeUserTask(UserTaskView task) {
+    ObjectNode view =
+        describeDefinition(task.getDefinition())
+            .put("userTaskKey", formatKey(task.getUserTaskKey()))
+            .put(INSTANCE_KEY, formatKey(task.getInstanceKey()))
+            .put(ELEMENT_ID, task.getElementId())
+            .put(ELEMENT_INSTANCE_KEY, formatKey(task.getElementInstanceKey()))
+            .put("creationDate", formatTime(task.getCreationTimeMillis()))
+            .put(ROOT_KEY, formatKey(task.getRootInstanceKey()))
+            .put("priority", DEFAULT_PRIORITY)
+            .put("state", "CREATED");
+    task.getTagsList().forEach(view.putArray("tags")::add);
+    view.putArray("candidateGroups");
+    view.putArray("candidateUsers");
+    view.putObject("customHeaders");
+    putNulls(view, "name", "processName", "assignee", "formKey", "externalFormReference");
+    return putNulls(view, "completionDate", "dueDate", "followUpDate");
+  }
+
+  /** The API's description requires these fields, and generated clients fail without them. */
+  private static ObjectNode putNulls(ObjectNode view, String... names) {
+    Arrays.stream(names).forEach(view::putNull);
+    return view;
   }
 
   private static ObjectNode describeDefinition(ProcessDefinition definition) {

@@ -292,6 +292,26 @@ class OverloadTest {
   }
 
   @Test
+  void theGateRefusesASlotAfterABurstAndAdmitsItsNeighbors() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    offerLoad(10, 2_000);
+    for (int round = 0; round < 50; round++) {
+      // The core refuses a burst while calls of its slot wait, and those may end a moment later.
+      while (!core.getAdmissionGates().tryAdmitMessage(0, 10_000)) {
+        fixture.runMillis(1);
+      }
+      offerLoad(200, 1);
+
+      assertThat(core.getAdmissionGates().tryAdmitMessage(0, 10_000))
+          .as("round %d", round)
+          .isFalse();
+      assertThat(core.getAdmissionGates().tryAdmitMessage(1, 10_000)).isTrue();
+      offerLoad(10, 7);
+    }
+  }
+
+  @Test
   void theGateRefusesAnOverloadedSlotAndAdmitsItsNeighbors() {
     fixture.serviceNanos = 1_000_000_000 / 5_000;
     offerLoad(4, 4_000);
@@ -299,8 +319,12 @@ class OverloadTest {
     int busyCount = 0;
     int neighborCount = 0;
     for (int step = 0; step < 100; step++) {
-      offerLoad(10, 7);
-      busyCount += core.getAdmissionGates().tryAdmitMessage(0, 10_000) ? 1 : 0;
+      offerLoad(10, 6);
+      boolean isAdmitted = core.getAdmissionGates().tryAdmitMessage(0, 10_000);
+      long refusedCount = core.getStats().refusedCallCount();
+      offerLoad(10, 1);
+      assertThat(core.getStats().refusedCallCount() - refusedCount).isEqualTo(isAdmitted ? 0 : 10);
+      busyCount += isAdmitted ? 1 : 0;
       neighborCount += core.getAdmissionGates().tryAdmitMessage(1, 10_000) ? 1 : 0;
     }
 

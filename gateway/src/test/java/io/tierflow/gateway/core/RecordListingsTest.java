@@ -1,0 +1,151 @@
+package io.tierflow.gateway.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.GetInstance;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Page;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** Lists of slots whose records need confirmation, and the incidents of large instances. */
+class RecordListingsTest {
+  private static final long INSTANCE_KEY = 1;
+  private static final Request LIST =
+      Request.newBuilder().setListUserTasks(ListRecords.newBuilder().setLimit(10)).build();
+  private static final Request QUERY =
+      Request.newBuilder()
+          .setGetInstance(GetInstance.newBuilder().setInstanceKey(INSTANCE_KEY))
+          .build();
+
+  private final CoreFixture fixture = new CoreFixture(1, 1);
+  private final GatewayCore core = fixture.addGateway();
+  private final List<CallResult> results = new ArrayList<>();
+  private final Set<Long> endedKeys = new HashSet<>();
+  private int scanCount;
+
+  @Test
+  void listsTheReplacementOfATaskThatEndedDuringItsConfirmation() {
+    endedKeys.add(2L);
+
+    assertThat(listTaskKeys(index -> index == 0 ? createPage(2) : createPage(2, 3)))
+        .containsExactly(3L);
+  }
+
+  @Test
+  void scansAgainAfterAStepThatTheScanShowedInPart() {
+    Page.Builder unsettled = createPage();
+    unsettled.addUnconfirmedHitsBuilder().setKey(INSTANCE_KEY).setIsUnsettled(true);
+
+    assertThat(listTaskKeys(index -> index < 2 ? unsettled : createPage(3))).containsExactly(3L);
+  }
+
+  @Test
+  void doesNotWaitForTheRemovalOfACancelledInstance() {
+    endedKeys.add(INSTANCE_KEY);
+
+    assertThat(
+            listTaskKeys(index -> {
+              endedKeys.add(2L + index);
+              return createPage(2 + index);
+            }))
+        .isEmpty();
+    assertThat(scanCount).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void failsAsRetryableIfNoScanIsConfirmedInTime() {
+    respondWithPages(index -> {
+      endedKeys.add(2L + index);
+      return createPage(2 + index);
+    });
+    core.listRecords(LIST, 1_000, results::add);
+    fixture.runMillis(2_000);
+
+    assertThat(results)
+        .singleElement()
+        .extracting(CallResult::outcome)
+        .isIn(Outcome.UNAVAILABLE, Outcome.OVERLOADED);
+  }
+
+  @Test
+  void findsAnIncidentOfAnElementThatTheInstanceViewOmits() {
+    IncidentView incident = IncidentView.newBuilder().setIncidentKey(9).build();
+    respondWithPages(index ->
+        index == 0 ? Page.newBuilder().setNextKey(5) : Page.newBuilder().addIncidents(incident));
+
+    assertThat(queryInstance().response().getInstance().getIncidentsList())
+        .containsExactly(incident);
+  }
+
+  @Test
+  void returnsALargeInstanceWithoutIncidents() {
+    respondWithPages(_ -> Page.newBuilder());
+
+    assertThat(queryInstance().response().getInstance().getInstanceKey()).isEqualTo(INSTANCE_KEY);
+  }
+
+  @Test
+  void doesNotReturnAnInstanceThatEndedBeforeItsIncidentsWereListed() {
+    respondWithPages(_ -> {
+      endedKeys.add(INSTANCE_KEY);
+      return Page.newBuilder();
+    });
+
+    assertThat(queryInstance().outcome()).isEqualTo(Outcome.NOT_FOUND);
+  }
+
+  private CallResult queryInstance() {
+    core.submitRequest(QUERY, 1_000, null, results::add);
+    fixture.runMillis(900);
+    assertThat(results).hasSize(1);
+    return results.getFirst();
+  }
+
+  private List<Long> listTaskKeys(IntFunction<Page.Builder> pageByScanIndex) {
+    respondWithPages(pageByScanIndex);
+    core.listRecords(LIST, 1_000, results::add);
+    fixture.runMillis(900);
+    assertThat(results).singleElement().matches(CallResult::isOk);
+    return results.getFirst().response().getPage().getUserTasksList().stream()
+        .map(UserTaskView::getUserTaskKey)
+        .toList();
+  }
+
+  private void respondWithPages(IntFunction<Page.Builder> pageByScanIndex) {
+    fixture.cluster.responder =
+        request -> {
+          if (request.hasListIncidents() || request.hasListUserTasks()) {
+            return Response.newBuilder().setPage(pageByScanIndex.apply(scanCount++));
+          }
+          return endedKeys.contains(Requests.getTargetKey(request))
+              ? Response.newBuilder().setStatus(Response.Status.NOT_FOUND)
+              : Response.newBuilder()
+                  .setInstance(
+                      InstanceView.newBuilder()
+                          .setInstanceKey(INSTANCE_KEY)
+                          .setMayOmitElements(true));
+        };
+  }
+
+  private static Page.Builder createPage(long... taskKeys) {
+    Page.Builder page = Page.newBuilder();
+    for (long key : taskKeys) {
+      page.addUserTasksBuilder()
+          .setUserTaskKey(key)
+          .setElementInstanceKey(key)
+          .setInstanceKey(INSTANCE_KEY);
+      page.addUnconfirmedHitsBuilder().setKey(key);
+    }
+    return page;
+  }
+}
