@@ -9,7 +9,6 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.EventLoop;
-import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,7 @@ final class CommitPipeline {
 
   private final PartitionEnvironment environment;
   private final LeaderSession session;
-  private final BatchCompressor compressor;
+  private final BatchCompressor compressor = new BatchCompressor();
   private final PartitionCounters counters;
   private final LeaderHint leader;
   private final IntSupplier queuedCommandCount;
@@ -63,13 +62,6 @@ final class CommitPipeline {
       IntSupplier queuedCommandCount) {
     this.environment = environment;
     this.session = session;
-    LoopContext context = environment.context;
-    compressor =
-        new BatchCompressor(
-            session.getStore(),
-            context.bindExecutor(context.readPool()),
-            context.bindExecutor(context.backgroundPool()),
-            environment.trainingPacer);
     this.counters = counters;
     this.leader = leader;
     this.queuedCommandCount = queuedCommandCount;

@@ -3,7 +3,6 @@ package io.tierflow.partition;
 import io.tierflow.engine.CostlyWorkSchedule;
 import io.tierflow.engine.Engine;
 import io.tierflow.engine.EngineHost;
-import io.tierflow.partition.compression.TrainingPacer;
 import io.tierflow.partition.index.IndexTracker;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
@@ -25,7 +24,6 @@ final class PartitionEnvironment {
   final Function<EngineHost, Engine> engineFactory;
   final RoutingTable routingTable = new RoutingTable();
   final RecordLoader recordLoader;
-  final TrainingPacer trainingPacer;
   final ComputationQueue computations;
   final CongestionMonitor congestion = new CongestionMonitor();
   final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
@@ -66,7 +64,6 @@ final class PartitionEnvironment {
     this.indexTracker = new IndexTracker(context);
     this.computations = new ComputationQueue(context);
     this.recordLoader = new RecordLoader(context);
-    this.trainingPacer = new TrainingPacer(context.loop());
     this.proposalTrigger = new BatchTrigger(context.loop(), 0, proposeBatches);
   }
 

@@ -3,8 +3,13 @@ package io.tierflow.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PartitionFeatureLevelTest {
@@ -34,6 +39,24 @@ class PartitionFeatureLevelTest {
               fixture.scheduler.runFor(Duration.ofSeconds(1));
             })
         .hasStackTraceContaining("a partition at feature level 4");
+  }
+
+  @Test
+  @ExpectedFailure(message = "the unused dictionary")
+  void deletesTheUnusedDictionariesOfAnEarlierRelease() {
+    ByteString key = ByteString.fromHex("ff01640001");
+    Mutation.Builder put =
+        Mutation.newBuilder().setKey(key).setValue(ByteString.copyFromUtf8("a variable"));
+    fixture
+        .sessions
+        .get(1)
+        .store
+        .write(List.of(MutationBatch.newBuilder().addMutations(put).build()));
+
+    fixture.startNewTerm(1);
+    fixture.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.sessions.get(1).store.get(key)).as("the unused dictionary").isNull();
   }
 
   private long writeAndGetLevel() {

@@ -15,7 +15,7 @@ final class Padding {
         instanceKey, Commands.createVariables("padded").put("padding", createText(seed, 900)));
   }
 
-  /** Returns a text that takes about {@code compressedBytes}, unless a dictionary contains it. */
+  /** Returns a text that takes about {@code compressedBytes}. */
   static String createText(long seed, int compressedBytes) {
     byte[] bytes = new byte[compressedBytes];
     new Random(seed).nextBytes(bytes);

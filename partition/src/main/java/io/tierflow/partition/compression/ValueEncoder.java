@@ -21,14 +21,12 @@ final class ValueEncoder {
   private static final ThreadLocal<ZstdCompressCtx> CONTEXTS =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(LEVEL).setDictID(false));
 
-  final int dictionaryId;
-  final ByteString dictionary;
+  private final int dictionaryId;
   private final ZstdDictCompress tables;
   private final Lz4Block lz4;
 
   ValueEncoder(int dictionaryId, ByteString dictionary) {
     this.dictionaryId = dictionaryId;
-    this.dictionary = dictionary;
     tables = new ZstdDictCompress(dictionary.toByteArray(), LEVEL);
     lz4 = new Lz4Block(dictionary.toByteArray());
   }

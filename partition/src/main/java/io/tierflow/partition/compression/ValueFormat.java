@@ -15,10 +15,8 @@ final class ValueFormat {
   /** Names the dictionary without contents, which is not stored. */
   static final int EMPTY_DICTIONARY_ID = 0;
 
-  static final int MAX_DICTIONARY_ID = 0xFFFF;
-
-  /** Holds the highest dictionary id of the partition. */
-  static final ByteString LATEST_ID_KEY =
+  /** Only release 0.2.0 stored dictionaries. */
+  private static final ByteString DICTIONARY_PREFIX =
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("d"));
 
   /** The size of the value follows in two bytes, and then an {@link Lz4Block}. */
@@ -64,15 +62,11 @@ final class ValueFormat {
   }
 
   static ByteString createDictionaryKey(int dictionaryId) {
-    return LATEST_ID_KEY.concat(encodeId(dictionaryId));
+    return DICTIONARY_PREFIX.concat(encodeId(dictionaryId));
   }
 
-  static ByteString encodeId(int dictionaryId) {
+  private static ByteString encodeId(int dictionaryId) {
     return ByteString.copyFrom(new byte[] {(byte) (dictionaryId >>> 8), (byte) dictionaryId});
-  }
-
-  static int decodeId(ByteString encodedId) {
-    return readShort(encodedId, 0);
   }
 
   private static int readShort(ByteString bytes, int offset) {

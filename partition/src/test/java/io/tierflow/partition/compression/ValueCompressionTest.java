@@ -6,11 +6,8 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
-import io.tierflow.runtime.BlockingExecutor;
-import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
-import io.tierflow.runtime.WallClock;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -33,8 +30,7 @@ class ValueCompressionTest {
   private final List<Integer> missingDictionaryIds = new ArrayList<>();
   private final DecompressingReader reader =
       new DecompressingReader(store, missingDictionaryIds::add);
-  private final DirectLoop loop = new DirectLoop();
-  private BatchCompressor compressor = startTerm();
+  private final BatchCompressor compressor = new BatchCompressor();
   private int keyCount;
 
   @Test
@@ -50,7 +46,7 @@ class ValueCompressionTest {
               default -> createDocument(1);
             });
 
-    assertThat(readLatestId()).isPositive();
+    writeValuesWithDictionary(400);
     assertAllValuesAreReadable();
     for (int trial = 0; trial < 2_000; trial++) {
       List<KeyRange> ranges = List.of(SLOT_ZERO.getRangeAfter(createKey(random.nextInt(keyCount))));
@@ -94,48 +90,22 @@ class ValueCompressionTest {
   }
 
   @Test
-  void dictionaryRemovesWhatValuesHaveInCommon() {
-    long bytesWithoutDictionary = writeValues(100, () -> createDocument(1));
-    writeValues(1_000, () -> createDocument(1));
+  void deletedValuesLeaveNoFragmentInTheStore() {
+    writeValues(2_000, () -> createDocument(1));
 
-    assertThat(writeValues(100, () -> createDocument(1))).isLessThan(bytesWithoutDictionary / 2);
-  }
+    for (int number = 0; number < keyCount; number++) {
+      Mutation.Builder deletion = Mutation.newBuilder().setKey(createKey(number));
+      store.write(
+          List.of(
+              compressor.compressBatch(MutationBatch.newBuilder().addMutations(deletion).build())));
+    }
 
-  @Test
-  void onlyChangedContentsGetAnotherDictionary() {
-    writeValues(8_000, () -> createDocument(1));
-    int settledId = readLatestId();
-    assertThat(settledId).isBetween(1, 2);
-
-    writeValues(25_000, () -> createDocument(2));
-
-    assertThat(readLatestId()).isEqualTo(settledId + 1);
-    assertAllValuesAreReadable();
-  }
-
-  @Test
-  void nextTermContinuesWithTheStoredDictionary() {
-    writeValues(1_000, () -> createDocument(1));
-    compressor = startTerm();
-    writeValues(1, () -> createDocument(1));
-
-    assertThat(ValueFormat.getDictionaryId(store.get(createKey(keyCount - 1))))
-        .isEqualTo(readLatestId());
-    assertAllValuesAreReadable();
-  }
-
-  @Test
-  void pacerAdmitsOneTrainingPerInterval() {
-    TrainingPacer pacer = new TrainingPacer(loop);
-    assertThat(pacer.tryStartTraining()).isTrue();
-    assertThat(pacer.tryStartTraining()).isFalse();
-    loop.nowNanos += 1_000_000_000;
-    assertThat(pacer.tryStartTraining()).isTrue();
+    assertThat(store.getRecords()).isEmpty();
   }
 
   @Test
   void missingDictionaryIsReported() {
-    writeValues(1_000, () -> createDocument(1));
+    writeValuesWithDictionary(1);
     Mutation.Builder deletion = Mutation.newBuilder().setKey(ValueFormat.createDictionaryKey(1));
     store.write(List.of(MutationBatch.newBuilder().addMutations(deletion).build()));
 
@@ -150,26 +120,31 @@ class ValueCompressionTest {
     assertThat(missingDictionaryIds).isEmpty();
   }
 
-  private int readLatestId() {
-    return ValueFormat.decodeId(store.get(ValueFormat.LATEST_ID_KEY));
+  /** Stores documents as release 0.2.0 did, with dictionary 1. */
+  private void writeValuesWithDictionary(int count) {
+    ByteString dictionary = createDocument(1);
+    store.write(List.of(createPut(ValueFormat.createDictionaryKey(1), dictionary)));
+    ValueEncoder encoder = new ValueEncoder(1, dictionary);
+    for (int index = 0; index < count; index++) {
+      ByteString key = createKey(keyCount++);
+      ByteString value = createDocument(1);
+      expected.write(List.of(createPut(key, value)));
+      store.write(List.of(createPut(key, encoder.encodeValue(value))));
+    }
   }
 
-  /** Returns the size of the log entries. */
-  private long writeValues(int count, Supplier<ByteString> values) {
-    long entryBytes = 0;
+  private void writeValues(int count, Supplier<ByteString> values) {
     for (int index = 0; index < count; index++) {
-      MutationBatch batch =
-          MutationBatch.newBuilder()
-              .addMutations(
-                  Mutation.newBuilder().setKey(createKey(keyCount++)).setValue(values.get()))
-              .build();
-      MutationBatch entry = compressor.compressBatch(batch);
+      MutationBatch batch = createPut(createKey(keyCount++), values.get());
       expected.write(List.of(batch));
-      store.write(List.of(entry));
-      loop.nowNanos += 1_000_000;
-      entryBytes += entry.getSerializedSize();
+      store.write(List.of(compressor.compressBatch(batch)));
     }
-    return entryBytes;
+  }
+
+  private static MutationBatch createPut(ByteString key, ByteString value) {
+    return MutationBatch.newBuilder()
+        .addMutations(Mutation.newBuilder().setKey(key).setValue(value))
+        .build();
   }
 
   /** Documents of one {@code schema} have the same field names. */
@@ -190,34 +165,5 @@ class ValueCompressionTest {
 
   private static ByteString createKey(int number) {
     return ByteString.copyFrom(ByteBuffer.allocate(6).putInt(2, number).array());
-  }
-
-  private BatchCompressor startTerm() {
-    BlockingExecutor executor = new BlockingExecutor(Runnable::run, loop);
-    return new BatchCompressor(store, executor, executor, new TrainingPacer(loop));
-  }
-
-  private static final class DirectLoop implements EventLoop {
-    long nowNanos;
-
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-      return nowNanos;
-    }
-
-    @Override
-    public WallClock getWallClock() {
-      throw new UnsupportedOperationException();
-    }
   }
 }
