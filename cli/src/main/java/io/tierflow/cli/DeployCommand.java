@@ -38,7 +38,11 @@ final class DeployCommand implements Callable<Integer> {
           .setContent(ByteString.copyFrom(Files.readAllBytes(file)));
     }
     DeployResourceResponse response =
-        client.callGateway(GatewayGrpc.getDeployResourceMethod(), request.build());
+        client.callGateway(
+            GatewayGrpc.getDeployResourceMethod().toBuilder()
+                .setFullMethodName(GatewayGrpc.SERVICE_NAME + "/DeployChangedResources")
+                .build(),
+            request.build());
     ObjectNode json =
         ClientOptions.createObject().put("deploymentKey", Long.toString(response.getKey()));
     ArrayNode processes = json.putArray("processes");

@@ -64,8 +64,8 @@ public final class DeploymentRegistry {
     checkResources(request);
     Deployment.Builder result = Deployment.newBuilder().setSequence(lastDeletionSequence);
     for (Resource resource : Deployments.createSummary(request).getResourcesList()) {
-      Definition latest = findLatest(resource.getProcesses(0).getProcessId());
-      if (latest == null || !isDuplicate(resource, latest.resource())) {
+      Definition latest = findUnchanged(resource);
+      if (latest == null) {
         return null;
       }
       Deployment original = latest.deployment();
@@ -77,9 +77,33 @@ public final class DeploymentRegistry {
     return createResponse(result.build());
   }
 
-  /** Gives every process a new version, and returns the definitions. */
+  /** Adds the versions of a request that is no duplicate, and returns its definitions. */
   public Deployment addDeployment(Deployment request) throws RefusalException {
     checkResources(request);
+    if (!request.getKeepsUnchangedVersions()) {
+      return addVersions(request);
+    }
+    List<Resource> summaries = Deployments.createSummary(request).getResourcesList();
+    Deployment.Builder changed = request.toBuilder().clearKeepsUnchangedVersions().clearResources();
+    for (int index = 0; index < summaries.size(); index++) {
+      if (findUnchanged(summaries.get(index)) == null) {
+        changed.addResources(request.getResources(index));
+      }
+    }
+    Deployment.Builder result = addVersions(changed.build()).toBuilder().clearResources();
+    summaries.forEach(
+        summary -> result.addResources(requireNonNull(findUnchanged(summary)).resource()));
+    return createResponse(result.build());
+  }
+
+  /** Returns the first latest definition of {@code summary}, if that has its name and bytes. */
+  private @Nullable Definition findUnchanged(Resource summary) {
+    Definition latest = findLatest(summary.getProcesses(0).getProcessId());
+    return latest != null && isDuplicate(summary, latest.resource()) ? latest : null;
+  }
+
+  /** Gives every process a new version. */
+  private Deployment addVersions(Deployment request) throws RefusalException {
     long key = lastKey + 1;
     Deployment.Builder builder =
         request.toBuilder().clearDeletion().setSequence(entryCount + 1L).setDeploymentKey(key);

@@ -44,6 +44,26 @@ class DeploymentRegistryTest {
   }
 
   @Test
+  void anUnchangedResourceKeepsItsVersionOnRequest() throws RefusalException {
+    ProcessDefinition unchanged = deployProcess("a", "first");
+    deployProcess("b", "first");
+
+    Deployment result =
+        registry.addDeployment(
+            Deployment.newBuilder()
+                .addResources(createResource("a", "first"))
+                .addResources(createResource("b", "second"))
+                .setKeepsUnchangedVersions(true)
+                .build());
+
+    assertThat(result.getResources(0).getProcesses(0)).isEqualTo(unchanged);
+    assertThat(result.getResources(1).getProcesses(0).getVersion()).isEqualTo(2);
+    assertThat(result.getSequence()).isEqualTo(3);
+    assertThat(getVersions(createResource("a", "first"), createResource("b", "second")))
+        .containsExactly(1, 2);
+  }
+
+  @Test
   void refusesAnEmptyDeploymentAndARepeatedProcessId() {
     assertThatThrownBy(this::deployResources).hasMessageContaining("no resource");
     assertThatThrownBy(

@@ -65,6 +65,15 @@ public final class Deployer {
   /** Deploys all resources or none. Calls back on any thread. */
   public void deployResources(
       DeployResourceRequest request, long timeoutMillis, Consumer<Result> callback) {
+    deployResources(request, false, timeoutMillis, callback);
+  }
+
+  /** Without {@code keepsUnchangedVersions}, one changed resource gives all a new version. */
+  public void deployResources(
+      DeployResourceRequest request,
+      boolean keepsUnchangedVersions,
+      long timeoutMillis,
+      Consumer<Result> callback) {
     Checks.checkTenant(request.getTenantId());
     Checks.requireCondition(
         request.getResourcesCount() > 0 && request.getResourcesCount() <= MAX_RESOURCES,
@@ -98,7 +107,10 @@ public final class Deployer {
       Result failure = compileResources(request, compiler, deadlineNanos);
       if (failure == null) {
         submitRequest(
-            ControlRequest.newBuilder().setDeploy(compiler.getDeployment()),
+            ControlRequest.newBuilder()
+                .setDeploy(
+                    compiler.getDeployment().toBuilder()
+                        .setKeepsUnchangedVersions(keepsUnchangedVersions)),
             NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()),
             finish);
       } else {

@@ -11,6 +11,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstance
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesResponse;
@@ -35,6 +36,13 @@ import java.util.function.Function;
 
 /** Zeebe's gateway_protocol.Gateway. gRPC answers UNIMPLEMENTED for the methods not listed here. */
 public final class GatewayService {
+  /** Like {@code DeployResource}, but an unchanged resource keeps its versions. For the CLI. */
+  private static final MethodDescriptor<DeployResourceRequest, DeployResourceResponse>
+      DEPLOY_CHANGED_METHOD =
+          GatewayGrpc.getDeployResourceMethod().toBuilder()
+              .setFullMethodName(GatewayGrpc.SERVICE_NAME + "/DeployChangedResources")
+              .build();
+
   private final ClientApi api;
   private final Deployer deployer;
   private final ConnectionLimiter connections;
@@ -80,7 +88,11 @@ public final class GatewayService {
     addMethod(
         GatewayGrpc.getDeployResourceMethod(),
         (request, options, call) ->
-            deployResources(request, options, call, Responses::describeDeployment));
+            deployResources(request, false, options, call, Responses::describeDeployment));
+    addMethod(
+        DEPLOY_CHANGED_METHOD,
+        (request, options, call) ->
+            deployResources(request, true, options, call, Responses::describeDeployment));
     return service.build();
   }
 
@@ -131,6 +143,7 @@ public final class GatewayService {
           }
           deployResources(
               resources.build(),
+              false,
               options,
               call,
               deployment ->
@@ -186,12 +199,14 @@ public final class GatewayService {
 
   private <R> void deployResources(
       DeployResourceRequest request,
+      boolean keepsUnchangedVersions,
       CallOptions options,
       ServerCall<?, R> call,
       Function<Deployment, R> translation) {
     ReplyQueue replies = api.getReplyQueue();
     deployer.deployResources(
         request,
+        keepsUnchangedVersions,
         options.timeoutMillis(),
         result ->
             replies.runOnIoThread(() ->
