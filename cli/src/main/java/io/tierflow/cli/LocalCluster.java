@@ -26,7 +26,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster of node processes on this machine, described wholly by the files in one directory. */
 final class LocalCluster {
-  private static final int PORTS_PER_NODE = 10;
+  static final int PORTS_PER_NODE = 10;
+
+  /** The settings that differ between nodes, or name all of them. */
+  static final List<Setting> DERIVED_SETTINGS =
+      List.of(
+          Setting.ID,
+          Setting.DATA_DIR,
+          Setting.GRPC_PORT,
+          Setting.HTTP_PORT,
+          Setting.CLUSTER_PORT,
+          Setting.MEMBERS);
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
@@ -129,10 +140,12 @@ final class LocalCluster {
   /** Starts the nodes that are down, and returns when every partition serves. */
   void start() throws IOException, InterruptedException {
     Map<LocalNode, Process> started = new LinkedHashMap<>();
-    for (LocalNode node : getNodes()) {
-      if (!node.isRunning()) {
-        started.put(node, startNode(node));
-      }
+    List<LocalNode> stopped = getNodes().stream().filter(node -> !node.isRunning()).toList();
+    for (LocalNode node : stopped) {
+      node.awaitFreePort();
+    }
+    for (LocalNode node : stopped) {
+      started.put(node, startNode(node));
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     try (AdminClient client = new AdminClient(getAddresses(), readCredentials())) {

@@ -1,9 +1,12 @@
 package io.tierflow.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +31,10 @@ final class LocalCommand {
               required = true,
               description = "The cluster's directory.")
           Path directory,
-      @Option(names = "--nodes", paramLabel = "N", defaultValue = "3", description = "Default: 3.")
-          int nodeCount,
-      @Option(
-              names = "--partitions",
-              paramLabel = "N",
-              defaultValue = "4",
-              description = "Default: 4.")
-          int partitionCount,
+      @Option(names = "--nodes", paramLabel = "N", description = "Default: 3.")
+          @Nullable Integer nodeCount,
+      @Option(names = "--partitions", paramLabel = "N", description = "Default: 4.")
+          @Nullable Integer partitionCount,
       @Option(
               names = "--replicas",
               paramLabel = "N",
@@ -44,34 +43,35 @@ final class LocalCommand {
       @Option(
               names = "--base-port",
               paramLabel = "PORT",
-              defaultValue = "26500",
               description = "Node i listens on this port + 10*i and the next two. Default: 26500.")
-          int basePort,
+          @Nullable Integer basePort,
       @Option(
               names = "--set",
               paramLabel = "SETTING=VALUE",
               description = "A setting of 'node start' for all nodes.")
           @Nullable Map<String, String> extraSettings)
       throws IOException, InterruptedException {
+    Map<String, String> settings = new TreeMap<>(extraSettings == null ? Map.of() : extraSettings);
+    for (Setting setting : LocalCluster.DERIVED_SETTINGS) {
+      if (settings.containsKey(setting.getKey())) {
+        throw new CommandException(
+            "--set cannot change '%s', which follows from --dir, --nodes and --base-port"
+                .formatted(setting.getKey()));
+      }
+    }
+    addOption(settings, Setting.PARTITIONS, partitionCount);
+    addOption(settings, Setting.REPLICAS, replicaCount);
     LocalCluster cluster;
     if (LocalCluster.isClusterDirectory(directory)) {
       cluster = LocalCluster.open(directory);
+      checkUnchanged(cluster.getNodes().getFirst(), nodeCount, basePort, settings);
     } else {
-      int replicationFactor = replicaCount == null ? Math.min(3, nodeCount) : replicaCount;
-      checkRange("--nodes", nodeCount, 1, 1000);
-      checkRange("--partitions", partitionCount, 1, NodeConfig.MAX_PARTITION_COUNT);
-      checkRange("--replicas", replicationFactor, 1, nodeCount);
-      checkRange(
-          "The replicas per node (--partitions x --replicas / --nodes)",
-          Math.ceilDiv(partitionCount * replicationFactor, nodeCount),
-          1,
-          NodeConfig.MAX_REPLICAS_PER_NODE);
-      checkRange("--base-port", basePort, 1, 65_535 - 10 * nodeCount);
-      Map<String, String> settings =
-          new TreeMap<>(extraSettings == null ? Map.of() : extraSettings);
-      settings.put(Setting.PARTITIONS.getKey(), Integer.toString(partitionCount));
-      settings.put(Setting.REPLICAS.getKey(), Integer.toString(replicationFactor));
-      cluster = LocalCluster.create(directory, nodeCount, basePort, settings);
+      cluster =
+          createCluster(
+              directory,
+              requireNonNullElse(nodeCount, 3),
+              requireNonNullElse(basePort, 26500),
+              settings);
     }
     cluster.start();
     cluster.awaitWarmUp(() ->
@@ -99,6 +99,59 @@ final class LocalCommand {
         .commandLine()
         .getOut()
         .println("The cluster has stopped. Its data remains in " + directory);
+  }
+
+  private static void addOption(
+      Map<String, String> settings, Setting setting, @Nullable Integer value) {
+    if (value != null && settings.put(setting.getKey(), value.toString()) != null) {
+      throw new CommandException("Give --%1$s or --set %1$s, not both".formatted(setting.getKey()));
+    }
+  }
+
+  private static LocalCluster createCluster(
+      Path directory, int nodeCount, int basePort, Map<String, String> settings)
+      throws IOException {
+    checkRange("--nodes", nodeCount, 1, 1000);
+    checkRange("--base-port", basePort, 1, 65_535 - 10 * nodeCount);
+    settings.putIfAbsent(Setting.PARTITIONS.getKey(), Setting.PARTITIONS.getDefaultValue());
+    settings.putIfAbsent(Setting.REPLICAS.getKey(), Integer.toString(Math.min(3, nodeCount)));
+    Map<Setting, String> values = new EnumMap<>(Setting.class);
+    settings.forEach((key, value) -> values.put(NodeConfig.findSetting(key), value));
+    NodeConfig config = new NodeConfig(null, Map.of(), values);
+    int partitionCount = config.getInt(Setting.PARTITIONS, 1, NodeConfig.MAX_PARTITION_COUNT);
+    int replicationFactor = config.getInt(Setting.REPLICAS, 1, nodeCount);
+    checkRange(
+        "The replicas per node (--partitions x --replicas / --nodes)",
+        Math.ceilDiv(partitionCount * replicationFactor, nodeCount),
+        1,
+        NodeConfig.MAX_REPLICAS_PER_NODE);
+    return LocalCluster.create(directory, nodeCount, basePort, settings);
+  }
+
+  /** The options that created a cluster may be repeated. Any other would have no effect. */
+  private static void checkUnchanged(
+      LocalNode node,
+      @Nullable Integer nodeCount,
+      @Nullable Integer basePort,
+      Map<String, String> settings) {
+    NodeConfig config = node.readConfig();
+    checkUnchanged(node, "--nodes", nodeCount, config.getMembers().size());
+    checkUnchanged(
+        node,
+        "--base-port",
+        basePort,
+        config.getPort(Setting.GRPC_PORT) - LocalCluster.PORTS_PER_NODE * node.id());
+    settings.forEach((key, value) ->
+        checkUnchanged(node, key, value.strip(), config.getString(NodeConfig.findSetting(key))));
+  }
+
+  private static void checkUnchanged(
+      LocalNode node, String name, @Nullable Object given, Object stored) {
+    if (given != null && !given.equals(stored)) {
+      throw new CommandException(
+          "The existing cluster has %s '%s', not '%s'. Use a new directory, or edit %s and the other nodes' files"
+              .formatted(name, stored, given, node.getConfigFile()));
+    }
   }
 
   static void checkRange(String option, int value, int min, int max) {

@@ -6,6 +6,8 @@ import io.tierflow.node.config.Setting;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,10 +17,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a local cluster: a directory with its settings, log, pid file and data. */
 record LocalNode(int id, Path directory) {
   private static final long EXIT_TIMEOUT_MILLIS = 30_000;
+  private static final Duration PORT_TIMEOUT = Duration.ofSeconds(5);
 
   Path getConfigFile() {
     return directory.resolve("node.yaml");
@@ -98,6 +102,30 @@ record LocalNode(int id, Path directory) {
       List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$@\"", "kill", signal));
       command.addAll(pids);
       new ProcessBuilder(command).start().waitFor();
+    }
+  }
+
+  /**
+   * Another cluster on this port would answer in place of this node. A killed process may keep its
+   * sockets for a moment.
+   */
+  void awaitFreePort() throws InterruptedException {
+    NodeConfig config = readConfig();
+    InetSocketAddress address =
+        new InetSocketAddress(config.getString(Setting.HOST), config.getPort(Setting.GRPC_PORT));
+    if (!LoadRun.waitUntil(() -> findBindFailure(address) == null, PORT_TIMEOUT)) {
+      throw new CommandException(
+          "Node %d cannot listen on %s: %s. Stop the other process, or use another --base-port and directory"
+              .formatted(id, getGrpcAddress(), findBindFailure(address)));
+    }
+  }
+
+  private static @Nullable String findBindFailure(InetSocketAddress address) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(address);
+      return null;
+    } catch (IOException failure) {
+      return String.valueOf(failure.getMessage());
     }
   }
 

@@ -1,17 +1,20 @@
 package io.tierflow.node.config;
 
+import io.netty.util.NetUtil;
 import io.tierflow.control.ControlSettings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -21,10 +24,16 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
-import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.common.FlowStyle;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
 
 /** The values of all settings. A flag overrides the environment, which overrides the file. */
 public final class NodeConfig {
@@ -32,6 +41,10 @@ public final class NodeConfig {
   public static final int MAX_REPLICAS_PER_NODE = ControlSettings.MAX_REPLICAS_PER_NODE;
 
   static final String ENVIRONMENT_PREFIX = "TIERFLOW_NODE_";
+
+  /** The variables that Kubernetes defines for a service named tierflow-node. */
+  private static final Pattern SERVICE_LINK =
+      Pattern.compile(ENVIRONMENT_PREFIX + "(SERVICE|PORT)(_.*)?");
 
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([A-Za-z]+)");
   private static final Pattern MEMBER = Pattern.compile("(\\d{1,9})=(\\S+:\\d{1,5})");
@@ -46,21 +59,30 @@ public final class NodeConfig {
       @Nullable Path file, Map<String, String> environment, Map<Setting, String> flags) {
     if (file != null) {
       readFile(file)
-          .forEach((key, value) ->
-              values.put(
-                  findSetting(String.valueOf(key), Setting::getKey, file), formatValue(value)));
+          .forEach((key, value) -> values.put(findSetting(key, Setting::getKey, file), value));
     }
+    boolean hasServiceLinks = environment.containsKey(ENVIRONMENT_PREFIX + "SERVICE_HOST");
     environment.forEach((name, value) -> {
-      if (name.startsWith(ENVIRONMENT_PREFIX)) {
+      if (name.startsWith(ENVIRONMENT_PREFIX)
+          && !(hasServiceLinks && SERVICE_LINK.matcher(name).matches())) {
         values.put(findSetting(name, Setting::getEnvironmentVariable, "the environment"), value);
       }
     });
     values.putAll(flags);
+    if (getString(Setting.FAILED_NODE_LEASE).equalsIgnoreCase("off")) {
+      values.remove(Setting.FAILED_NODE_LEASE);
+    }
+    String dataDirectory = getString(Setting.DATA_DIR);
+    if (dataDirectory.isEmpty() || dataDirectory.startsWith("~")) {
+      throw createInvalidValue(
+          Setting.DATA_DIR,
+          "a path that does not start with '~', such as '.' or '/var/lib/tierflow'");
+    }
   }
 
   /** Writes settings by key, after checking that each key names one. */
   public static void writeFile(Path file, Map<String, String> settings) throws IOException {
-    settings.keySet().forEach(key -> findSetting(key, Setting::getKey, "the given settings"));
+    settings.keySet().forEach(NodeConfig::findSetting);
     DumpSettings style = DumpSettings.builder().setDefaultFlowStyle(FlowStyle.BLOCK).build();
     Files.writeString(file, new Dump(style).dumpToString(settings));
   }
@@ -90,9 +112,9 @@ public final class NodeConfig {
   }
 
   public boolean getBoolean(Setting setting) {
-    return switch (getString(setting)) {
-      case "true" -> true;
-      case "false" -> false;
+    return switch (getString(setting).toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "on" -> true;
+      case "false", "no", "off" -> false;
       default -> throw createInvalidValue(setting, "true or false");
     };
   }
@@ -117,8 +139,11 @@ public final class NodeConfig {
 
   /** Returns the HOST:PORT by which others reach the listener on {@code portSetting}. */
   public String getAdvertisedAddress(Setting portSetting) {
-    String host =
-        getString(isSet(Setting.ADVERTISED_HOST) ? Setting.ADVERTISED_HOST : Setting.HOST);
+    Setting hostSetting = isSet(Setting.ADVERTISED_HOST) ? Setting.ADVERTISED_HOST : Setting.HOST;
+    String host = getString(hostSetting);
+    if (host.contains(":") && (host.startsWith("[") || !NetUtil.isValidIpV6Address(host))) {
+      throw createInvalidValue(hostSetting, "a name or an IP address, without a port or brackets");
+    }
     if (host.equals("0.0.0.0") || host.equals("::")) {
       throw createInvalidValue(
           Setting.ADVERTISED_HOST, "this machine's name, because host is " + host);
@@ -159,26 +184,52 @@ public final class NodeConfig {
     return Long.parseLong(matcher.group(1)) * factor;
   }
 
-  private static Map<?, ?> readFile(Path file) {
-    Object document;
+  /** Returns each value as it is written: YAML would read the zone 1.10 as the number 1.1. */
+  private static Map<String, String> readFile(Path file) {
+    Optional<Node> document;
     try (InputStream input = Files.newInputStream(file)) {
       document =
-          new Load(LoadSettings.builder().setLabel(file.toString()).build())
-              .loadFromInputStream(input);
+          new Compose(LoadSettings.builder().setLabel(file.toString()).build())
+              .composeInputStream(input)
+              .filter(node -> !node.getTag().equals(Tag.NULL));
     } catch (IOException | YamlEngineException failure) {
-      throw new ConfigException("Cannot read the configuration file " + file + ": " + failure);
+      throw new ConfigException(
+          "Cannot read the configuration file %s: %s"
+              .formatted(
+                  file,
+                  failure.getCause() instanceof CharacterCodingException
+                      ? "it is not UTF-8 text. Save it as UTF-8"
+                      : failure));
     }
-    return switch (document) {
-      case null -> Map.of();
-      case Map<?, ?> map -> map;
+    if (document.isEmpty()) {
+      return Map.of();
+    }
+    if (!(document.get() instanceof MappingNode mapping)) {
+      throw new ConfigException(file + " must consist of 'setting: value' lines");
+    }
+    Map<String, String> valuesByKey = new LinkedHashMap<>();
+    for (NodeTuple line : mapping.getValue()) {
+      String key = formatValue(line.getKeyNode(), file);
+      if (valuesByKey.put(key, formatValue(line.getValueNode(), file)) != null) {
+        throw new ConfigException("%s has the setting '%s' twice".formatted(file, key));
+      }
+    }
+    return valuesByKey;
+  }
+
+  private static String formatValue(Node value, Path file) {
+    return switch (value) {
+      case ScalarNode scalar -> scalar.getTag().equals(Tag.NULL) ? "" : scalar.getValue();
+      case SequenceNode items when !items.isRecursive() ->
+          items.getValue().stream()
+              .map(item -> formatValue(item, file))
+              .collect(Collectors.joining(","));
       default -> throw new ConfigException(file + " must consist of 'setting: value' lines");
     };
   }
 
-  private static String formatValue(@Nullable Object value) {
-    return value instanceof List<?> items
-        ? items.stream().map(String::valueOf).collect(Collectors.joining(","))
-        : Objects.toString(value, "");
+  public static Setting findSetting(String key) {
+    return findSetting(key, Setting::getKey, "the given settings");
   }
 
   private static Setting findSetting(String name, Function<Setting, String> naming, Object source) {
