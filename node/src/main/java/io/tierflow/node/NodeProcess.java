@@ -67,7 +67,10 @@ public final class NodeProcess {
     ProcessCache processes = new ProcessCache();
     NodeDisk disk =
         new NodeDisk(
-            directory.getLogStorage(), directory.getStateStorage(), directory.getMetadataFiles());
+            directory.getLogStorage(),
+            directory.getStateStorage(),
+            directory.getMetadataFiles(),
+            OriginMarker.inspectDirectory(settings.dataDirectory()));
     EventMetrics events = new EventMetrics();
     directory.getLogStorage().setSyncListener(events::recordFsync);
     core = new NodeCore(contexts, settings.core(), disk, processes, events);
