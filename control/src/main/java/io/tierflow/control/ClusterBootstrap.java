@@ -65,7 +65,12 @@ final class ClusterBootstrap {
     unansweredIds = new TreeSet<>(probedIds);
     answerByNode.put(localMember.getNodeId(), localMember);
     nonce = channel.createNonce();
-    if (initialNodeIds.contains(localMember.getNodeId())
+  }
+
+  /** A member of an existing cluster ignores the setting, and may list fewer nodes. */
+  void checkReplicationFactor() {
+    if (!copy.isInitialized()
+        && initialNodeIds.contains(localMember.getNodeId())
         && settings.initialReplicationFactor() > initialNodeIds.size()) {
       throw new IllegalArgumentException(
           "The replication factor (%d) must be at most the number of initial members (%d)"

@@ -98,6 +98,7 @@ public final class ControlPlane {
   public void start(Runnable onReplicasAllowed) {
     settings.initialMembers().forEach(channel::setPeerAddress);
     copy.loadFiles(() -> {
+      bootstrap.checkReplicationFactor();
       bootstrap.startDiscovery();
       if (channel.getClusterId() == 0 || addressCheck.checkMetadata(copy.getNewest())) {
         onReplicasAllowed.run();

@@ -132,7 +132,29 @@ class BootstrapTest {
   void rejectsMoreReplicasThanInitialMembers() {
     TestCluster cluster = new TestCluster(1, 2, settings -> settings.withInitialPartitions(1, 3));
 
-    assertThatThrownBy(cluster.nodes.getFirst()::start)
-        .hasMessageContaining("replication factor (3)");
+    cluster.nodes.getFirst().start();
+
+    assertThatThrownBy(() -> cluster.runSeconds(1))
+        .hasStackTraceContaining("replication factor (3)");
+  }
+
+  @Test
+  void memberRestartsWithFewerSeedsThanReplicas() {
+    TestCluster cluster = TestCluster.startCluster(4, 3, 1);
+    TestNode node = cluster.nodes.getFirst();
+    node.killProcess();
+    node.settings =
+        ControlSettings.createDefault(
+                TestCluster.getAddress(0),
+                "grpc:1",
+                "http:1",
+                Map.of(0, TestCluster.getAddress(0), 1, TestCluster.getAddress(1)))
+            .withInitialPartitions(1, 3);
+
+    node.start();
+
+    cluster.runSeconds(5);
+    assertThat(node.hasOnlyAdmittedReplicas()).isTrue();
+    assertThat(cluster.isSettled()).isTrue();
   }
 }

@@ -91,7 +91,7 @@ record NodeSettings(
     Map<Integer, String> members = config.getMembers();
     int replicationFactor =
         config.isSet(Setting.REPLICAS)
-            ? config.getInt(Setting.REPLICAS, 1, members.size())
+            ? config.getInt(Setting.REPLICAS, 1, Integer.MAX_VALUE)
             : Math.min(3, members.size());
     return ControlSettings.createDefault(
             config.getAdvertisedAddress(Setting.CLUSTER_PORT),
