@@ -23,7 +23,17 @@ class NameOrderTest extends EngineFixture {
   private static final int MESSAGE_COUNT = 200;
 
   @ParameterizedTest
-  @CsvSource({"k,3", "k,10", "k,40", "k,120", "remote,3", "remote,10", "remote,40", "remote,120"})
+  @CsvSource({
+    "k,3",
+    "k,10",
+    "k,40",
+    "k,120",
+    "remote,3",
+    "remote,10",
+    "remote,40",
+    "remote,120",
+    "remote,250"
+  })
   void takesBufferedMessagesInOrderAcrossNames(String key, int nameCount) {
     client.deployResource(createModel(nameCount));
     for (int value = 0; value < MESSAGE_COUNT; value++) {
@@ -37,6 +47,7 @@ class NameOrderTest extends EngineFixture {
     long instanceKey = client.createInstance(PROCESS, "k", "{'key':'" + key + "','seen':[]}");
 
     assertThat(client.getVariables(instanceKey)).containsEntry("seen", formatRange(MESSAGE_COUNT));
+    assertThat(cluster.statistics.slotCommandCount).isLessThan(50L * (nameCount + MESSAGE_COUNT));
     client.cancelInstance(instanceKey);
     cluster.assertNoRecordRemains();
   }

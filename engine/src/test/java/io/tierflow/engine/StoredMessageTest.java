@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Continues states of release 0.2.0. In one, emptied pages have hidden messages, as in {@link
- * MessageStoreTest#emptiedPageHidesNoLaterMessage}. In the other, large messages block their keys.
+ * Continues states of earlier releases. In one, emptied pages have hidden messages, as in {@link
+ * MessageStoreTest#emptiedPageHidesNoLaterMessage}. In another, large messages block their keys.
  */
 class StoredMessageTest {
   private static final List<Integer> TEN_VALUES = IntStream.range(0, 10).boxed().toList();
@@ -25,7 +25,7 @@ class StoredMessageTest {
 
   @Test
   void waitingInstanceGetsTheHiddenMessagesThatItHasPassed() throws IOException {
-    loadFixture("hidden-messages");
+    loadFixture("hidden-messages-0.2.0");
     messages.publishRange("passed", 10, 11, 0, 1);
     cluster.runFor(1_000);
 
@@ -37,7 +37,7 @@ class StoredMessageTest {
 
   @Test
   void hiddenMessagesThatNoConsumerHasPassedKeepTheirOrder() throws IOException {
-    loadFixture("hidden-messages");
+    loadFixture("hidden-messages-0.2.0");
     long instanceKey = messages.createReceiver("process", "remote", "buffered", 100);
     cluster.runFor(1_000);
 
@@ -46,7 +46,7 @@ class StoredMessageTest {
 
   @Test
   void hiddenTailIsDelivered() throws IOException {
-    loadFixture("hidden-messages");
+    loadFixture("hidden-messages-0.2.0");
     messages.listMessages("tail");
     cluster.runFor(1_000);
     messages.publishRange("tail", 3, 4, 0, 1);
@@ -56,7 +56,7 @@ class StoredMessageTest {
 
   @Test
   void repairedKeysLeaveNoRecord() throws IOException {
-    loadFixture("hidden-messages");
+    loadFixture("hidden-messages-0.2.0");
     for (String key : List.of("passed", "tail")) {
       messages.client().cancelInstance(Long.parseLong(fixture.getProperty("instance." + key)));
     }
@@ -67,7 +67,7 @@ class StoredMessageTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 600_000})
   void keysWithLargePagesWorkAgain(int delayMillis) throws IOException {
-    loadFixture("large-pages");
+    loadFixture("large-pages-0.2.0");
     cluster.advanceTime(delayMillis);
     cluster.runFor(100);
     for (String key : List.of("run", "summarized")) {
@@ -85,13 +85,27 @@ class StoredMessageTest {
     assertThat(cluster.maxUnreservedPageBytes).isLessThan(1 << 20);
   }
 
+  /**
+   * Release 0.1.0 acknowledged two messages without a TTL, for consecutive waits in another slot.
+   */
+  @Test
+  void undeliveredMessagesWithoutTtlReachConsecutiveWaits() throws IOException {
+    loadFixture("undelivered-messages-0.1.0");
+    cluster.maxDelayMillis = 30;
+    cluster.advanceTime(5_000);
+    cluster.runFor(3_000);
+
+    long instanceKey = Long.parseLong(fixture.getProperty("instance.waiting"));
+    assertThat(messages.client().getActiveElementIds(instanceKey)).containsExactly("idle");
+  }
+
   private List<Integer> getSeenValues(String key) {
     return messages.getSeenValues(Long.parseLong(fixture.getProperty("instance." + key)));
   }
 
   private void loadFixture(String name) throws IOException {
     try (InputStream input =
-        new GZIPInputStream(getClass().getResourceAsStream(name + "-0.2.0.properties.gz"))) {
+        new GZIPInputStream(getClass().getResourceAsStream(name + ".properties.gz"))) {
       fixture.load(input);
     }
     cluster = StoredOutboxTest.loadCluster(fixture, 1);

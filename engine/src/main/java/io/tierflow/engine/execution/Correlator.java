@@ -1,7 +1,9 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.engine.schema.Delivery;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.OpenSubscription;
+import io.tierflow.engine.schema.ReturnedDelivery;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.BufferedMessage;
@@ -136,6 +138,14 @@ public final class Correlator {
               open.getCalledInstanceKey(),
               open.getWaitStartMillis());
       channel.addSubscriber(group, subscriber);
+      if (channel.getName().equals(MainKeys.CHANNEL_NAME)) {
+        // It gets no message, so it needs no position in a queue.
+        channel.endSubscriber(group, subscriber);
+      }
+    }
+    if (channel.getName().equals(MainKeys.CHANNEL_NAME)) {
+      new Deliveries(execution, channel, group).drainSubscriber(subscriber);
+      return;
     }
     if (!channel.isSignal() && !channel.hasEnded(group, subscriber)) {
       group.addUndrainedKey(subscriber.getKey());
@@ -168,6 +178,21 @@ public final class Correlator {
     if (subscriber != null) {
       SubscriberGroup group = channel.getGroup(address.getProcessId());
       new Deliveries(execution, channel, group).settleDelivery(subscriber, lastAppliedKey, false);
+      requestMatch(channel, address);
+    }
+  }
+
+  /** Frees the unapplied messages of a buffered delivery, so that matching chooses again. */
+  void onReturned(SubscriptionAddress address, ReturnedDelivery returned) {
+    Channel channel = getChannel(address);
+    Subscriber subscriber = channel.findSubscriber(address.getKey());
+    Deliveries deliveries =
+        new Deliveries(execution, channel, channel.getGroup(address.getProcessId()));
+    Delivery delivery = deliveries.findBufferedDelivery(address.getKey());
+    if (subscriber != null
+        && delivery != null
+        && delivery.getSelectionKey() == returned.getSelectionKey()) {
+      deliveries.settleDelivery(subscriber, returned.getLastAppliedMessageKey(), true);
       requestMatch(channel, address);
     }
   }
@@ -326,26 +351,24 @@ public final class Correlator {
     if (group.getStartPosition() == 0 || mailbox.isStartLocked(processId)) {
       return true;
     }
-    long nowMillis = execution.getTimeMillis();
     MessageLog log = channel.getLog();
-    long livePosition = channel.getLivePosition(group);
-    MessageLog.SearchResult result =
-        log.searchMessages(
-            Math.max(group.getStartPosition(), group.getCursor().getPosition()),
-            message ->
-                message.getKey() == publishedKey
-                    ? publishedStarts.containsKey(processId)
-                    : (log.getExpiryMillis(message) > nowMillis
-                            || (livePosition != 0 && message.getPosition() >= livePosition))
-                        && message.getStartProcessIds().contains(processId));
-    BufferedMessage message = result.message();
-    group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);
+    BufferedMessage message = findStartMessage(channel, group);
     if (message == null) {
       return group.getStartPosition() == 0;
     }
     if (message.getKey() != publishedKey && !execution.getState().getBudget().allowsDelivery()) {
       return false;
     }
+    Channel older = execution.getSuccessions().findOlderStart(channel, processId, message.getKey());
+    if (older != null) {
+      SubscriberGroup olderGroup = older.getGroup(processId);
+      if (!olderGroup.hasSubscribers() && !older.getGroups().isUnmatched(olderGroup)) {
+        requestMatch(older, olderGroup, 0);
+      }
+      // Unless the older message starts an instance, the succession repeats this matching.
+      return true;
+    }
+
     group.setStartPosition(message.getPosition() + 1);
     StartSubscription start =
         message.getKey() == publishedKey
@@ -362,6 +385,28 @@ public final class Correlator {
       requests.add(new MatchRequest(channel, group, 0));
     }
     return true;
+  }
+
+  /**
+   * Returns the group's oldest message that can start an instance. Without one, the group's start
+   * position is 0, unless the budget has ended the search.
+   */
+  @Nullable BufferedMessage findStartMessage(Channel channel, SubscriberGroup group) {
+    String processId = group.getProcessId();
+    long nowMillis = execution.getTimeMillis();
+    MessageLog log = channel.getLog();
+    long livePosition = channel.getLivePosition(group);
+    MessageLog.SearchResult result =
+        log.searchMessages(
+            Math.max(group.getStartPosition(), group.getCursor().getPosition()),
+            message ->
+                message.getKey() == publishedKey
+                    ? publishedStarts.containsKey(processId)
+                    : (log.getExpiryMillis(message) > nowMillis
+                            || (livePosition != 0 && message.getPosition() >= livePosition))
+                        && message.getStartProcessIds().contains(processId));
+    group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);
+    return result.message();
   }
 
   /** Older messages that could not start an instance stay available to subscribers. */

@@ -87,10 +87,16 @@ final class Deliveries {
   }
 
   boolean hasBufferedDelivery(long subscriberKey) {
+    return findBufferedDelivery(subscriberKey) != null;
+  }
+
+  @Nullable Delivery findBufferedDelivery(long subscriberKey) {
     OutboxRecord entry = getOutbox().findEntry(execution.getTransaction(), subscriberKey);
     return entry != null
-        && entry.getCommand().hasDelivery()
-        && !entry.getCommand().getDelivery().getIsLive();
+            && entry.getCommand().hasDelivery()
+            && !entry.getCommand().getDelivery().getIsLive()
+        ? entry.getCommand().getDelivery()
+        : null;
   }
 
   /** Tells a subscription that it is registered, and that no buffered message is left for it. */
@@ -149,8 +155,8 @@ final class Deliveries {
 
   /**
    * Consumes the subscriber's pending messages up to {@code lastAppliedKey}. The others are freed
-   * if it has ended. Otherwise they stay reserved, since a repeat of the batch may still apply
-   * them.
+   * if it has ended or returned them. Otherwise they stay reserved, since a repeat of the batch may
+   * still apply them.
    */
   void settleDelivery(Subscriber subscriber, long lastAppliedKey, boolean hasEnded) {
     MessageCursor cursor = channel.getCursor(group, subscriber);
@@ -174,8 +180,8 @@ final class Deliveries {
     } else if (appliedCount > 0) {
       putDelivery(
           subscriber,
-          Delivery.newBuilder()
-              .setIsLive(delivery.getIsLive())
+          delivery.toBuilder()
+              .clearMessages()
               .addAllMessages(messages.subList(appliedCount, messages.size())));
     }
   }
@@ -254,7 +260,12 @@ final class Deliveries {
     Delivery.Builder batch =
         Delivery.newBuilder()
             .setIsLive(isLive(subscriber, first))
+            .setIsAcknowledgedEarly(
+                first.getPosition() < channel.getAttributes().getEarlyAcknowledgedEnd())
             .addMessages(createDelivered(subscriber, first));
+    if (!batch.getIsLive()) {
+      batch.setSelectionKey(execution.getTransaction().generateKey());
+    }
     int byteCount = first.getVariables().size();
     long position = first.getPosition();
     while (batch.getMessagesCount() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES) {

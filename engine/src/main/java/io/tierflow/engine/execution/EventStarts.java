@@ -89,6 +89,8 @@ final class EventStarts {
             .getLifecycle()
             .startInstance(definition, start.getEventIndex(), placementKey, variables);
     instance.getAttributes().setHoldsStartLock(!placementKey.isEmpty());
+    MainKeys mainKeys = new MainKeys(execution);
+    mainKeys.registerInstance(instance, mainKeys.evaluateKey(definition, variables));
     execution.getPendingStarts().addLocalStart(channel, messageKey, instance);
     return instance;
   }

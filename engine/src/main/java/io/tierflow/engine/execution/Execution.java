@@ -186,7 +186,7 @@ public final class Execution {
   /** Runs the queued steps without correlating messages. */
   void runSteps() {
     interpreter.runAgendas();
-    subscriptions.reopenSiblings();
+
     subscriptions.closeDetached();
     settlement.releaseSettledInstances();
   }

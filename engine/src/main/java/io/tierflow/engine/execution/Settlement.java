@@ -121,6 +121,7 @@ public final class Settlement {
         execution.getListedRecords().limitHeldChanges(instance);
         continue;
       }
+      instance.getAttributes().clearDrainingKeys();
       execution.getListedRecords().releaseChanges(instance);
       // A loop that has just become endless ends its lock's transition in its next transaction.
       if (!execution.getSuccessions().isStarting(instance)) {

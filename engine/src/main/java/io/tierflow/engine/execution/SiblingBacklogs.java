@@ -10,7 +10,9 @@ import io.tierflow.engine.state.MessageLog;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Subscriber;
 import io.tierflow.engine.state.SubscriberGroup;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives an instance the buffered messages of one key in publication order, across names. A
  * channel's <em>head</em> is the next buffered message of a process, and the instance that gets it.
- * A channel yields to an older head of the same instance. The oldest never yields, so none
- * deadlocks. A key with spilled channels stores its heads, so that a delivery need not read them.
+ * A delivery yields to each older head of a channel in which its instance waits too, even if a
+ * competing instance gets that head. The oldest never yields, so none deadlocks. A key with spilled
+ * channels stores its heads, so that a delivery need not read them.
  */
 final class SiblingBacklogs {
   /** The message key of a head whose search the budget has ended. It precedes all others. */
   private static final long UNKNOWN_MESSAGE = 0;
+
+  /** Bounds the reads for one delivery. Beyond it, an instance counts as waiting in every queue. */
+  private static final int MAX_VISITED_SUBSCRIBERS = 16;
 
   private final Execution execution;
   private @Nullable Map<KeyAndProcess, Heads> headsByProcess;
@@ -41,17 +47,9 @@ final class SiblingBacklogs {
    * Only an undrained subscriber yields, because its open is resent, which repeats the matching.
    */
   long findOldestKey(Channel channel, SubscriberGroup group, Subscriber subscriber) {
-    long messageKey = Deliveries.NO_MESSAGE;
     Heads heads = group.hasUndrainedKeys() ? findHeads(channel, group) : null;
-    if (heads != null) {
-      for (BacklogHead head : heads.byName().values()) {
-        if (head.getInstanceKey() == subscriber.getProcessInstanceKey()
-            && !head.getName().equals(channel.getName())) {
-          messageKey = Math.min(messageKey, head.getMessageKey());
-        }
-      }
-    }
-    return messageKey;
+    BacklogHead head = heads == null ? null : findOldestHead(heads, channel, group, subscriber);
+    return head == null ? Deliveries.NO_MESSAGE : head.getMessageKey();
   }
 
   /** Updates the group's head, and queues the matching of each instance's oldest other one. */
@@ -59,7 +57,7 @@ final class SiblingBacklogs {
     Heads heads = findHeads(channel, group);
     if (heads != null) {
       updateHead(heads, channel, group);
-      requestOldest(heads, channel, group.getProcessId(), 0);
+      requestOldest(heads, channel, group.getProcessId());
     }
   }
 
@@ -67,14 +65,15 @@ final class SiblingBacklogs {
   void yieldToOldest(Channel channel, SubscriberGroup group, Subscriber subscriber) {
     Heads heads = Objects.requireNonNull(findHeads(channel, group));
     updateHead(heads, channel, group);
-    requestOldest(heads, channel, group.getProcessId(), subscriber.getProcessInstanceKey());
+    BacklogHead head = Objects.requireNonNull(findOldestHead(heads, channel, group, subscriber));
+    requestHead(channel, group.getProcessId(), head);
   }
 
   /** Must follow each matching of a group. Only a change resumes others, so matching ends. */
   void onMatched(Channel channel, SubscriberGroup group) {
     Heads heads = findLoadedHeads(channel, group);
     if (heads != null && updateHead(heads, channel, group)) {
-      requestOldest(heads, channel, group.getProcessId(), 0);
+      requestOldest(heads, channel, group.getProcessId());
     }
   }
 
@@ -106,24 +105,53 @@ final class SiblingBacklogs {
     }
   }
 
-  /** An {@code instanceKey} of 0 selects all instances. The caller matches {@code channel}. */
-  private void requestOldest(Heads heads, Channel channel, String processId, long instanceKey) {
+  private static @Nullable BacklogHead findOldestHead(
+      Heads heads, Channel channel, SubscriberGroup group, Subscriber subscriber) {
+    long instanceKey = subscriber.getProcessInstanceKey();
+    List<BacklogHead> others =
+        heads.byName().values().stream()
+            .filter(head -> !head.getName().equals(channel.getName()))
+            .sorted(Comparator.comparingLong(BacklogHead::getMessageKey))
+            .toList();
+    int visitedCount = 0;
+    for (BacklogHead head : others) {
+      if (head.getInstanceKey() == instanceKey || visitedCount >= MAX_VISITED_SUBSCRIBERS) {
+        return head;
+      }
+      Channel other = channel.getMailbox().getChannel(head.getName());
+      visitedCount++;
+      long key = other.getGroup(group.getProcessId()).getFirstSubscriberKey();
+      for (; key != 0; key = other.getSubscriber(key).getNextKey()) {
+        if (++visitedCount > MAX_VISITED_SUBSCRIBERS
+            || other.getSubscriber(key).getProcessInstanceKey() == instanceKey) {
+          return head;
+        }
+      }
+    }
+    return null;
+  }
+
+  private void requestHead(Channel channel, String processId, BacklogHead head) {
+    Channel other = channel.getMailbox().getChannel(head.getName());
+    execution.getCorrelator().requestMatch(other, other.getGroup(processId), 0);
+  }
+
+  /** Queues the matching of each instance's oldest head. The caller matches {@code channel}. */
+  private void requestOldest(Heads heads, Channel channel, String processId) {
     if (heads.byName().isEmpty()) {
       return;
     }
     Map<Long, BacklogHead> oldestByInstanceKey = new LinkedHashMap<>();
     for (BacklogHead head : heads.byName().values()) {
-      if (instanceKey == 0 || head.getInstanceKey() == instanceKey) {
-        oldestByInstanceKey.merge(
-            head.getInstanceKey(),
-            head,
-            (first, second) -> second.getMessageKey() < first.getMessageKey() ? second : first);
-      }
+
+      oldestByInstanceKey.merge(
+          head.getInstanceKey(),
+          head,
+          (first, second) -> second.getMessageKey() < first.getMessageKey() ? second : first);
     }
     for (BacklogHead head : oldestByInstanceKey.values()) {
       if (!head.getName().equals(channel.getName())) {
-        Channel other = channel.getMailbox().getChannel(head.getName());
-        execution.getCorrelator().requestMatch(other, other.getGroup(processId), 0);
+        requestHead(channel, processId, head);
       }
     }
   }

@@ -11,7 +11,7 @@ import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.UnknownFormatException;
-import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -26,7 +26,8 @@ public final class SlotCommands {
   /** Returns the correlation key of a mailbox that the command will read, or the empty string. */
   public static String getMailboxKey(SlotCommand command) {
     return switch (command.getCommandCase()) {
-      case DELIVERY, OPENED -> command.getSubscription().getInstance().getMailboxKey();
+      case DELIVERY, OPENED, REGISTERED_KEY ->
+          command.getSubscription().getInstance().getMailboxKey();
       case OPEN, CLOSE_AFTER_MESSAGE_KEY -> command.getSubscription().getCorrelationKey();
       default -> "";
     };
@@ -55,6 +56,8 @@ public final class SlotCommands {
       case DELIVERY -> new SubscriptionCommands(execution, command).applyDelivery();
       case ENDED_AFTER_MESSAGE_KEY ->
           correlator.onEnded(address, command.getEndedAfterMessageKey());
+      case REGISTERED_KEY -> new SubscriptionCommands(execution, command).confirmSet();
+      case RETURNED -> correlator.onReturned(address, command.getReturned());
       case ACCEPTED_MESSAGE_KEY -> correlator.onAccepted(address, command.getAcceptedMessageKey());
       case CLOSE_AFTER_MESSAGE_KEY -> {
         removeOpened(address, _ -> true);
@@ -87,26 +90,51 @@ public final class SlotCommands {
    */
   private void registerSubscriber(SlotCommand command) {
     SubscriptionAddress address = command.getSubscription();
-    OpenSubscription.Builder open = command.getOpen().toBuilder();
-    long nowMillis = execution.getTimeMillis();
-    List<SubscriptionAddress> addresses = SiblingOrder.listAddresses(command);
+    OpenSubscription open = command.getOpen();
     Mailbox mailbox = execution.getState().getMailbox(address.getCorrelationKey());
-    if (!address.getName().equals(Channel.SIGNAL_NAME)) {
-      if (!open.getIsRefreshed()
-          && nowMillis - command.getSentAtMillis() >= Outages.MIN_DELAY_MILLIS
-          && addresses.stream()
-              .map(opened -> mailbox.getChannel(opened.getName()).getLog())
-              .anyMatch(log -> log.getMaxExpiryMillis() > open.getWaitStartMillis())) {
-        execution.sendSlotCommand(
-            Keys.getSlot(address.getKey()),
-            SlotCommand.newBuilder().setSubscription(address).setRefreshOpen(true));
+    if (open.getIsInSet() && !isRegistered(mailbox, address)) {
+      return;
+    }
+    long nowMillis = execution.getTimeMillis();
+    Map<SubscriptionAddress, Long> startsByAddress = SiblingOrder.listWaitStarts(command);
+    boolean isSignal = address.getName().equals(Channel.SIGNAL_NAME);
+    SlotCommand.Builder answer = SlotCommand.newBuilder().setSubscription(address);
+    if (!isSignal
+        && !open.getIsRefreshed()
+        && nowMillis - command.getSentAtMillis() >= Outages.MIN_DELAY_MILLIS
+        && startsByAddress.entrySet().stream()
+            .anyMatch(wait ->
+                mailbox.getChannel(wait.getKey().getName()).getLog().getMaxExpiryMillis()
+                    > wait.getValue())) {
+      execution.sendSlotCommand(Keys.getSlot(address.getKey()), answer.setRefreshOpen(true));
+      return;
+    }
+    if (open.getIsSet()) {
+      answer.setRegisteredKey(execution.getTransaction().generateKey());
+      execution.sendSlotCommand(Keys.getSlot(address.getKey()), answer);
+    }
+    startsByAddress.forEach((opened, startMillis) -> {
+      // Each subscription's own open repeats its matching and its answer.
+      if (opened.getKey() != address.getKey() && isRegistered(mailbox, opened)) {
         return;
       }
-      open.setWaitStartMillis(
-          Outages.estimateStartMillis(
-              open.getWaitStartMillis(), command.getSentAtMillis(), nowMillis));
-    }
-    addresses.forEach(opened -> execution.getCorrelator().addSubscriber(opened, open.build()));
+      // Such a message did not wait for the delivery that began this wait, so no transit counts.
+      boolean hasEarlyAcknowledged =
+          mailbox.getChannel(opened.getName()).getAttributes().getEarlyAcknowledgedEnd() != 0;
+      OpenSubscription.Builder timed =
+          OpenSubscription.newBuilder()
+              .setCalledInstanceKey(open.getCalledInstanceKey())
+              .setWaitStartMillis(
+                  isSignal || hasEarlyAcknowledged
+                      ? startMillis
+                      : Outages.estimateStartMillis(
+                          startMillis, command.getSentAtMillis(), nowMillis));
+      execution.getCorrelator().addSubscriber(opened, timed.build());
+    });
+  }
+
+  private static boolean isRegistered(Mailbox mailbox, SubscriptionAddress address) {
+    return mailbox.getChannel(address.getName()).findSubscriber(address.getKey()) != null;
   }
 
   private void confirmConsumer(SlotCommand command) {

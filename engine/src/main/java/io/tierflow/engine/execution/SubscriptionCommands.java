@@ -3,6 +3,8 @@ package io.tierflow.engine.execution;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.DeliveredMessage;
+import io.tierflow.engine.schema.Delivery;
+import io.tierflow.engine.schema.DrainingKey;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
@@ -48,6 +50,29 @@ final class SubscriptionCommands {
             .setRegistrationKey(command.getRegistrationKey()));
   }
 
+  /** Ends the open of a set, and returns the delivery that has waited for it. */
+  void confirmSet() {
+    outbox.removeEntry(execution.getTransaction(), address.getKey());
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    DrainingKey.Builder draining =
+        instance == null
+            ? null
+            : SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
+    if (instance == null
+        || draining == null
+        || !SiblingOrder.confirmOpen(draining, address.getKey(), command.getRegisteredKey())
+        || draining.getPendingOpenIdsCount() > 0
+        || !draining.hasBlockedSubscription()) {
+      return;
+    }
+    SubscriptionAddress blocked = draining.getBlockedSubscription();
+    Subscription subscription = instance.findSubscription(blocked.getKey());
+    if (subscription != null) {
+      returnDelivery(blocked, subscription, draining.getBlockedSelectionKey());
+    }
+    draining.clearBlockedSubscription().clearBlockedSelectionKey();
+  }
+
   /** Sends the open again, with the delay that it has now. */
   void refreshOpen() {
     OutboxRecord entry = findOpenEntry();
@@ -70,9 +95,17 @@ final class SubscriptionCommands {
     }
   }
 
-  /** Applies and answers buffered messages at once, because settling waits for that answer. */
+  /**
+   * Applies and answers buffered messages at once, because settling waits for that answer. Only a
+   * delivery that a new sibling has outdated waits, for an answer of the channel's own slot.
+   */
   private void applyBuffered(Instance instance, Subscription subscription) {
+    long selectionKey = command.getDelivery().getSelectionKey();
     for (DeliveredMessage message : listUnapplied(subscription)) {
+      if (isOutdated(instance, subscription)) {
+        break;
+      }
+      SiblingOrder.getDrainingKey(instance, address.getCorrelationKey());
       if (!applyMessage(instance, subscription, message)
           || !execution.getState().getBudget().allowsDelivery()) {
         break;
@@ -81,12 +114,47 @@ final class SubscriptionCommands {
     if (findSubscription(instance) == null) {
       execution.runUntilIdle();
       answerEnded(instance);
-    } else if (execution.getInterpreter().hasDeferredSteps(instance)
-        && !listUnapplied(subscription).isEmpty()) {
+    } else if (listUnapplied(subscription).isEmpty()) {
+      answerAccepted(subscription);
+    } else if (isOpeningSibling(instance, subscription)) {
+      SiblingOrder.getDrainingKey(instance, address.getCorrelationKey())
+          .setBlockedSubscription(address)
+          .setBlockedSelectionKey(selectionKey);
+    } else if (isOutdated(instance, subscription)) {
+      returnDelivery(address, subscription, selectionKey);
+    } else if (execution.getInterpreter().hasDeferredSteps(instance)) {
       repeatDelivery();
     } else {
       answerAccepted(subscription);
     }
+  }
+
+  /** Returns whether the channel has chosen the delivery without one of the siblings. */
+  private boolean isOutdated(Instance instance, Subscription subscription) {
+    long selectionKey = command.getDelivery().getSelectionKey();
+    DrainingKey.Builder draining =
+        SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
+    return subscription.hasReturned(selectionKey)
+        || (draining != null && selectionKey < draining.getMinSelectionKey())
+        || isOpeningSibling(instance, subscription);
+  }
+
+  private boolean isOpeningSibling(Instance instance, Subscription subscription) {
+    DrainingKey.Builder draining =
+        SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
+    return (draining != null && draining.getPendingOpenIdsCount() > 0)
+        || execution.getSubscriptions().hasNewSibling(instance, subscription);
+  }
+
+  private void returnDelivery(
+      SubscriptionAddress returning, Subscription subscription, long selectionKey) {
+    subscription.markReturned(selectionKey);
+    SlotCommand.Builder answer = SlotCommand.newBuilder().setSubscription(returning);
+    answer
+        .getReturnedBuilder()
+        .setSelectionKey(selectionKey)
+        .setLastAppliedMessageKey(subscription.getLastAppliedMessageKey());
+    execution.sendSlotCommand(Subscriptions.getChannelSlot(returning), answer);
   }
 
   /** Each repeat advances the deferred steps. An answer would cost a resend timeout per message. */
@@ -139,9 +207,16 @@ final class SubscriptionCommands {
   /** Returns whether the message was applied and the subscription is still open. */
   private boolean applyMessage(
       Instance instance, Subscription subscription, DeliveredMessage message) {
+    Delivery delivery = command.getDelivery();
+    // The next message of release 0.1.0 did not wait for this one, and may have no TTL.
+    boolean isAcknowledgedEarly =
+        delivery.getIsAcknowledgedEarly()
+            || (!delivery.getIsLive() && delivery.getSelectionKey() == 0);
     long startMillis =
-        Outages.estimateStartMillis(
-            message.getMatchTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
+        isAcknowledgedEarly
+            ? message.getMatchTimeMillis()
+            : Outages.estimateStartMillis(
+                message.getMatchTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
     return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
         && findSubscription(instance) != null;
   }

@@ -109,38 +109,14 @@ public final class Subscriptions {
       localOpens.values().forEach(this::putOutboxEntry);
     }
     if (!remoteOpens.isEmpty()) {
-      SiblingOrder.linkOpens(remoteOpens.values());
+      SiblingOrder.createSetOpens(execution, remoteOpens.values()).forEach(this::putOutboxEntry);
       remoteOpens.values().forEach(this::putOutboxEntry);
     }
   }
 
-  /**
-   * Replaces each undrained subscription that has got a new sibling. Its channel may have reserved
-   * messages for it that are later than the sibling's. See {@link SiblingOrder}.
-   */
-  void reopenSiblings() {
-    if (remoteOpens.isEmpty()) {
-      return;
-    }
-    for (Instance instance : execution.getState().getLoadedInstances()) {
-      instance.getLoadedSubscriptions().stream()
-          .filter(older -> !older.isDrained() && !remoteOpens.containsKey(older.getKey()))
-          .filter(older -> SiblingOrder.hasSibling(remoteOpens.values(), instance, older))
-          .toList()
-          .forEach(older -> reopenSubscription(instance, older));
-    }
-  }
-
-  private void reopenSubscription(Instance instance, Subscription older) {
-    Element owner = instance.findElement(older.getElementKey());
-    if (owner != null && owner.isLive() && owner.removeSubscriptionKey(older.getKey())) {
-      FlowNode event = owner.getDefinition().getNode(older.getEventIndex());
-      assignSubscription(
-          owner,
-          event,
-          createSubscription(owner.getProcess(), older.getName(), older.getCorrelationKey()));
-      detached.add(new DetachedSubscription(owner.getProcess(), older));
-    }
+  /** Returns whether this transaction has opened a sibling of {@code subscription}. */
+  boolean hasNewSibling(Instance instance, Subscription subscription) {
+    return SiblingOrder.hasSibling(remoteOpens.values(), instance, subscription);
   }
 
   void detachSubscriptions(Element owner, Predicate<FlowNode> filter) {
@@ -363,12 +339,15 @@ public final class Subscriptions {
   }
 
   private static SubscriptionAddress createAddress(Element process, Subscription subscription) {
-    boolean isSignal = subscription.getName().equals(Channel.SIGNAL_NAME);
+    // These subscribers do not compete, so one group serves all processes.
+    boolean hasOneGroup =
+        subscription.getName().equals(Channel.SIGNAL_NAME)
+            || subscription.getName().equals(MainKeys.CHANNEL_NAME);
     return SubscriptionAddress.newBuilder()
         .setKey(subscription.getKey())
         .setName(subscription.getName())
         .setCorrelationKey(subscription.getCorrelationKey())
-        .setProcessId(isSignal ? "" : process.getDefinition().getProcessId())
+        .setProcessId(hasOneGroup ? "" : process.getDefinition().getProcessId())
         .setInstance(process.getInstance().getRef())
         .build();
   }

@@ -8,10 +8,12 @@ import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.Succession;
+import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.StartLock;
+import io.tierflow.engine.state.SubscriberGroup;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,7 @@ final class Successions {
     StartLock lock = requireNonNull(mailbox.findStartLock(processId));
     lock.release(instance.getKey());
     List<Channel> channels = listStartChannels(mailbox, processId);
-    for (Channel channel : channels) {
-      execution.getCorrelator().requestMatch(channel, channel.getGroup(processId), 0);
-    }
+    requestStarts(channels, processId);
     if (lock.getPredecessorKey() != 0) {
       loadPredecessor(lock);
     } else if (channels.isEmpty()) {
@@ -54,6 +54,37 @@ final class Successions {
           .setCorrelationKey(mailbox.getCorrelationKey())
           .setProcessId(processId);
     }
+  }
+
+  /**
+   * During a succession, returns the channel of the oldest start message, if that is older than
+   * {@code messageKey}, or a channel whose search is unfinished. Other instances' subscribers take
+   * their channel's messages, so these do not count.
+   */
+  @Nullable Channel findOlderStart(Channel channel, String processId, long messageKey) {
+    StartLock lock = channel.getMailbox().findStartLock(processId);
+    if (lock == null || lock.getPredecessorKey() == 0) {
+      return null;
+    }
+    Channel oldest = null;
+    long oldestKey = messageKey;
+    for (Channel other : listStartChannels(channel.getMailbox(), processId)) {
+      SubscriberGroup group = other.getGroup(processId);
+      if (other.equals(channel)
+          || (group.hasSubscribers()
+              && findHeldClose(loadPredecessor(lock), List.of(other)) == null)) {
+        continue;
+      }
+      BufferedMessage message = execution.getCorrelator().findStartMessage(other, group);
+      if (message == null && group.getStartPosition() != 0) {
+        return other;
+      }
+      if (message != null && message.getKey() < oldestKey) {
+        oldest = other;
+        oldestKey = message.getKey();
+      }
+    }
+    return oldest;
   }
 
   /** Lets {@link #advanceNext} see the ended instance, if any, that waits for this matching. */
@@ -110,12 +141,19 @@ final class Successions {
       return false;
     }
     // The instance's own subscriber blocks a start. An earlier close may answer a live message.
-    for (HeldClose close : predecessor.getAttributes().getHeldClosesList().reversed()) {
-      if (channels.stream().anyMatch(channel -> isSubscribed(close.getSubscription(), channel))) {
-        execution.getSettlement().releaseClose(predecessor, close);
-        return true;
-      }
+    HeldClose close = findHeldClose(predecessor, channels);
+    if (close != null) {
+      execution.getSettlement().releaseClose(predecessor, close);
+      return true;
     }
+    // These channels have yielded to an older message, which has started nothing.
+    List<Channel> yielded =
+        channels.stream().filter(channel -> !channel.getGroup(processId).hasSubscribers()).toList();
+    if (!yielded.isEmpty()) {
+      requestStarts(yielded, processId);
+      return true;
+    }
+
     finishTransition(mailbox, lock, 0);
     return true;
   }
@@ -171,6 +209,21 @@ final class Successions {
       }
     }
     return null;
+  }
+
+  private void requestStarts(List<Channel> channels, String processId) {
+    for (Channel channel : channels) {
+      execution.getCorrelator().requestMatch(channel, channel.getGroup(processId), 0);
+    }
+  }
+
+  /** Returns the instance's last held close on one of {@code channels}. */
+  private static @Nullable HeldClose findHeldClose(Instance instance, List<Channel> channels) {
+    return instance.getAttributes().getHeldClosesList().reversed().stream()
+        .filter(close ->
+            channels.stream().anyMatch(channel -> isSubscribed(close.getSubscription(), channel)))
+        .findFirst()
+        .orElse(null);
   }
 
   private static boolean isSubscribed(SubscriptionAddress address, Channel channel) {

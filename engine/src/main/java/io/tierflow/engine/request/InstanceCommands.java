@@ -10,6 +10,7 @@ import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Incidents;
 import io.tierflow.engine.execution.Lifecycle;
+import io.tierflow.engine.execution.MainKeys;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Definitions;
@@ -47,7 +48,14 @@ final class InstanceCommands {
           definition.getKey(),
           "it has no none start event");
     }
-    String placementKey = command.getPlacementKey();
+    MainKeys mainKeys = new MainKeys(execution);
+    boolean isPlacedByOtherVersion =
+        command.hasPlacementDefinitionKey()
+            && command.getPlacementDefinitionKey() != definition.getKey();
+    String placementKey =
+        isPlacedByOtherVersion
+            ? mainKeys.evaluateKey(definition, command.getVariables())
+            : command.getPlacementKey();
     boolean isPlaced = execution.getState().ownsCorrelationKey(placementKey);
     Instance instance =
         execution
@@ -59,6 +67,7 @@ final class InstanceCommands {
         .addAllResultVariables(command.getFetchVariablesList())
         .setBusinessId(command.getBusinessId())
         .addAllTags(command.getTagsList());
+    mainKeys.registerInstance(instance, placementKey);
     Element root = instance.getRoot();
     root.getVariables().setLocal(Records.splitVariables(command.getVariables()));
     execution.runUntilIdle();

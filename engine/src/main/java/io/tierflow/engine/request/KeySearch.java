@@ -13,7 +13,9 @@ import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +28,11 @@ import java.util.stream.Stream;
  * the holders of start locks are exact, so that a search finds either an instance or its successor.
  */
 final class KeySearch {
+  private static final int SCANNED_RECORD_COUNT = 256;
+
+  /** Bounds the reads of a confirmation, which needs only one subscription that is still open. */
+  private static final int MAX_SUBSCRIPTIONS_PER_HIT = 100;
+
   private final Execution execution;
   private final SearchCall call;
   private final Mailbox mailbox;
@@ -56,29 +63,50 @@ final class KeySearch {
     for (Channel channel : mailbox.getInlineChannels()) {
       channel.getLoadedSubscribers().forEach(this::addSubscriber);
     }
-    List<KeyRange> ranges =
-        Stream.of(RecordKind.PLACED_INSTANCE, RecordKind.SUBSCRIBER, RecordKind.CHANNEL)
-            .map(kind -> mailbox.startKey(kind).buildRange())
-            .toList();
-    execution
-        .getTransaction()
-        .runAfterSuccess(() -> call.scanRanges(ranges, limit, this::finishSearch));
+    Map<RecordKind, KeyRange> ranges = new EnumMap<>(RecordKind.class);
+    Stream.of(RecordKind.PLACED_INSTANCE, RecordKind.SUBSCRIBER, RecordKind.CHANNEL)
+        .forEach(kind -> ranges.put(kind, mailbox.startKey(kind).buildRange()));
+    execution.getTransaction().runAfterSuccess(() -> scanRanges(ranges));
   }
 
-  private void finishSearch(List<List<KeyValue>> results) {
+  private void scanRanges(Map<RecordKind, KeyRange> ranges) {
+    call.scanRanges(
+        List.copyOf(ranges.values()),
+        SCANNED_RECORD_COUNT,
+        results -> continueSearch(ranges, results));
+  }
+
+  /** The limit counts instances, of which a record can have none, or the same as many others. */
+  private void continueSearch(Map<RecordKind, KeyRange> ranges, List<List<KeyValue>> results) {
     if (call.tryRefuseMovedSlot()) {
       return;
     }
-    results.get(0).forEach(entry -> addHit(KeyBuilder.readLastLong(entry.key())));
-    results.get(1).forEach(entry -> addSubscriber(Subscriber.parse(entry.value())));
-    for (KeyValue entry : results.get(2)) {
-      mailbox.parseInlineSubscribers(entry.value()).forEach(this::addSubscriber);
+    Map<RecordKind, KeyRange> remaining = new EnumMap<>(RecordKind.class);
+    Iterator<List<KeyValue>> pages = results.iterator();
+    ranges.forEach((kind, range) -> {
+      List<KeyValue> entries = pages.next();
+      entries.forEach(entry -> addRecord(kind, entry));
+      if (entries.size() == SCANNED_RECORD_COUNT) {
+        remaining.put(kind, range.getRangeAfter(entries.getLast().key()));
+      }
+    });
+    if (remaining.isEmpty() || hitsByInstanceKey.size() > limit) {
+      sendHits();
+    } else {
+      scanRanges(remaining);
     }
-    Page.Builder page =
-        Page.newBuilder()
-            .setHasMoreInstances(
-                hitsByInstanceKey.size() >= limit
-                    || results.stream().anyMatch(entries -> entries.size() == limit));
+  }
+
+  private void addRecord(RecordKind kind, KeyValue entry) {
+    switch (kind) {
+      case SUBSCRIBER -> addSubscriber(Subscriber.parse(entry.value()));
+      case CHANNEL -> mailbox.parseInlineSubscribers(entry.value()).forEach(this::addSubscriber);
+      default -> addHit(KeyBuilder.readLastLong(entry.key()));
+    }
+  }
+
+  private void sendHits() {
+    Page.Builder page = Page.newBuilder().setHasMoreInstances(hitsByInstanceKey.size() > limit);
     hitsByInstanceKey.values().stream()
         .limit(limit)
         .forEach(hit -> {
@@ -104,7 +132,16 @@ final class KeySearch {
   }
 
   private void addSubscriber(Subscriber subscriber) {
-    addHit(subscriber.getProcessInstanceKey()).addSubscriptionKeys(subscriber.getKey());
+    if (subscriber.isForSignal()) {
+      return;
+    }
+    ConfirmHit.Builder hit = addHit(subscriber.getProcessInstanceKey());
+    if (hit.getSubscriptionKeysCount() < MAX_SUBSCRIPTIONS_PER_HIT) {
+      hit.addSubscriptionKeys(subscriber.getKey());
+    } else {
+      // Subscribers are scanned from old to new, and a new one is more likely to be open.
+      hit.setSubscriptionKeys(MAX_SUBSCRIPTIONS_PER_HIT - 1, subscriber.getKey());
+    }
   }
 
   private ConfirmHit.Builder addHit(long instanceKey) {

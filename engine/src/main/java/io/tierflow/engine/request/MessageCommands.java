@@ -6,6 +6,7 @@ import io.tierflow.engine.execution.Correlator;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.LiveMessages;
+import io.tierflow.engine.execution.MainKeys;
 import io.tierflow.engine.execution.PendingCorrelations;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.hold.GatewayCall;
@@ -55,6 +56,9 @@ final class MessageCommands {
     if (command.getName().isEmpty()) {
       throw new Rejection(
           Response.Status.INVALID_ARGUMENT, "Expected a message name, but it is empty");
+    }
+    if (command.getName().equals(MainKeys.CHANNEL_NAME)) {
+      throw new Rejection(Response.Status.INVALID_ARGUMENT, "The message name is reserved");
     }
     Channel channel = getChannel();
     if (command.getRequireCorrelation()) {

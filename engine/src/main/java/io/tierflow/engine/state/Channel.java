@@ -62,6 +62,9 @@ public final class Channel {
             reader);
     this.subscribers = new SpillMap<>(state, mailbox, SUBSCRIBERS, reader);
     this.log = new MessageLog(state, this, reader);
+    if (reader.getVersion() < 2 && !log.isEmpty()) {
+      attributes.setEarlyAcknowledgedEnd(log.getEndPosition());
+    }
     this.storedRetainedPosition = groups.isPaged() ? getRetainedPosition() : 0;
   }
 
@@ -233,6 +236,9 @@ public final class Channel {
       groups.loadAll();
     }
     long firstPosition = log.getFirstPosition();
+    if (log.isEmpty() || attributes.getEarlyAcknowledgedEnd() <= firstPosition) {
+      attributes.clearEarlyAcknowledgedEnd();
+    }
     if (attributes.getRepairPosition() == 0
         && attributes.getLargePageEnd() <= firstPosition >>> MessageLog.PAGE_BITS) {
       attributes.clearLargePageEnd();

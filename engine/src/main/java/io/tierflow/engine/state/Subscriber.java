@@ -59,6 +59,11 @@ public final class Subscriber {
     return waitStartMillis;
   }
 
+  /** A wait for a signal matches by position alone, so it starts after every expiry. */
+  public boolean isForSignal() {
+    return waitStartMillis == Long.MAX_VALUE;
+  }
+
   /** Every message from this position on is live, and matches whatever its TTL. */
   public long getOpenPosition() {
     return openPosition;

@@ -7,6 +7,7 @@ package io.tierflow.engine.state;
 public final class Subscription {
   private static final int OWN_KEY_FLAG = 1;
   private static final int UNDRAINED_FLAG = 2;
+  private static final int RETURNED_FLAG = 4;
 
   private final long key;
   private final String name;
@@ -14,6 +15,7 @@ public final class Subscription {
   private long elementKey;
   private int eventIndex;
   private long lastAppliedMessageKey;
+  private long minSelectionKey;
   boolean isDrained;
 
   public Subscription(long key, String name, String correlationKey) {
@@ -66,6 +68,15 @@ public final class Subscription {
     lastAppliedMessageKey = messageKey;
   }
 
+  /** Returns whether the channel may have freed the messages of this buffered delivery. */
+  public boolean hasReturned(long selectionKey) {
+    return selectionKey < minSelectionKey;
+  }
+
+  public void markReturned(long selectionKey) {
+    minSelectionKey = Math.max(minSelectionKey, selectionKey + 1);
+  }
+
   static Subscription decode(RecordReader reader, String mailboxKey) {
     long key = reader.readKey();
     String name = reader.readString();
@@ -75,6 +86,7 @@ public final class Subscription {
     subscription.isDrained = (flags & UNDRAINED_FLAG) == 0;
     subscription.setOwner(reader.readKey(), reader.readInt());
     subscription.lastAppliedMessageKey = reader.readKey();
+    subscription.minSelectionKey = (flags & RETURNED_FLAG) == 0 ? 0 : reader.readKey();
     return subscription;
   }
 
@@ -83,12 +95,18 @@ public final class Subscription {
     writer.writeKey(key);
     writer.writeString(name);
     boolean hasOwnKey = !correlationKey.equals(mailboxKey);
-    writer.writeLong((hasOwnKey ? OWN_KEY_FLAG : 0) | (isDrained ? 0 : UNDRAINED_FLAG));
+    writer.writeLong(
+        (hasOwnKey ? OWN_KEY_FLAG : 0)
+            | (isDrained ? 0 : UNDRAINED_FLAG)
+            | (minSelectionKey == 0 ? 0 : RETURNED_FLAG));
     if (hasOwnKey) {
       writer.writeString(correlationKey);
     }
     writer.writeKey(elementKey);
     writer.writeLong(eventIndex);
     writer.writeKey(lastAppliedMessageKey);
+    if (minSelectionKey != 0) {
+      writer.writeKey(minSelectionKey);
+    }
   }
 }

@@ -92,6 +92,10 @@ public final class InstancePlacement {
     String mainKey =
         expression == null ? null : evaluateMainKey(expression, creation, idempotencyKey);
     Request.Builder request = Request.newBuilder().setCreateInstance(creation);
+    request
+        .getCreateInstanceBuilder()
+        .setPlacementDefinitionKey(
+            definition == null || expression == null ? 0 : definition.process().getDefinitionKey());
     if (mainKey != null) {
       request.setSlot(Slots.getSlotOfCorrelationKey(mainKey));
       request.getCreateInstanceBuilder().setPlacementKey(mainKey);
