@@ -15,11 +15,14 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +30,16 @@ import org.jspecify.annotations.Nullable;
  * Sends commands to other slots, and resends them until their records are removed.
  *
  * <p>It tracks a bounded number of entries on the heap. A slot that was just acquired, or that has
- * entries beyond the bound, is scanned when there is capacity.
+ * entries beyond the bound, is scanned when there is capacity. Each {@link Target} has a reserve
+ * beyond the bound, so that an unavailable partition does not hold all of it.
+ *
+ * <p>Few commands per target are unanswered at a time, so a burst waits here and not in the
+ * target's queue, where it would delay requests and the answers that end it.
  */
 public final class Outbox implements SlotProbe.ProbedIndex {
   private static final int MAX_TRACKED_COUNT = 65_536;
+  private static final int RESERVED_COUNT_PER_TARGET = 1_024;
+  private static final int WINDOW_SIZE = 512;
   private static final int MAX_RESENDS_PER_TICK = 512;
 
   /** Bounds a scan and a tick's resends, because one delivery can have megabytes. */
@@ -49,7 +58,12 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private final ResendTimeouts timeouts = new ResendTimeouts();
   private final Map<ByteString, TrackedEntry> trackedEntries = new LinkedHashMap<>();
 
-  /** The tracked entries in the order of their next resend. */
+  private final Map<Target, Integer> trackedCountsByTarget = new HashMap<>();
+
+  /** The windows with entries, of which the least recently served is first. */
+  private final SequencedMap<WindowId, Window> windows = new LinkedHashMap<>();
+
+  /** The sent entries in the order of their timeouts. */
   private final NavigableSet<TrackedEntry> resendQueue =
       new TreeSet<>(
           Comparator.<TrackedEntry>comparingLong(entry -> entry.resendAtMillis)
@@ -73,18 +87,34 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private boolean isBoundStale;
   private boolean isScanning;
 
+  /** An open is answered only after deliveries and closes, so those must not queue behind it. */
+  private record Target(int partitionId, boolean isOpen) {}
+
+  /** Commands that stay unanswered must not delay new ones. */
+  private record WindowId(Target target, boolean isForResends) {}
+
+  private static final class Window {
+    final SequencedSet<TrackedEntry> waitingEntries = new LinkedHashSet<>();
+
+    /** The entries that are neither answered nor timed out. */
+    int sentCount;
+  }
+
   private static final class TrackedEntry {
     final ByteString key;
     final int targetSlot;
     final int sizeBytes;
     final long purgeBoundMillis;
     final long trackedAtMillis;
+    Target target;
+    @Nullable Window window;
     long timeoutMillis;
     long resendAtMillis;
     long queueSequence = -1;
     boolean isResending;
 
-    TrackedEntry(ByteString key, OutboxRecord record, long trackedAtMillis) {
+    TrackedEntry(ByteString key, OutboxRecord record, Target target, long trackedAtMillis) {
+      this.target = target;
       this.key = key;
       this.targetSlot = record.getTargetSlot();
       this.sizeBytes = record.getSerializedSize();
@@ -116,14 +146,11 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return Records.readRecord(transaction, createKey(transaction, id), OutboxRecord.parser());
   }
 
-  /** Adds or replaces the entry {@code id}, and sends its command. */
+  /** Adds or replaces the entry {@code id}, and sends its command when the target has room. */
   public void putEntry(Transaction transaction, long id, OutboxRecord record) {
     ByteString key = createKey(transaction, id);
     transaction.put(key, record.toByteString());
-    transaction.runAfterSuccess(() -> {
-      trackEntry(key, record);
-      sendEntry(key, record);
-    });
+    transaction.runAfterSuccess(() -> trackEntry(key, record));
   }
 
   public void removeEntry(Transaction transaction, long id) {
@@ -135,7 +162,11 @@ public final class Outbox implements SlotProbe.ProbedIndex {
         timeouts.recordAnswer(
             host.getRoutedPartitionId(entry.targetSlot),
             host.getMonotonicMillis() - entry.trackedAtMillis);
+        Window window = entry.window;
         untrackEntry(key);
+        if (window != null) {
+          sendWaitingEntries(window, 1);
+        }
       }
     });
   }
@@ -203,17 +234,21 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   public void resendAll() {
-    for (TrackedEntry entry : List.copyOf(resendQueue)) {
+    trackedCountsByTarget.clear();
+    for (TrackedEntry entry : trackedEntries.values()) {
+      entry.target = new Target(host.getRoutedPartitionId(entry.targetSlot), entry.target.isOpen());
+      trackedCountsByTarget.merge(entry.target, 1, Integer::sum);
       // The new owner or leader may not serve yet.
       entry.timeoutMillis = getFirstTimeoutMillis(entry);
-      scheduleResend(entry, Long.MIN_VALUE);
+      enqueueEntry(entry, true);
     }
+
     resendDueEntries();
   }
 
   public void onTick() {
     resentBytesInTick = 0;
-    scanSlots();
+    startScan();
     resendDueEntries();
     if (isBoundStale) {
       recomputePurgeBound();
@@ -231,22 +266,38 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private void trackEntry(ByteString key, OutboxRecord record) {
     untrackEntry(key);
-    if (trackedEntries.size() < MAX_TRACKED_COUNT) {
-      TrackedEntry entry = addTrackedEntry(key, record);
-      scheduleResend(entry, entry.trackedAtMillis + entry.timeoutMillis);
-      if (isSignalOpen(record)) {
-        signalOpenSequences.put(key, nextSignalOpenSequence++);
-      }
-      decreasePurgeBound(getSlot(key), getPurgeBoundMillis(record));
-    } else {
+    if (!hasCapacity(record)) {
       markUnscanned(getSlot(key), getPurgeBoundMillis(record));
+      return;
+    }
+    TrackedEntry entry = addTrackedEntry(key, record);
+    if (isSignalOpen(record)) {
+      signalOpenSequences.put(key, nextSignalOpenSequence++);
+    }
+    decreasePurgeBound(getSlot(key), getPurgeBoundMillis(record));
+    Window window = enqueueEntry(entry, false);
+    if (window.sentCount < WINDOW_SIZE && window.waitingEntries.size() == 1) {
+      startTimeout(window, window.waitingEntries.removeFirst());
+      sendEntry(key, record);
     }
   }
 
+  private boolean hasCapacity(OutboxRecord record) {
+    return trackedEntries.size() < MAX_TRACKED_COUNT
+        || trackedCountsByTarget.getOrDefault(getTarget(record), 0) < RESERVED_COUNT_PER_TARGET;
+  }
+
+  private Target getTarget(OutboxRecord record) {
+    return new Target(
+        host.getRoutedPartitionId(record.getTargetSlot()), record.getCommand().hasOpen());
+  }
+
   private TrackedEntry addTrackedEntry(ByteString key, OutboxRecord record) {
-    TrackedEntry entry = new TrackedEntry(key, record, host.getMonotonicMillis());
+    TrackedEntry entry =
+        new TrackedEntry(key, record, getTarget(record), host.getMonotonicMillis());
     entry.timeoutMillis = getFirstTimeoutMillis(entry);
     trackedEntries.put(key, entry);
+    trackedCountsByTarget.merge(entry.target, 1, Integer::sum);
     return entry;
   }
 
@@ -254,14 +305,33 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     TrackedEntry entry = trackedEntries.remove(key);
     if (entry != null) {
       isBoundStale = true;
-      resendQueue.remove(entry);
+      leaveWindow(entry);
+      trackedCountsByTarget.merge(entry.target, -1, Integer::sum);
       signalOpenSequences.remove(key);
     }
   }
 
-  private void scheduleResend(TrackedEntry entry, long resendAtMillis) {
-    resendQueue.remove(entry);
-    entry.resendAtMillis = resendAtMillis;
+  private Window enqueueEntry(TrackedEntry entry, boolean isResend) {
+    leaveWindow(entry);
+    Window window =
+        windows.computeIfAbsent(new WindowId(entry.target, isResend), _ -> new Window());
+    window.waitingEntries.add(entry);
+    entry.window = window;
+    return window;
+  }
+
+  private void leaveWindow(TrackedEntry entry) {
+    Window window = entry.window;
+    if (window != null && !window.waitingEntries.remove(entry)) {
+      resendQueue.remove(entry);
+      window.sentCount--;
+    }
+    entry.window = null;
+  }
+
+  private void startTimeout(Window window, TrackedEntry entry) {
+    window.sentCount++;
+    entry.resendAtMillis = host.getMonotonicMillis() + entry.timeoutMillis;
     entry.queueSequence = nextQueueSequence++;
     resendQueue.add(entry);
   }
@@ -281,19 +351,39 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private void resendDueEntries() {
     long nowMillis = host.getMonotonicMillis();
-    for (int count = 0; count < MAX_RESENDS_PER_TICK && !resendQueue.isEmpty(); count++) {
+    while (!resendQueue.isEmpty() && resendQueue.first().resendAtMillis <= nowMillis) {
       TrackedEntry entry = resendQueue.first();
-      if (entry.resendAtMillis > nowMillis || resentBytesInTick >= MAX_BATCH_BYTES) {
-        return;
-      }
       entry.timeoutMillis = ResendTimeouts.getNextTimeoutMillis(entry.timeoutMillis);
-      scheduleResend(entry, nowMillis + entry.timeoutMillis);
+      enqueueEntry(entry, true);
+    }
+    windows.values().removeIf(window -> window.sentCount == 0 && window.waitingEntries.isEmpty());
+    int remainingCount = MAX_RESENDS_PER_TICK;
+    for (int index = windows.size();
+        index > 0 && remainingCount > 0 && resentBytesInTick < MAX_BATCH_BYTES;
+        index--) {
+      Map.Entry<WindowId, Window> first = windows.pollFirstEntry();
+      windows.put(first.getKey(), first.getValue());
+      remainingCount -= sendWaitingEntries(first.getValue(), remainingCount);
+    }
+  }
+
+  /** Returns the number of entries that it has sent. */
+  private int sendWaitingEntries(Window window, int maxCount) {
+    int count = 0;
+    while (count < maxCount
+        && window.sentCount < WINDOW_SIZE
+        && !window.waitingEntries.isEmpty()
+        && resentBytesInTick < MAX_BATCH_BYTES) {
+      TrackedEntry entry = window.waitingEntries.removeFirst();
+      startTimeout(window, entry);
+      count++;
       if (!entry.isResending) {
         entry.isResending = true;
         resentBytesInTick += entry.sizeBytes;
         host.submitTask(getSlot(entry.key), transaction -> resendEntry(transaction, entry));
       }
     }
+    return count;
   }
 
   private void resendEntry(Transaction transaction, TrackedEntry entry) {
@@ -309,11 +399,15 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     });
   }
 
+  /** With little capacity, only ticks scan, for the entries that fit into a reserve. */
   private void scanSlots() {
-    if (isScanning || trackedEntries.size() > MAX_TRACKED_COUNT / 2) {
-      return;
+    if (trackedEntries.size() <= MAX_TRACKED_COUNT / 2) {
+      startScan();
     }
-    if (unscannedSlots.isEmpty()) {
+  }
+
+  private void startScan() {
+    if (isScanning || unscannedSlots.isEmpty()) {
       return;
     }
     List<UnscannedSlot> batch = unscannedSlots.values().stream().limit(MAX_SLOTS_PER_SCAN).toList();
@@ -345,7 +439,11 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     for (KeyValue entry : page) {
       if (!trackedEntries.containsKey(entry.key())) {
         OutboxRecord record = Records.parseRecord(OutboxRecord.parser(), entry.value());
-        scheduleResend(addTrackedEntry(entry.key(), record), Long.MIN_VALUE);
+        if (!hasCapacity(record)) {
+          unscanned.needsAnotherPass = true;
+          continue;
+        }
+        enqueueEntry(addTrackedEntry(entry.key(), record), true);
         if (isSignalOpen(record)) {
           signalOpenSequences.putFirst(entry.key(), SCANNED_SEQUENCE);
         }
