@@ -16,12 +16,12 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,8 +115,7 @@ class CorrelationPropertyTest {
     Map<Long, String> instances = new LinkedHashMap<>();
     Map<Long, Response> results = new HashMap<>();
     List<Publication> publications = new ArrayList<>();
-    cluster.interruptionListener =
-        callId -> publications.forEach(publication -> publication.onInterrupted(callId));
+
     int publishedCount = 0;
     for (int step = 0;
         publishedCount < MESSAGE_COUNT
@@ -135,7 +134,7 @@ class CorrelationPropertyTest {
         Request.Builder request =
             client.createPublishRequest(
                 "scan", "k", 3_600_000, "{'value':" + publishedCount++ + "}");
-        // The answer waits for the racing model, whose waits can be shorter than a round trip.
+
         Publication publication = new Publication(client, request);
         publications.add(publication);
         publication.submitAttempt(0);
@@ -171,10 +170,7 @@ class CorrelationPropertyTest {
 
   private static void checkAnswers(MemoryCluster cluster, List<Publication> publications) {
     cluster.lossProbability = 0;
-    cluster.runFor(5_000);
-    // All messages are consumed, so a further retry could only hide an answer that was forgotten.
-    cluster.interruptionListener = _ -> {};
-    cluster.runFor(5_000);
+    cluster.runFor(10_000);
     publications.forEach(Publication::checkResponses);
     cluster.assertNoRecordRemains();
   }
@@ -190,38 +186,25 @@ class CorrelationPropertyTest {
     }
   }
 
-  /**
-   * The attempts of one request. Each must be answered, unless a new term or a slot move drops it,
-   * or it is held for as long as any call can last.
-   */
+  /** The attempts of one request. Only a new term or a slot move may drop one without an answer. */
   private static final class Publication {
     private final TestClient client;
     private final Request.Builder request;
     private final List<Long> callIds = new ArrayList<>();
-    private final Map<Long, Long> arrivalMillisByAwaitedCallId = new HashMap<>();
-
-    /** The attempts from this index on are new requests, which only the message id identifies. */
-    private int firstRenewedIndex = Integer.MAX_VALUE;
+    private final Set<Long> awaitedCallIds = new HashSet<>();
 
     Publication(TestClient client, Request.Builder request) {
       this.client = client;
       this.request = request;
-      request.getPublishMessageBuilder().setMessageId("id" + request.getRequestId().getLow());
     }
 
-    /** A gateway repeats a request until its deadline. After that, the client sends a new one. */
     void submitAttempt(long delayMillis) {
-      request.setIsRetry(!callIds.isEmpty());
-      if (client.cluster.nowMillis - request.getIssuedAtMillis() >= Limits.MAX_RETRY_MILLIS) {
-        request.mergeFrom(client.startRequest(request.getSlot()).build()).clearIsRetry();
-        firstRenewedIndex = Math.min(firstRenewedIndex, callIds.size());
-      }
-      callIds.add(client.submitRequest(request, delayMillis));
-      arrivalMillisByAwaitedCallId.put(callIds.getLast(), client.cluster.nowMillis + delayMillis);
+      callIds.add(client.submitRequest(request.setIsRetry(!callIds.isEmpty()), delayMillis));
+      awaitedCallIds.add(callIds.getLast());
     }
 
     void forgetAttempts() {
-      arrivalMillisByAwaitedCallId.clear();
+      awaitedCallIds.clear();
     }
 
     void retryAfterFault() {
@@ -230,31 +213,13 @@ class CorrelationPropertyTest {
       }
     }
 
-    void onInterrupted(long callId) {
-      Long arrivalMillis = arrivalMillisByAwaitedCallId.remove(callId);
-      if (arrivalMillis != null) {
-        assertThat(client.cluster.nowMillis - arrivalMillis)
-            .isGreaterThanOrEqualTo(Limits.MAX_RETRY_MILLIS);
-        submitAttempt(0);
-      }
-    }
-
     void checkResponses() {
       List<Response> responses = getFinalResponses();
-      assertThat(responses)
-          .isNotEmpty()
-          .allSatisfy(response ->
-              assertThat(response.getStatus())
-                  .isEqualTo(
-                      callIds.indexOf(response.getCallId()) < firstRenewedIndex
-                          ? Response.Status.OK
-                          : Response.Status.ALREADY_EXISTS));
+      assertThat(responses).extracting(Response::getStatus).containsOnly(Response.Status.OK);
       assertThat(responses)
           .extracting(Response::getKey)
           .containsOnly(responses.getFirst().getKey());
-      assertThat(responses)
-          .extracting(Response::getCallId)
-          .containsAll(arrivalMillisByAwaitedCallId.keySet());
+      assertThat(responses).extracting(Response::getCallId).containsAll(awaitedCallIds);
     }
 
     private List<Response> getFinalResponses() {

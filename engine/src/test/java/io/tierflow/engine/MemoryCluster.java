@@ -34,7 +34,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -97,9 +96,6 @@ final class MemoryCluster {
 
   /** Runs the release of each job event. By default, a commit takes no time. */
   Executor jobEventCommits = Runnable::run;
-
-  /** Receives the id of each call whose hold ends without an outcome. */
-  LongConsumer interruptionListener = _ -> {};
 
   /** By default, the failure of a background task fails the test. */
   Consumer<RuntimeException> taskFailureListener =
@@ -440,9 +436,6 @@ final class MemoryCluster {
         heldCallIds.add(response.getCallId());
       } else {
         responses.put(response.getCallId(), response);
-      }
-      if (response.getStatus() == Response.Status.INTERRUPTED) {
-        interruptionListener.accept(response.getCallId());
       }
     }
 

@@ -188,22 +188,40 @@ public final class Correlator {
     Subscriber subscriber = channel.findSubscriber(address.getKey());
     Deliveries deliveries =
         new Deliveries(execution, channel, channel.getGroup(address.getProcessId()));
-    Delivery delivery = deliveries.findBufferedDelivery(address.getKey());
+    Delivery delivery = deliveries.findDelivery(address.getKey());
     if (subscriber != null
         && delivery != null
+        && !delivery.getIsLive()
         && delivery.getSelectionKey() == returned.getSelectionKey()) {
       deliveries.settleDelivery(subscriber, returned.getLastAppliedMessageKey(), true);
       requestMatch(channel, address);
     }
   }
 
-  /** Ends the pending buffered delivery of a subscriber whose close is held. */
-  void onEnded(SubscriptionAddress address, long lastAppliedKey) {
+  /** Lets the group's new subscribers drain, because its pending delivery may wait for that. */
+  void onDeferred(SubscriptionAddress address) {
+    Channel channel = getChannel(address);
+    Subscriber subscriber = channel.findSubscriber(address.getKey());
+    if (subscriber != null) {
+      new Deliveries(execution, channel, channel.getGroup(address.getProcessId()))
+          .deferDelivery(subscriber);
+      requestMatch(channel, address);
+    }
+  }
+
+  /**
+   * Ends the pending delivery of a subscriber whose close is held. Passing live messages on shows
+   * the instance's step, so its last undrained subscription, {@code nextKey}, must be registered.
+   */
+  void onEnded(SubscriptionAddress address, long lastAppliedKey, long nextKey) {
     Channel channel = getChannel(address);
     Subscriber subscriber = channel.findSubscriber(address.getKey());
     SubscriberGroup group = channel.getGroup(address.getProcessId());
     Deliveries deliveries = new Deliveries(execution, channel, group);
-    if (subscriber != null && deliveries.hasBufferedDelivery(address.getKey())) {
+    Delivery delivery = subscriber == null ? null : deliveries.findDelivery(address.getKey());
+    if (subscriber != null
+        && delivery != null
+        && (!delivery.getIsLive() || group.isUndrained(nextKey))) {
       deliveries.settleDelivery(subscriber, lastAppliedKey, true);
       channel.endSubscriber(group, subscriber);
       // If a late open has recreated the subscriber, no close will follow.

@@ -33,6 +33,11 @@ final class Deliveries {
   private static final int MAX_BATCH_COUNT = 128;
   private static final int MAX_BATCH_BYTES = 64 * 1024;
 
+  /**
+   * After this long, a returned delivery's receiver counts as unavailable, and delays no others.
+   */
+  private static final long MAX_RETURNED_DELIVERY_MILLIS = 2 * Outages.MIN_DELAY_MILLIS;
+
   private final Execution execution;
   private final Channel channel;
   private final SubscriberGroup group;
@@ -77,26 +82,36 @@ final class Deliveries {
   /**
    * Returns whether no buffered message, reserved or not, is left for {@code first}, which matches
    * all that a later subscriber does. A pending live delivery may wait for draining, so it does not
-   * count.
+   * count. Returned live messages do: a wait that is shorter than a round trip can get them only
+   * before it is drained.
    */
   boolean isBufferEmpty(Subscriber first) {
     MessageCursor cursor = channel.getCursor(group);
-    return cursor.getPendingSubscriberKey() == 0
-        ? cursor.searchFirst(first).position() >= first.getOpenPosition()
-        : !hasBufferedDelivery(cursor.getPendingSubscriberKey());
+    if (cursor.getPendingSubscriberKey() == 0) {
+      MessageLog.SearchResult result = cursor.searchFirst(first);
+      return result.position() >= first.getOpenPosition()
+          && (result.message() == null || !group.hasReturnedDelivery());
+    }
+    Delivery delivery = findDelivery(cursor.getPendingSubscriberKey());
+    return delivery == null
+        || (delivery.getIsLive()
+            && execution.getTimeMillis() - delivery.getReturnedAtMillis()
+                >= MAX_RETURNED_DELIVERY_MILLIS);
   }
 
-  boolean hasBufferedDelivery(long subscriberKey) {
-    return findBufferedDelivery(subscriberKey) != null;
-  }
-
-  @Nullable Delivery findBufferedDelivery(long subscriberKey) {
+  @Nullable Delivery findDelivery(long subscriberKey) {
     OutboxRecord entry = getOutbox().findEntry(execution.getTransaction(), subscriberKey);
-    return entry != null
-            && entry.getCommand().hasDelivery()
-            && !entry.getCommand().getDelivery().getIsLive()
+    return entry != null && entry.getCommand().hasDelivery()
         ? entry.getCommand().getDelivery()
         : null;
+  }
+
+  /** Turns a returned delivery into an ordinary live one, which delays no draining. */
+  void deferDelivery(Subscriber subscriber) {
+    Delivery delivery = findDelivery(subscriber.getKey());
+    if (delivery != null && delivery.getReturnedAtMillis() != 0) {
+      putDelivery(subscriber, delivery.toBuilder().clearReturnedAtMillis());
+    }
   }
 
   /** Tells a subscription that it is registered, and that no buffered message is left for it. */
@@ -171,6 +186,9 @@ final class Deliveries {
     int appliedCount = (int) messages.stream().filter(m -> m.getKey() <= lastAppliedKey).count();
     List<DeliveredMessage> applied = messages.subList(0, appliedCount);
     applied.forEach(message -> consumeMessage(cursor, subscriber, message));
+    if (delivery.getIsLive() && appliedCount == 0 && hasEnded) {
+      group.setReturnedDelivery(true);
+    }
     if (delivery.getIsLive() && appliedCount > 0) {
       UnconfirmedConsumers.confirmSubscription(channel, subscriber.getKey());
     }
@@ -181,6 +199,7 @@ final class Deliveries {
       putDelivery(
           subscriber,
           delivery.toBuilder()
+              .clearReturnedAtMillis()
               .clearMessages()
               .addAllMessages(messages.subList(appliedCount, messages.size())));
     }
@@ -265,6 +284,8 @@ final class Deliveries {
             .addMessages(createDelivered(subscriber, first));
     if (!batch.getIsLive()) {
       batch.setSelectionKey(execution.getTransaction().generateKey());
+    } else if (group.hasReturnedDelivery()) {
+      batch.setReturnedAtMillis(execution.getTimeMillis());
     }
     int byteCount = first.getVariables().size();
     long position = first.getPosition();
@@ -322,6 +343,7 @@ final class Deliveries {
   private void consumeMessage(
       MessageCursor cursor, Subscriber subscriber, DeliveredMessage message) {
     cursor.consumeMessage(message.getPosition(), message.getSkippedExpiryMillis());
+    group.setReturnedDelivery(false);
     if (message.getPosition() < subscriber.getOpenPosition()) {
       UnconfirmedConsumers.addConsumer(channel, subscriber, message.getPosition());
     }

@@ -55,7 +55,9 @@ public final class SlotCommands {
       }
       case DELIVERY -> new SubscriptionCommands(execution, command).applyDelivery();
       case ENDED_AFTER_MESSAGE_KEY ->
-          correlator.onEnded(address, command.getEndedAfterMessageKey());
+          correlator.onEnded(
+              address, command.getEndedAfterMessageKey(), command.getNextSubscriptionKey());
+      case DEFERRED -> correlator.onDeferred(address);
       case REGISTERED_KEY -> new SubscriptionCommands(execution, command).confirmSet();
       case RETURNED -> correlator.onReturned(address, command.getReturned());
       case ACCEPTED_MESSAGE_KEY -> correlator.onAccepted(address, command.getAcceptedMessageKey());

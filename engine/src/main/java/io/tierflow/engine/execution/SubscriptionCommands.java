@@ -171,6 +171,8 @@ final class SubscriptionCommands {
   private void applyLive(Instance instance, Subscription subscription) {
     Settlement settlement = execution.getSettlement();
     List<DeliveredMessage> unapplied = listUnapplied(subscription);
+    // These messages are older than the wait, and a held input could end it as it has the last one.
+    boolean precedesHeldInputs = isReturned() && !subscription.isDrained();
     if (!subscription.isDrained()) {
       // A channel delivers its buffered messages first, so `opened` was lost or is on its way.
       markDrained(instance, subscription);
@@ -179,7 +181,9 @@ final class SubscriptionCommands {
     if (findSubscription(instance) == null) {
       return;
     }
-    if (!settlement.acceptsInput(instance, getSource())) {
+    if (precedesHeldInputs
+        ? !settlement.isSettled(instance)
+        : !settlement.acceptsInput(instance, getSource())) {
       holdDelivery(instance);
       return;
     }
@@ -191,6 +195,7 @@ final class SubscriptionCommands {
       applyMessage(instance, subscription, message);
       execution.runUntilIdle();
       if (findSubscription(instance) == null) {
+        answerDeferred();
         return;
       }
       if (!settlement.isSettled(instance)) {
@@ -223,6 +228,7 @@ final class SubscriptionCommands {
 
   /** Beyond the limit of held inputs the delivery is dropped, and the channel repeats it. */
   private void holdDelivery(Instance instance) {
+    answerDeferred();
     execution
         .getSettlement()
         .tryHoldInput(
@@ -231,6 +237,16 @@ final class SubscriptionCommands {
                 getSource(),
                 command.getSerializedSize(),
                 SlotCommands.createTask(execution.getServices(), command)));
+  }
+
+  private boolean isReturned() {
+    return command.getDelivery().getReturnedAtMillis() != 0;
+  }
+
+  private void answerDeferred() {
+    if (isReturned()) {
+      sendAnswer(SlotCommand.newBuilder().setDeferred(true));
+    }
   }
 
   private DeliverySource getSource() {
@@ -270,9 +286,33 @@ final class SubscriptionCommands {
     if (close != null && !command.getDelivery().getIsLive()) {
       sendAnswer(
           SlotCommand.newBuilder().setEndedAfterMessageKey(close.getLastAppliedMessageKey()));
+    } else if (instance != null && close != null && isReturned()) {
+      answerReturned(instance, close.getLastAppliedMessageKey());
     } else {
       answerUnknown(instance);
     }
+  }
+
+  /** Frees unapplied live messages if the instance waits only for this channel's draining. */
+  private void answerReturned(Instance instance, long lastAppliedKey) {
+    boolean awaitsOneDraining =
+        instance.getAttributes().getUndrainedSubscriptionCount() == 1
+            && !instance.getAttributes().hasSuccession()
+            && !execution.getInterpreter().hasDeferredSteps(instance)
+            && lastAppliedKey < command.getDelivery().getMessages(0).getKey();
+    for (Subscription next : instance.getLoadedSubscriptions()) {
+      if (awaitsOneDraining
+          && !next.isDrained()
+          && next.getName().equals(address.getName())
+          && next.getCorrelationKey().equals(address.getCorrelationKey())) {
+        sendAnswer(
+            SlotCommand.newBuilder()
+                .setEndedAfterMessageKey(lastAppliedKey)
+                .setNextSubscriptionKey(next.getKey()));
+        return;
+      }
+    }
+    answerDeferred();
   }
 
   /** While the close is held or in the outbox it is the answer, and it names what was applied. */

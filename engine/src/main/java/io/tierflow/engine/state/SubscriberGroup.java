@@ -33,6 +33,7 @@ public final class SubscriberGroup {
   long firstOpenPosition;
 
   private boolean isAwaitingStart;
+  private boolean hasReturnedDelivery;
 
   private List<Long> undrainedKeys = List.of();
   private long startPosition;
@@ -78,6 +79,19 @@ public final class SubscriberGroup {
     return cursor.getPendingSubscriberKey() != 0
         || isAwaitingStart
         || (hasSubscribers() && firstSubscriberKey == 0);
+  }
+
+  /** Returns whether a wait has ended in this transaction without taking its live messages. */
+  public boolean hasReturnedDelivery() {
+    return hasReturnedDelivery;
+  }
+
+  public void setReturnedDelivery(boolean isReturned) {
+    hasReturnedDelivery = isReturned;
+  }
+
+  public boolean isUndrained(long subscriberKey) {
+    return undrainedKeys.contains(subscriberKey);
   }
 
   public boolean hasUndrainedKeys() {
