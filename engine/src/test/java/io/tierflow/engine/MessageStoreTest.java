@@ -15,6 +15,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,20 @@ class MessageStoreTest extends EngineFixture {
 
     client.sendAndExpectOk(next);
     assertThat(cluster.maxUnreservedPageBytes).isLessThan(1 << 20);
+  }
+
+  @Test
+  void pendingLargeDeliveriesOfManyProcessesFailNoPublication() {
+    messages.publishRange("k", 0, 1, HOUR_MILLIS, MessageClient.LARGE_BYTES);
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    for (int index = 0; index < 20; index++) {
+      client.deployResource(MessageClient.createReceiver("process" + index));
+      client.createHeldInstance("process" + index, "remote", MessageClient.formatVariables("k", 2));
+    }
+    long callId = client.submitHeldRequest(messages.createRequest("k", 1, HOUR_MILLIS, 1, ""));
+    cluster.blockedSlots.clear();
+
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
   }
 
   @Test

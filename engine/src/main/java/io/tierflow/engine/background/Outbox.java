@@ -45,6 +45,9 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   /** Bounds a scan and a tick's resends, because one delivery can have megabytes. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
+  /** Above the size of a batch of small messages. */
+  private static final int MAX_UNRESERVED_BYTES = 128 << 10;
+
   private static final int MAX_SLOTS_PER_SCAN = 512;
   private static final int PAGE_SIZE = 16;
   private static final long NO_BOUND = Long.MAX_VALUE;
@@ -143,7 +146,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   public @Nullable OutboxRecord findEntry(Transaction transaction, long id) {
-    return Records.readRecord(transaction, createKey(transaction, id), OutboxRecord.parser());
+    return readEntry(transaction, createKey(transaction, id));
   }
 
   /** Adds or replaces the entry {@code id}, and sends its command when the target has room. */
@@ -386,9 +389,17 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return count;
   }
 
+  private @Nullable OutboxRecord readEntry(Transaction transaction, ByteString key) {
+    TrackedEntry entry = trackedEntries.get(key);
+    if (entry != null && entry.sizeBytes > MAX_UNRESERVED_BYTES) {
+      transaction.reserveMemory(entry.sizeBytes);
+    }
+    return Records.readRecord(transaction, key, OutboxRecord.parser());
+  }
+
   private void resendEntry(Transaction transaction, TrackedEntry entry) {
     ByteString key = entry.key;
-    OutboxRecord record = Records.readRecord(transaction, key, OutboxRecord.parser());
+    OutboxRecord record = readEntry(transaction, key);
     transaction.runAfterSuccess(() -> {
       entry.isResending = false;
       if (record == null) {

@@ -92,6 +92,10 @@ final class Deliveries {
       return result.position() >= first.getOpenPosition()
           && (result.message() == null || !group.hasReturnedDelivery());
     }
+    if (!channel.getLog().getPages().hasReadCapacity()) {
+      // Each group's delivery can have megabytes. A repeated open matches only its own group.
+      return false;
+    }
     Delivery delivery = findDelivery(cursor.getPendingSubscriberKey());
     return delivery == null
         || (delivery.getIsLive()
@@ -186,7 +190,7 @@ final class Deliveries {
     int appliedCount = (int) messages.stream().filter(m -> m.getKey() <= lastAppliedKey).count();
     List<DeliveredMessage> applied = messages.subList(0, appliedCount);
     applied.forEach(message -> consumeMessage(cursor, subscriber, message));
-    if (delivery.getIsLive() && appliedCount == 0 && hasEnded) {
+    if (delivery.getIsLive() && appliedCount == 0 && hasEnded && !channel.isSignal()) {
       group.setReturnedDelivery(true);
     }
     if (delivery.getIsLive() && appliedCount > 0) {

@@ -13,6 +13,7 @@ import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,7 @@ final class EventStarts {
     ByteString recordKey = RecordKind.DEFERRED_STARTS.createKey(messageKey);
     ByteString pageKey = createPageKey(messageKey, firstIndex);
     execution.getTransaction().prefetchKey(pageKey);
+    execution.getTransaction().reserveMemory(Limits.MAX_PAYLOAD_BYTES);
     DeferredStartsRecord record =
         requireNonNull(state.readRecord(recordKey, DeferredStartsRecord.parser()));
     List<StartSubscription> page =
