@@ -4,6 +4,7 @@ import static io.tierflow.cli.TestCluster.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.camunda.client.CamundaClient;
 import io.camunda.client.CredentialsProvider;
@@ -27,6 +28,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -87,6 +89,34 @@ class SecurityTest {
                 getHttpStatus(addToken(createRequest(path), own, "monitor")),
                 getHttpStatus(addToken(createRequest(path), own, "operator"))))
         .containsExactly(anonymous, foreign, client, monitor, operator);
+  }
+
+  @Test
+  void exampleLoadBalancerForwardsToNodesWithTls() throws Exception {
+    Path haproxy = Path.of("/usr/sbin/haproxy");
+    assumeTrue(Files.isExecutable(haproxy), "haproxy is installed");
+    int port = cluster.basePort + 90;
+    Map<String, String> addresses = new HashMap<>();
+    addresses.put("GRPC_BIND", HOST + ":" + port);
+    addresses.put("HTTP_BIND", HOST + ":" + (port + 1));
+    addresses.put("STATS_BIND", HOST + ":" + (port + 2));
+    for (int index = 0; index < 3; index++) {
+      addresses.put("GRPC_" + index, HOST + ":" + cluster.getGrpcPort(index % 2));
+      addresses.put("HTTP_" + index, HOST + ":" + (cluster.getGrpcPort(index % 2) + 1));
+    }
+    String config = System.getProperty("tierflow.home") + "/examples/haproxy.cfg";
+    URI address = URI.create("https://%s:%d/health/live".formatted(HOST, port + 1));
+
+    try (ChildProcess balancer =
+        ChildProcess.start(
+            directory, addresses, List.of(haproxy.toString(), "-db", "-f", config))) {
+      // HAProxy forwards to a server until its first check has failed.
+      TestCluster.waitUntil(
+          "the checks without TLS have failed",
+          () -> balancer.readOutput().contains("'rest' has no server available"));
+
+      assertThat(getHttpStatus(HttpRequest.newBuilder(address))).isEqualTo(200);
+    }
   }
 
   @Test
