@@ -68,9 +68,7 @@ public final class WorkflowEngine implements Engine {
     this.host = host;
     this.installations =
         new InstallationPlanner(processes, deployments, this::onLatestVersionsChanged);
-    DueIndex leases =
-        createDueIndex(
-            RecordKind.LEASE, (execution, entry) -> execution.getJobs().expireLease(entry));
+    DueIndex leases = createDueIndex(RecordKind.LEASE, this::expireLease);
     DueIndex dueTasks =
         createDueIndex(
             RecordKind.DUE_TASK, (execution, entry) -> execution.getDueTasks().run(entry.key()));
@@ -256,6 +254,10 @@ public final class WorkflowEngine implements Engine {
         new DueIndex.Settings(kind, 0, 1),
         (transaction, entries) ->
             executeAction(transaction, execution -> handler.accept(execution, entries.getFirst())));
+  }
+
+  private void expireLease(Execution execution, KeyValue entry) {
+    LeaseShortening.expireLease(execution, entry, failedGatewayLeases.getRemainingMillis(entry));
   }
 
   private void executeAction(Transaction transaction, Consumer<Execution> action) {

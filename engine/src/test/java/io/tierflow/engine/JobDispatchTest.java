@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which gateway gets which job. One partition owns all slots. */
@@ -244,7 +245,7 @@ class JobDispatchTest extends EngineFixture {
 
   @Test
   void subscriptionLearnsOfOtherWorkersWithItsSelection() {
-    WorkerMix polling = WorkerMix.newBuilder().setPollSize(32).build();
+    WorkerMix polling = WorkerMix.newBuilder().setExclusivePollerNames(32).build();
     client.sendDemand(GATEWAY, 1, createSubscription(WORK, 0));
 
     client.sendDemand(OTHER, 1, createSubscription(WORK, 0).setMix(polling).setTimeoutMillis(1));
@@ -253,8 +254,8 @@ class JobDispatchTest extends EngineFixture {
 
     assertThat(eventsByGateway.get(GATEWAY))
         .filteredOn(JobEvent::hasOtherWorkers)
-        .extracting(event -> event.getOtherWorkers().getMix().getPollSize())
-        .containsExactly(32, 32, 0, 0);
+        .extracting(event -> event.getOtherWorkers().getMix().getExclusivePollerNames())
+        .containsExactly(32L, 32L, 0L, 0L);
   }
 
   @Test
@@ -322,9 +323,39 @@ class JobDispatchTest extends EngineFixture {
         cluster.restartPartition(0);
       }
       jobs.addAll(client.activateJobs(WORK));
-      assertThat(jobs).as("second " + second).hasSize(limitMillis > 0 && second >= 10 ? 1 : 0);
+      assertThat(jobs).as("second " + second).hasSize(limitMillis > 0 && second >= 11 ? 1 : 0);
     }
     assertThat(jobs).allMatch(job -> job.getLease().getJobKey() == silentJobKey);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6000, 0", "9900, 0", "6000, 3000", "9000, 200"})
+  void switchKeepsTheLeaseOfAGatewayThatAnswersWithinTheLimit(
+      long silentMillis, long restartDelayMillis) {
+    cluster.failedGatewayLeaseMillis = 10_000;
+    cluster.restartPartition(0);
+    createJobs(WORK, 1, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    Lease lease = client.takePushedJobs().getFirst().getLease();
+    cluster.runFor(2_400);
+    cluster.silentGateways.add(OTHER);
+    cluster.runFor(silentMillis);
+
+    cluster.silentGateways.remove(OTHER);
+    client.sendDemand(OTHER, 2);
+    if (restartDelayMillis > 0) {
+      cluster.runFor(restartDelayMillis);
+      cluster.restartPartition(0);
+      cluster.runFor(2_000);
+      client.sendDemand(OTHER, 3);
+    }
+    cluster.runFor(12_000);
+
+    assertThat(getBacklog()).isZero();
+    // The gateway recognizes a lease that it has delivered by all three fields.
+    assertThat(eventsByGateway.get(OTHER))
+        .flatMap(event -> event.getOffer().getLeasesList())
+        .containsOnly(lease);
   }
 
   @Test

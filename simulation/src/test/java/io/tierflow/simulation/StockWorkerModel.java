@@ -37,6 +37,11 @@ final class StockWorkerModel {
   /** If set, each job's timeout is extended to this on arrival. */
   Duration extendedTimeout = Duration.ZERO;
 
+  String name = "";
+
+  /** When the last poll was answered without a job, or 0 if it has polled again since. */
+  long pausedSinceNanos;
+
   private final Scenario scenario;
   private final Machine restGateway;
   private final JobSelection selection;
@@ -68,6 +73,11 @@ final class StockWorkerModel {
           }
 
           @Override
+          public String getWorkerName() {
+            return name;
+          }
+
+          @Override
           public void onStreamClosed() {
             scenario.scheduler.schedule(Duration.ofSeconds(5), () -> openStream(balancer));
           }
@@ -94,12 +104,26 @@ final class StockWorkerModel {
     if (!isPolling && polledCount <= Math.round(capacity * 0.3f)) {
       isPolling = true;
       int count = capacity - polledCount;
-      callGateway(restGateway, gateway -> gateway.pollJobs(selection, count, 10_000, this::onPoll));
+      pausedSinceNanos = 0;
+      JobReceiver receiver =
+          new JobReceiver() {
+            @Override
+            public void onJobs(List<LeasedJob> polled) {
+              onPoll(polled);
+            }
+
+            @Override
+            public String getWorkerName() {
+              return name;
+            }
+          };
+      callGateway(restGateway, gateway -> gateway.pollJobs(selection, count, 10_000, receiver));
     }
   }
 
   private void onPoll(List<LeasedJob> polled) {
     if (polled.isEmpty()) {
+      pausedSinceNanos = scenario.scheduler.getNowNanos();
       pollDelayMillis = isStreaming ? Math.min(60_000, pollDelayMillis * 8 / 5) : 100;
       schedulePoll();
       return;

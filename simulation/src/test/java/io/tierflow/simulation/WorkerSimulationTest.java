@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
@@ -176,6 +178,27 @@ class WorkerSimulationTest {
     scenario.cluster.getRunningNodes().forEach(each -> each.process().setDiskStalled(false));
 
     assertEachJobArrivesOnce(60);
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs that reached a worker")
+  void jobOnItsWayToAKilledGatewayGoesToAnotherWorker() {
+    scenario = new Scenario(1, 3, 1);
+    Machine leader = scenario.getLeader(1);
+    Machine failing = scenario.getFollowers(1).getFirst();
+    addWorker(leader.getNodeId(), DEFAULT_TIMEOUT).openStream(() -> failing);
+    scenario.runForMillis(4_000);
+    scenario.dropMessages(envelope ->
+        envelope.getResponses().getJobEventsList().stream().anyMatch(JobEvent::hasLeased)
+            && failing.findNode() != null);
+    startInstance(leader.getNodeId());
+    scenario.runForMillis(50);
+
+    failing.stop(Termination.KILL);
+    addWorker(leader.getNodeId(), DEFAULT_TIMEOUT).openStream(() -> leader);
+    scenario.runForMillis(30_000);
+
+    assertThat(listJobKeys()).as("jobs that reached a worker").hasSize(3);
   }
 
   @Test

@@ -91,6 +91,11 @@ public final class Jobs {
     activatable.add(element);
   }
 
+  /** Tells the gateway that delivered the job that its worker no longer has it. */
+  public void releaseWorker(long jobKey) {
+    execution.getServices().jobDispatcher().endLease(execution.getTransaction(), jobKey);
+  }
+
   /** Ends a lease that no worker has got. The job keeps its age in the backlog. */
   public void revokeLease(Element element) {
     changeState(element, JobRecord.State.ACTIVATABLE);
@@ -127,9 +132,13 @@ public final class Jobs {
   /** Moves the deadline of the job's lease, which is then no longer offered to its gateway. */
   public void extendLease(Element element, long timeoutMillis) {
     long leaseId = element.getDetails().getJob().getSequence();
+    moveLease(element, LeaseRecord.newBuilder().setLeaseId(leaseId), timeoutMillis);
+  }
+
+  void moveLease(Element element, LeaseRecord.Builder lease, long timeoutMillis) {
     // The lease continues, so this does not go through changeState, which would report its end.
     execution.getServices().leases().delete(execution.getTransaction(), createLeaseKey(element));
-    putLease(element, LeaseRecord.newBuilder().setLeaseId(leaseId), timeoutMillis);
+    putLease(element, lease, timeoutMillis);
   }
 
   /** Leases the job of a backlog entry, unless it has left the backlog since the entry was read. */
@@ -151,16 +160,24 @@ public final class Jobs {
   }
 
   /** Makes the job of a due lease entry activatable, unless that lease has ended or changed. */
-  public void expireLease(KeyValue entry) {
-    LeaseRecord lease = Records.parseRecord(LeaseRecord.parser(), entry.value());
-    Element element = execution.getState().findElement(lease.getJob());
-    if (element != null
-        && isInState(element, JobRecord.State.LEASED, lease.getLeaseId())
-        && element.getDetails().getJob().getDeadlineMillis()
-            == DueIndex.getDueMillis(entry.key())) {
+  void expireLease(KeyValue entry) {
+    Element element = findLeasedJob(entry);
+    if (element != null) {
       // It queues behind the others, or a job that always times out would keep them waiting.
       activateJob(element);
     }
+  }
+
+  /** Returns the job of a lease entry, or null if that lease has ended or changed. */
+  @Nullable Element findLeasedJob(KeyValue entry) {
+    LeaseRecord lease = Records.parseRecord(LeaseRecord.parser(), entry.value());
+    Element element = execution.getState().findElement(lease.getJob());
+    return element != null
+            && isInState(element, JobRecord.State.LEASED, lease.getLeaseId())
+            && element.getDetails().getJob().getDeadlineMillis()
+                == DueIndex.getDueMillis(entry.key())
+        ? element
+        : null;
   }
 
   /** Returns whether {@code element} is live and its job has this state and sequence. */
@@ -174,6 +191,12 @@ public final class Jobs {
 
   void deleteJob(Element element) {
     if (element.getDetails().hasJob()) {
+      if (element.getDetails().getJob().getState() == JobRecord.State.LEASED) {
+        execution
+            .getServices()
+            .jobDispatcher()
+            .cancelLease(execution.getTransaction(), element.getKey());
+      }
       deleteIndexEntry(element);
       element.editDetails().clearJob();
     }
@@ -299,6 +322,9 @@ public final class Jobs {
   }
 
   private JobRecord.Builder changeState(Element element, JobRecord.State state) {
+    if (element.getDetails().getJob().getState() == JobRecord.State.LEASED) {
+      releaseWorker(element.getKey());
+    }
     deleteIndexEntry(element);
     return element
         .editDetails()
@@ -318,10 +344,7 @@ public final class Jobs {
           dispatcher.removeFromBacklog(transaction, job.getType(), job.getSequence());
         }
       }
-      case LEASED -> {
-        execution.getServices().leases().delete(transaction, createLeaseKey(element));
-        dispatcher.endLease(transaction, element.getKey());
-      }
+      case LEASED -> execution.getServices().leases().delete(transaction, createLeaseKey(element));
       case BACKING_OFF -> {
         execution.getDueTasks().cancelJobBackoff(element, job.getDeadlineMillis());
         // A backoff of directory version 1 has neither this time nor an entry.

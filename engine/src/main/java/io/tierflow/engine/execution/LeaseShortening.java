@@ -1,26 +1,44 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.schema.LeaseRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Records;
 import io.tierflow.runtime.KeyValue;
 
-/** The transaction that shortens a lease of a failed gateway. */
+/** The transactions that shorten a lease of a silent gateway, and that undo this. */
 public final class LeaseShortening {
   private LeaseShortening() {}
 
-  /** Does nothing if the lease of {@code entry} has ended, was updated or ends sooner anyway. */
+  /**
+   * Makes the lease of {@code entry} end after {@code timeoutMillis}, or at its original deadline
+   * if that is sooner. Does nothing if the lease has ended or was updated.
+   */
   public static void shortenLease(Execution execution, KeyValue entry, long timeoutMillis) {
+    LeaseRecord.Builder lease =
+        Records.parseRecord(LeaseRecord.parser(), entry.value()).toBuilder();
+    Element element = execution.getJobs().findLeasedJob(entry);
+    long originalMillis =
+        lease.hasOriginalDeadlineMillis()
+            ? lease.getOriginalDeadlineMillis()
+            : DueIndex.getDueMillis(entry.key());
+    long maxTimeoutMillis = originalMillis - execution.getTimeMillis();
+    if (element != null && timeoutMillis < maxTimeoutMillis) {
+      execution
+          .getJobs()
+          .moveLease(element, lease.setOriginalDeadlineMillis(originalMillis), timeoutMillis);
+    } else if (element != null && lease.hasOriginalDeadlineMillis()) {
+      execution.getJobs().moveLease(element, lease.clearOriginalDeadlineMillis(), maxTimeoutMillis);
+    }
+  }
+
+  /** Ends the lease of the due {@code entry}, unless it was shortened and has time remaining. */
+  public static void expireLease(Execution execution, KeyValue entry, long remainingMillis) {
     LeaseRecord lease = Records.parseRecord(LeaseRecord.parser(), entry.value());
-    long deadlineMillis = DueIndex.getDueMillis(entry.key());
-    Element element = execution.getState().findElement(lease.getJob());
-    if (element != null
-        && Jobs.isInState(element, JobRecord.State.LEASED, lease.getLeaseId())
-        && element.getDetails().getJob().getDeadlineMillis() == deadlineMillis
-        && deadlineMillis > execution.getTimeMillis() + timeoutMillis) {
-      execution.getJobs().extendLease(element, timeoutMillis);
+    if (remainingMillis > 0 && lease.getOriginalDeadlineMillis() > execution.getTimeMillis()) {
+      shortenLease(execution, entry, remainingMillis);
+    } else {
+      execution.getJobs().expireLease(entry);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The oldest entries of one job type's backlog, merged from all owned slots. Each entry is in the
- * window, or in the range of its slot's cursor. Entries are hints: their jobs may have ended.
+ * window, in the range of its slot's cursor, or in a slot without a cursor that will be read from
+ * its start. Entries are hints: their jobs may have ended.
+ *
+ * <p>The {@link BacklogBudget} bounds the entries and the cursors. The newest cursors are evicted,
+ * and all their slots are read again when the merge reaches the oldest of them.
  */
 final class BacklogWindow {
   private static final int MAX_SIZE = 1_024;
-  private static final int RECORDS_PER_SCAN = MAX_SIZE / 2;
+  private static final int MIN_RECORDS_PER_SCAN = 32;
 
   /** The second entry tells the age of the slot's remainder. */
   private static final int MIN_PAGE_SIZE = 2;
@@ -88,6 +93,27 @@ final class BacklogWindow {
     }
   }
 
+  /** Slots without cursors, at one bit each. */
+  private static final class SlotGroup {
+    BitSet slots = new BitSet(0);
+
+    /** Like {@link SlotCursor#bound}, for all slots. Null without a slot. */
+    @Nullable Age bound;
+
+    void addSlot(Age slotBound) {
+      slots.set(slotBound.slot());
+      bound = findOlder(bound, slotBound);
+    }
+
+    void removeSlots(int start, int end) {
+      slots.clear(start, end);
+      if (slots.isEmpty() && bound != null) {
+        slots = new BitSet(0);
+        bound = null;
+      }
+    }
+  }
+
   private static final Age OLDEST_KNOWN = new Age(0, 0, 0);
 
   private final EngineHost host;
@@ -96,6 +122,13 @@ final class BacklogWindow {
   private final NavigableMap<Age, KeyValue> entries = new TreeMap<>();
   private final Map<Integer, SlotCursor> cursorsBySlot = new HashMap<>();
   private final NavigableSet<Age> cursorBounds = new TreeSet<>();
+  private final BacklogBudget budget;
+  private final SlotGroup unread = new SlotGroup();
+  private SlotGroup evicted = new SlotGroup();
+
+  /** The evicted slots that the running pass has yet to read. */
+  private SlotGroup rereading = new SlotGroup();
+
   private boolean isScanning;
 
   /** At least this many entries are no newer than {@link #countedBound}. */
@@ -103,8 +136,9 @@ final class BacklogWindow {
 
   private Age countedBound = OLDEST_KNOWN;
 
-  BacklogWindow(EngineHost host, String type, Runnable onScanFinished) {
+  BacklogWindow(EngineHost host, String type, BacklogBudget budget, Runnable onScanFinished) {
     this.host = host;
+    this.budget = budget;
     this.type = type;
     this.onScanFinished = onScanFinished;
   }
@@ -113,18 +147,31 @@ final class BacklogWindow {
     return entries.size();
   }
 
+  boolean isEmpty() {
+    return entries.isEmpty() && !hasOverflow() && !hasUnreadSlots();
+  }
+
   /** Returns whether a slot that has been read has entries beyond the window. */
   boolean hasOverflow() {
-    return cursorBounds.ceiling(OLDEST_KNOWN) != null;
+    return findKnownBound() != null;
   }
 
   boolean hasUnreadSlots() {
-    return !cursorBounds.isEmpty() && !cursorBounds.first().isKnown();
+    return unread.bound != null || (!cursorBounds.isEmpty() && !cursorBounds.first().isKnown());
+  }
+
+  /** Returns the oldest bound of the slots that have been read. */
+  private @Nullable Age findKnownBound() {
+    return findOlder(cursorBounds.ceiling(OLDEST_KNOWN), findOlder(evicted.bound, rereading.bound));
+  }
+
+  private static @Nullable Age findOlder(@Nullable Age first, @Nullable Age second) {
+    return first == null || (second != null && second.compareTo(first) < 0) ? second : first;
   }
 
   /** Returns when the oldest known job began to wait, or {@code fallbackMillis}. */
   long getOldestMillis(long fallbackMillis) {
-    Age bound = cursorBounds.ceiling(OLDEST_KNOWN);
+    Age bound = findKnownBound();
     return Math.min(
         bound == null ? fallbackMillis : bound.sinceMillis(),
         entries.isEmpty() ? fallbackMillis : entries.firstKey().sinceMillis());
@@ -132,7 +179,7 @@ final class BacklogWindow {
 
   /** Returns whether the window's oldest entry is older than the remainders of all read slots. */
   boolean hasNextEntry() {
-    Age bound = cursorBounds.ceiling(OLDEST_KNOWN);
+    Age bound = findKnownBound();
     return !entries.isEmpty() && (bound == null || entries.firstKey().compareTo(bound) <= 0);
   }
 
@@ -143,18 +190,22 @@ final class BacklogWindow {
 
   /** Notes an entry that is new, or that was taken and not used. */
   void addEntry(KeyValue entry) {
-    SlotCursor cursor = cursorsBySlot.get(BacklogKeys.getSlot(entry.key()));
+    int slot = BacklogKeys.getSlot(entry.key());
+    SlotCursor cursor = cursorsBySlot.get(slot);
     if (cursor != null && compareKeys(entry.key(), cursor.range.start()) >= 0) {
       cursor.addKey(entry.key());
-    } else {
+    } else if (!unread.slots.get(slot)) {
       entries.put(Age.readAge(entry), entry);
-      evictEntries();
+      evictSurplus();
     }
   }
 
   /** Schedules a scan of the slot's whole backlog of this type. */
   void addSlot(int slot) {
-    putCursor(new SlotCursor(BacklogKeys.createTypeRange(slot, type), Age.createUnknown(slot)));
+    removeCursor(slot);
+    evicted.removeSlots(slot, slot + 1);
+    rereading.removeSlots(slot, slot + 1);
+    unread.addSlot(Age.createUnknown(slot));
   }
 
   void releaseSlots(SlotRange slots) {
@@ -162,18 +213,47 @@ final class BacklogWindow {
     entries.keySet().removeIf(age -> Slots.containsSlot(slots, age.slot()));
     cursorsBySlot.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
     cursorBounds.removeIf(bound -> Slots.containsSlot(slots, bound.slot()));
+    List.of(unread, evicted, rereading)
+        .forEach(group -> group.removeSlots(slots.getStart(), slots.getEnd()));
+  }
+
+  /** Call when the budget's share has shrunk. */
+  void applyBudget() {
+    countedEntryCount = 0;
+    evictSurplus();
+  }
+
+  private int getMaxSize() {
+    return Math.min(MAX_SIZE, budget.getShare());
+  }
+
+  private int getRecordsPerScan() {
+    return Math.max(MIN_RECORDS_PER_SCAN, getMaxSize() / 2);
   }
 
   /** Reads the slots with the oldest remainders, unless enough entries precede them. */
   void refillWindow() {
-    if (isScanning || cursorBounds.isEmpty() || hasEntriesBefore(cursorBounds.first())) {
+    Age cursorBound = cursorBounds.isEmpty() ? null : cursorBounds.first();
+    Age oldestBound = findOlder(unread.bound, findOlder(cursorBound, findKnownBound()));
+    if (isScanning || oldestBound == null || hasEntriesBefore(oldestBound)) {
       return;
     }
-    int pageSize = getCursor(cursorBounds.first()).pageSize;
+    if (unread.bound != null) {
+      openCursors(unread);
+    } else if (!oldestBound.equals(cursorBound)) {
+      if (rereading.bound == null) {
+        rereading = evicted;
+        evicted = new SlotGroup();
+      }
+      openCursors(rereading);
+    }
+    int pageSize = Math.min(getCursor(cursorBounds.first()).pageSize, getRecordsPerScan());
     List<SlotCursor> batch =
-        cursorBounds.stream().limit(RECORDS_PER_SCAN / pageSize).map(this::getCursor).toList();
+        cursorBounds.stream().limit(getRecordsPerScan() / pageSize).map(this::getCursor).toList();
     batch.forEach(cursor -> cursor.addedKey = null);
-    Age nextBound = cursorBounds.higher(batch.getLast().bound);
+    Age nextBound =
+        findOlder(
+            cursorBounds.higher(batch.getLast().bound), findOlder(unread.bound, rereading.bound));
     isScanning = true;
     host.scanRanges(
         batch.stream().map(cursor -> cursor.range).toList(),
@@ -183,13 +263,25 @@ final class BacklogWindow {
           for (int index = 0; index < batch.size(); index++) {
             addPage(batch.get(index), pages.get(index), pageSize, nextBound);
           }
-          evictEntries();
+          evictSurplus();
           onScanFinished.run();
         });
   }
 
+  /** Gives as many slots of {@code group} a cursor as one scan reads. */
+  private void openCursors(SlotGroup group) {
+    Age bound = requireNonNull(group.bound);
+    int[] slots = group.slots.stream().limit(getRecordsPerScan() / MIN_PAGE_SIZE).toArray();
+    for (int slot : slots) {
+      Age slotBound = new Age(bound.sinceMillis(), bound.counter(), slot);
+      putCursor(new SlotCursor(BacklogKeys.createTypeRange(slot, type), slotBound));
+    }
+    group.removeSlots(0, slots[slots.length - 1] + 1);
+  }
+
   private boolean hasEntriesBefore(Age bound) {
-    int requiredCount = MAX_SIZE / 8;
+    int requiredCount = getMaxSize() / 8;
+    countedEntryCount = Math.min(countedEntryCount, entries.size());
     if (entries.size() >= requiredCount
         && (countedEntryCount < requiredCount || bound.compareTo(countedBound) < 0)) {
       // Counting ahead spares the next jobs a count each. An eviction leaves the oldest entries.
@@ -221,19 +313,33 @@ final class BacklogWindow {
       // A slot whose whole page precedes the other slots gets larger pages.
       boolean isAhead = nextBound == null || cursor.bound.compareTo(nextBound) < 0;
       cursor.pageSize =
-          Math.clamp(isAhead ? 2L * pageSize : pageSize / 2, MIN_PAGE_SIZE, RECORDS_PER_SCAN);
+          Math.clamp(isAhead ? 2L * pageSize : pageSize / 2, MIN_PAGE_SIZE, getRecordsPerScan());
       putCursor(cursor);
+    }
+  }
+
+  private void evictSurplus() {
+    evictEntries();
+    while (!isScanning && cursorBounds.size() > budget.getShare()) {
+      Age bound = cursorBounds.last();
+      removeCursor(bound.slot());
+      (bound.isKnown() ? evicted : unread).addSlot(bound);
     }
   }
 
   /** Moves the newest entries back into the ranges of their cursors. */
   private void evictEntries() {
-    while (entries.size() > MAX_SIZE) {
+    while (entries.size() > getMaxSize()) {
       Map.Entry<Age, KeyValue> newest = entries.pollLastEntry();
       Age age = newest.getKey();
       ByteString key = newest.getValue().key();
       SlotCursor cursor = cursorsBySlot.get(age.slot());
-      if (cursor == null) {
+      if (unread.slots.get(age.slot())) {
+        continue;
+      }
+      if (cursor == null && (evicted.slots.get(age.slot()) || rereading.slots.get(age.slot()))) {
+        (evicted.slots.get(age.slot()) ? evicted : rereading).addSlot(age);
+      } else if (cursor == null) {
         ByteString end = BacklogKeys.createTypeRange(age.slot(), type).end();
         putCursor(new SlotCursor(new KeyRange(key, end), age));
       } else {
@@ -248,11 +354,16 @@ final class BacklogWindow {
   }
 
   private void putCursor(SlotCursor cursor) {
-    SlotCursor previous = cursorsBySlot.put(cursor.bound.slot(), cursor);
-    if (previous != null) {
-      cursorBounds.remove(previous.bound);
-    }
+    removeCursor(cursor.bound.slot());
+    cursorsBySlot.put(cursor.bound.slot(), cursor);
     cursorBounds.add(cursor.bound);
+  }
+
+  private void removeCursor(int slot) {
+    SlotCursor cursor = cursorsBySlot.remove(slot);
+    if (cursor != null) {
+      cursorBounds.remove(cursor.bound);
+    }
   }
 
   private SlotCursor getCursor(Age bound) {

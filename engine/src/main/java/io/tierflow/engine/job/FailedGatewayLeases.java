@@ -22,21 +22,23 @@ import java.util.Set;
  * be running, so this gives up the promise of one worker per lease.
  *
  * <p>After half of the limit, the deadlines move to its end. They are stored, so a later change of
- * leader does not start the wait again.
+ * leader does not start the wait again. They move back if the gateway answers before that end.
  */
 public final class FailedGatewayLeases {
-  /**
-   * Moves the deadline of the lease of {@code entry} to {@code timeoutMillis} from now, at most.
-   */
+  /** Ends the lease of {@code entry} after {@code timeoutMillis}, or at its original deadline. */
   @FunctionalInterface
   public interface Handler {
     void shortenLease(Transaction transaction, KeyValue entry, long timeoutMillis);
   }
 
+  /** An idle gateway is pinged this often per limit, which bounds how late its leases end. */
+  private static final int PINGS_PER_LIMIT = 20;
+
   private record Acquisition(SlotRange slots, long monotonicMillis) {}
 
   private final EngineHost host;
   private final Map<GatewayId, GatewayRegistration> registrations;
+  private final long limitMillis;
   private final long halfLimitMillis;
   private final Handler handler;
   private final LeaseScanner scanner;
@@ -59,6 +61,7 @@ public final class FailedGatewayLeases {
     this.host = host;
     this.handler = handler;
     registrations = dispatcher.registrations;
+    this.limitMillis = limitMillis;
     halfLimitMillis = limitMillis / 2;
     scanner = new LeaseScanner(host, leases);
     tasks = new TaskQueue(host);
@@ -86,10 +89,14 @@ public final class FailedGatewayLeases {
       settledSlots.set(slots.getStart(), slots.getEnd());
       waitingSlots.set(slots.getStart(), slots.getEnd());
     }
-    silentGateways.removeIf(gateway -> !registrations.containsKey(gateway) || !isSilent(gateway));
+    if (silentGateways.removeIf(
+        gateway -> !registrations.containsKey(gateway) || !isSilent(gateway))) {
+      waitingSlots.or(settledSlots);
+    }
     for (GatewayRegistration registration : registrations.values()) {
       // A gateway without traffic may refresh its demand less often than the limit requires.
-      if (getSilenceMillis(registration) >= halfLimitMillis / 2) {
+      if (registration.liveness.getSilenceMillis(host.getMonotonicMillis())
+          >= limitMillis / PINGS_PER_LIMIT) {
         registration.events.addPing();
       }
       if (isSilent(registration.gateway) && silentGateways.add(registration.gateway)) {
@@ -97,29 +104,53 @@ public final class FailedGatewayLeases {
       }
     }
     if (!waitingSlots.isEmpty() && scanner.canStartPass() && tasks.getSize() == 0) {
-      scanner.startPass(waitingSlots, this::shortenLeases, () -> {});
+      scanner.startPass(waitingSlots, this::adjustLeases, () -> {});
       waitingSlots.clear();
     }
   }
 
+  /** Returns how much longer the lease of a due {@code entry} may last, if it was shortened. */
+  public long getRemainingMillis(KeyValue entry) {
+    GatewayLease lease = GatewayLease.parseEntry(entry);
+    return lease == null ? 0 : getRemainingMillis(lease.gateway(), 0);
+  }
+
+  /**
+   * {@code unregisteredMillis} is the result for a gateway that has not registered in this term.
+   */
+  private long getRemainingMillis(GatewayId gateway, long unregisteredMillis) {
+    GatewayRegistration registration = registrations.get(gateway);
+    if (registration == null) {
+      return unregisteredMillis;
+    }
+    return isSilent(gateway)
+        ? Math.max(0, limitMillis - getUnansweredMillis(registration))
+        : Long.MAX_VALUE;
+  }
+
   private boolean isSilent(GatewayId gateway) {
     GatewayRegistration registration = registrations.get(gateway);
-    return registration == null || getSilenceMillis(registration) >= halfLimitMillis;
+    return registration == null || getUnansweredMillis(registration) > halfLimitMillis;
   }
 
-  private long getSilenceMillis(GatewayRegistration registration) {
-    return registration.liveness.getSilenceMillis(host.getMonotonicMillis());
+  private long getUnansweredMillis(GatewayRegistration registration) {
+    return registration.liveness.getUnansweredMillis(host.getMonotonicMillis());
   }
 
-  private void shortenLeases(List<GatewayLease> leases) {
+  private boolean needsAdjustment(GatewayLease lease) {
+    return isSilent(lease.gateway()) != lease.record().hasOriginalDeadlineMillis();
+  }
+
+  private void adjustLeases(List<GatewayLease> leases) {
     for (GatewayLease lease : leases) {
       int slot = StorageKeys.getSlotOrNamespace(lease.entry().key());
-      if (host.ownsSlot(slot) && settledSlots.get(slot) && isSilent(lease.gateway())) {
+      if (host.ownsSlot(slot) && settledSlots.get(slot) && needsAdjustment(lease)) {
         tasks.addTask(
             slot,
             transaction -> {
-              if (isSilent(lease.gateway())) {
-                handler.shortenLease(transaction, lease.entry(), halfLimitMillis);
+              if (needsAdjustment(lease)) {
+                long timeoutMillis = getRemainingMillis(lease.gateway(), halfLimitMillis);
+                handler.shortenLease(transaction, lease.entry(), timeoutMillis);
               }
             });
       }

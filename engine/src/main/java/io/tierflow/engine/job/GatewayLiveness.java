@@ -27,7 +27,7 @@ final class GatewayLiveness {
 
   void recordContact(long nowMillis) {
     if (hasUnansweredPing() && !hasFailed(nowMillis)) {
-      roundTripMillis = nowMillis - unansweredPingMillis;
+      roundTripMillis = getUnansweredMillis(nowMillis);
     }
     contactMillis = nowMillis;
     unansweredPingMillis = NO_PING;
@@ -42,6 +42,13 @@ final class GatewayLiveness {
     return nowMillis - contactMillis;
   }
 
+  /**
+   * Returns 0 if no ping is unanswered. Unlike the silence, this omits the time without traffic.
+   */
+  long getUnansweredMillis(long nowMillis) {
+    return hasUnansweredPing() ? nowMillis - unansweredPingMillis : 0;
+  }
+
   /** Returns whether the gateway may be sent a job without a ping. */
   boolean hasRecentContact(long nowMillis) {
     return getSilenceMillis(nowMillis) <= CONTACT_VALIDITY_MILLIS;
@@ -53,11 +60,11 @@ final class GatewayLiveness {
 
   /** Returns whether a ping has timed out, so that no job should wait for the gateway. */
   boolean isSuspect(long nowMillis) {
-    return nowMillis - PING_TIMEOUT_MILLIS - roundTripMillis > unansweredPingMillis;
+    return getUnansweredMillis(nowMillis) > PING_TIMEOUT_MILLIS + roundTripMillis;
   }
 
   boolean hasFailed(long nowMillis) {
-    return nowMillis - FAILURE_TIMEOUT_MILLIS > unansweredPingMillis;
+    return getUnansweredMillis(nowMillis) > FAILURE_TIMEOUT_MILLIS;
   }
 
   boolean isPingRepeatDue(long nowMillis) {

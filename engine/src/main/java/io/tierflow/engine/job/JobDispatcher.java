@@ -58,6 +58,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final Progress progress = new Progress();
   private final BacklogDirectory directory;
   private final JobQueues queues = new JobQueues(this::createQueue);
+  private final BacklogBudget budget = new BacklogBudget();
   private final PushedJobs pushedJobs = new PushedJobs();
 
   /** The queues that are dispatched again at the next tick, or when their wait may have ended. */
@@ -67,6 +68,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   /** The acquired slots of which it is not yet known whether they have a backlog. */
   private final BitSet unprobedSlots = new BitSet();
+
+  /** The share of the budget at the last tick. */
+  private int appliedShare;
 
   public JobDispatcher(
       EngineHost host,
@@ -110,6 +114,11 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   /** Tells the job's gateway that its lease has ended, once {@code transaction} has succeeded. */
   public void endLease(Transaction transaction, long jobKey) {
     transaction.runAfterSuccess(() -> pushedJobs.endLease(jobKey));
+  }
+
+  /** Like {@link #endLease}, for a job that is removed. */
+  public void cancelLease(Transaction transaction, long jobKey) {
+    transaction.runAfterSuccess(() -> pushedJobs.cancelLease(jobKey));
   }
 
   /** Call when a job of {@code type} has come back without having reached a worker. */
@@ -201,6 +210,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   public void acquireSlots(SlotRange slots) {
     unprobedSlots.set(slots.getStart(), slots.getEnd());
     ownedSlots.set(slots.getStart(), slots.getEnd());
+    updateBudget();
     leaseOffers.acquireSlots(slots);
     queues.getQueues().forEach(JobQueue::recordAcquisition);
   }
@@ -248,8 +258,23 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
         }
       }
     }
+    queues.getQueues().forEach(queue -> queue.removeOutdatedWorkers(nowMillis));
+    updateBudget();
     dispatchWaitingQueues();
     answerSyncRequests();
+  }
+
+  private void updateBudget() {
+    List<BacklogWindow> windows =
+        queues.getQueues().stream()
+            .map(queue -> queue.window)
+            .filter(window -> !window.isEmpty())
+            .toList();
+    budget.updateCounts(ownedSlots.cardinality(), windows.size());
+    if (budget.getShare() < appliedShare) {
+      windows.forEach(BacklogWindow::applyBudget);
+    }
+    appliedShare = budget.getShare();
   }
 
   private void dispatchWaitingQueues() {
@@ -293,7 +318,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
       if (!consumer.isAttached) {
         queues.attachConsumer(consumer);
       } else if (!subscription.getMix().equals(consumer.subscription.getMix())) {
-        queues.getQueue(consumer).markMixChanged();
+        queues.getQueue(consumer).recordMixChange(consumer);
       }
       consumer.subscription = subscription;
     }
@@ -323,7 +348,8 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   private JobQueue createQueue(String type) {
-    JobQueue queue = new JobQueue(host, type, handler, progress);
+    budget.addWindow();
+    JobQueue queue = new JobQueue(host, type, budget, handler, progress);
     directory.findSlots(queue.typeHash).stream().forEach(queue::addSlot);
     return queue;
   }

@@ -5,6 +5,7 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.WorkerMixes;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.WorkerMix;
@@ -39,11 +40,11 @@ final class JobQueue {
   }
 
   final long typeHash;
+  final BacklogWindow window;
 
   private final EngineHost host;
   private final JobDispatcher.BacklogHandler handler;
   private final Listener listener;
-  private final BacklogWindow window;
   private final List<JobConsumer> consumers = new ArrayList<>();
   private final ConsumerSelector selector = new ConsumerSelector(consumers);
 
@@ -54,9 +55,15 @@ final class JobQueue {
   private final Set<ByteString> heldKeys = new HashSet<>();
 
   private final Map<GatewayId, LeaseReceipt> lastPushes = new LinkedHashMap<>();
+  private final RecentWorkers recentWorkers = new RecentWorkers();
   private boolean hasMixChanged;
 
-  JobQueue(EngineHost host, String type, JobDispatcher.BacklogHandler handler, Listener listener) {
+  JobQueue(
+      EngineHost host,
+      String type,
+      BacklogBudget budget,
+      JobDispatcher.BacklogHandler handler,
+      Listener listener) {
     this.host = host;
     this.handler = handler;
     this.listener = listener;
@@ -65,6 +72,7 @@ final class JobQueue {
         new BacklogWindow(
             host,
             type,
+            budget,
             () -> {
               dispatchJobs();
               listener.onScanFinished();
@@ -86,6 +94,7 @@ final class JobQueue {
   void detachConsumer(JobConsumer consumer) {
     consumer.isAttached = false;
     consumers.remove(consumer);
+    recentWorkers.addAllWorkers(consumer.subscription, host.getMonotonicMillis());
     hasMixChanged = true;
   }
 
@@ -108,8 +117,15 @@ final class JobQueue {
     }
   }
 
-  void markMixChanged() {
+  /** Call before {@code consumer} gets a subscription with another mix. */
+  void recordMixChange(JobConsumer consumer) {
+    recentWorkers.addPollers(consumer.subscription, host.getMonotonicMillis());
     hasMixChanged = true;
+  }
+
+  /** Call periodically. The consumers learn of a change with the next dispatch. */
+  void removeOutdatedWorkers(long nowMillis) {
+    hasMixChanged |= recentWorkers.removeOutdatedNames(nowMillis);
   }
 
   /** Returns the consumer for a new job, or null if the job must join the backlog. */
@@ -226,14 +242,10 @@ final class JobQueue {
   }
 
   private WorkerMix describeOtherWorkers(JobConsumer asking) {
-    WorkerMix.Builder total = WorkerMix.newBuilder();
+    WorkerMix.Builder total = recentWorkers.describeWorkers(asking.subscription);
     for (JobConsumer consumer : consumers) {
       if (!consumer.equals(asking) && consumer.hasSelectionOf(asking)) {
-        WorkerMix mix = consumer.subscription.getMix();
-        total
-            .setStreamerNames(total.getStreamerNames() | mix.getStreamerNames())
-            .setPollerNames(total.getPollerNames() | mix.getPollerNames())
-            .setPollSize(Math.max(total.getPollSize(), mix.getPollSize()));
+        WorkerMixes.addNames(total, consumer.subscription.getMix());
       }
     }
     return total.build();

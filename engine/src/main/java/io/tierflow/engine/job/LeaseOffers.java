@@ -136,7 +136,10 @@ final class LeaseOffers {
             .addLeasesBuilder()
             .setJobKey(lease.record().getJob().getElementKey())
             .setLeaseId(lease.record().getLeaseId())
-            .setDeadlineMillis(DueIndex.getDueMillis(lease.entry().key()));
+            .setDeadlineMillis(
+                lease.record().hasOriginalDeadlineMillis()
+                    ? lease.record().getOriginalDeadlineMillis()
+                    : DueIndex.getDueMillis(lease.entry().key()));
       }
     }
     offers.forEach((gateway, offer) -> requireNonNull(recipients.get(gateway)).sendOffer(offer));

@@ -11,7 +11,9 @@ import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the live leases of a set of slots, one pass at a time. */
 final class LeaseScanner {
@@ -19,7 +21,14 @@ final class LeaseScanner {
   private static final int RECORDS_PER_SCAN = 8_192;
 
   /** An entry of the lease index that names a gateway. It is a hint: the lease may have ended. */
-  record GatewayLease(GatewayId gateway, LeaseRecord record, KeyValue entry) {}
+  record GatewayLease(GatewayId gateway, LeaseRecord record, KeyValue entry) {
+    /** Returns null if the lease names no gateway. */
+    static @Nullable GatewayLease parseEntry(KeyValue entry) {
+      LeaseRecord lease = Records.parseRecord(LeaseRecord.parser(), entry.value());
+      GatewayId gateway = new GatewayId(lease.getGatewayNodeId(), lease.getGatewayIncarnation());
+      return lease.hasGatewayIncarnation() ? new GatewayLease(gateway, lease, entry) : null;
+    }
+  }
 
   private final EngineHost host;
   private final DueIndex leases;
@@ -77,14 +86,10 @@ final class LeaseScanner {
   }
 
   private static List<GatewayLease> parseLeases(List<List<KeyValue>> pages) {
-    List<GatewayLease> parsed = new ArrayList<>();
-    for (KeyValue entry : pages.stream().flatMap(List::stream).toList()) {
-      LeaseRecord lease = Records.parseRecord(LeaseRecord.parser(), entry.value());
-      if (lease.hasGatewayIncarnation()) {
-        GatewayId gateway = new GatewayId(lease.getGatewayNodeId(), lease.getGatewayIncarnation());
-        parsed.add(new GatewayLease(gateway, lease, entry));
-      }
-    }
-    return parsed;
+    return pages.stream()
+        .flatMap(List::stream)
+        .map(GatewayLease::parseEntry)
+        .filter(Objects::nonNull)
+        .toList();
   }
 }

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class PushedJobs {
   private static final int MAX_COUNT = 16_384;
 
-  private record PushedJob(Lease lease, InstanceRef instance, GatewayRegistration registration) {}
+  /** {@code instance} is null once the job has been cancelled. */
+  private record PushedJob(
+      Lease lease, @Nullable InstanceRef instance, GatewayRegistration registration) {}
 
   private final SequencedMap<Long, PushedJob> jobsByKey = new LinkedHashMap<>();
 
@@ -26,6 +28,16 @@ final class PushedJobs {
   @Nullable InstanceRef findInstance(long jobKey) {
     PushedJob job = jobsByKey.get(jobKey);
     return job == null ? null : job.instance();
+  }
+
+  /** Unless the job's lease has ended, its worker still has it. {@link #endLease} follows. */
+  void cancelLease(long jobKey) {
+    PushedJob job =
+        jobsByKey.computeIfPresent(
+            jobKey, (_, live) -> new PushedJob(live.lease(), null, live.registration()));
+    if (job != null && !job.registration().isExpired) {
+      job.registration().sendEvent(JobEvent.newBuilder().setCancelled(job.lease()));
+    }
   }
 
   /** Tells the gateway of the lease, whose worker may have answered through another gateway. */

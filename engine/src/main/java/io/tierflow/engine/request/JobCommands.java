@@ -28,10 +28,11 @@ final class JobCommands {
   }
 
   Response completeJob(CompleteJob command) throws Rejection {
-    Element element = getJob("complete", command.getJobKey());
+    Element element = getFinishedJob("complete", command.getJobKey());
     if (element.getDetails().getJob().getState() == JobRecord.State.FAILED) {
       throw createStateRejection("complete", element);
     }
+    execution.getJobs().releaseWorker(command.getJobKey());
     execution
         .getInterpreter()
         .completeElement(element, Records.splitVariables(command.getVariables()));
@@ -61,6 +62,7 @@ final class JobCommands {
   Response throwError(ThrowError command) throws Rejection {
     Element element = getActiveJob("throw an error for", command.getJobKey());
     List<JsonVariable> variables = Records.splitVariables(command.getVariables());
+    execution.getJobs().releaseWorker(command.getJobKey());
     if (!execution.getEvents().throwError(element, command.getErrorCode(), variables)) {
       String message =
           "Expected to throw an error event with the code '%s' with message '%s', but it was not caught"
@@ -101,6 +103,16 @@ final class JobCommands {
     return OK;
   }
 
+  /** Looks up the job of a worker's result, which ends the work on a cancelled job too. */
+  private Element getFinishedJob(String intent, long jobKey) throws Rejection {
+    try {
+      return getJob(intent, jobKey);
+    } catch (Rejection notFound) {
+      execution.getJobs().releaseWorker(jobKey);
+      throw notFound;
+    }
+  }
+
   private Element getJob(String intent, long jobKey) throws Rejection {
     Element element = execution.getJobs().findJob(jobKey);
     if (element == null) {
@@ -111,7 +123,7 @@ final class JobCommands {
 
   /** Also accepts a job whose lease has expired: its worker's result is still the first. */
   private Element getActiveJob(String intent, long jobKey) throws Rejection {
-    Element element = getJob(intent, jobKey);
+    Element element = getFinishedJob(intent, jobKey);
     JobRecord.State state = element.getDetails().getJob().getState();
     if (state != JobRecord.State.LEASED && state != JobRecord.State.ACTIVATABLE) {
       throw createStateRejection(intent, element);

@@ -18,8 +18,8 @@ public final class WorkerCall {
   private static final CallResult TOO_MANY_WORKERS =
       CallResult.createFailure(
           Outcome.OVERLOADED,
-          "The node has reached its limit of workers, or of %d combinations of job type, timeout and variables. Use another node"
-              .formatted(JobBroker.MAX_SUBSCRIPTIONS));
+          "The node has reached its limit of workers, of %d combinations of job type, timeout and variables, or of %d MiB of long fetchVariable lists. Use another node"
+              .formatted(JobBroker.MAX_SUBSCRIPTIONS, JobBroker.MAX_EXCESS_NAME_BYTES >> 20));
   private static final CallResult UNCONFIRMED_BACKLOG =
       CallResult.createFailure(
           Outcome.UNAVAILABLE,

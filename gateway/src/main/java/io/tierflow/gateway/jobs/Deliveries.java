@@ -1,5 +1,6 @@
 package io.tierflow.gateway.jobs;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The partition usually reports the end. A report can be lost with a leader, so each job is also
  * looked up whenever its age has doubled.
+ *
+ * <p>A worker is not told of a cancellation, so such a job can count until the worker's result.
  */
 final class Deliveries {
   private static final long FIRST_CHECK_NANOS = SECONDS.toNanos(1);
   private static final long MAX_CHECK_INTERVAL_NANOS = SECONDS.toNanos(60);
   private static final long DRAINING_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long MAX_CANCELLED_NANOS = DAYS.toNanos(1);
   private static final long CHECK_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_RUNNING_CHECKS = 64;
 
@@ -34,6 +38,7 @@ final class Deliveries {
     private final Worker worker;
     private final long deliveredNanos;
     private long checkNanos;
+    private boolean isCancelled;
 
     private Delivery(Lease lease, Worker worker, long deliveredNanos) {
       this.lease = lease;
@@ -91,12 +96,33 @@ final class Deliveries {
     forgetLease(lease);
   }
 
+  /** The partition has removed the job of {@code lease} without its worker's result. */
+  void cancelLease(Lease lease) {
+    Delivery delivery = findDelivery(lease);
+    if (delivery == null || isDraining || !delivery.worker.countsCancelledJobs()) {
+      endLease(lease);
+      return;
+    }
+    ledger.removeLease(lease);
+    checkSchedule.remove(delivery);
+    delivery.isCancelled = true;
+    long timeoutNanos =
+        MILLISECONDS.toNanos(delivery.worker.subscription.selection.timeoutMillis());
+    delivery.checkNanos = delivery.deliveredNanos + Math.min(timeoutNanos, MAX_CANCELLED_NANOS);
+    checkSchedule.add(delivery);
+  }
+
   /** Frees the worker's capacity. The ledger still keeps the lease from being returned. */
   void forgetLease(Lease lease) {
-    Delivery delivery = deliveriesByJobKey.get(lease.getJobKey());
-    if (delivery != null && delivery.lease.getLeaseId() == lease.getLeaseId()) {
+    Delivery delivery = findDelivery(lease);
+    if (delivery != null) {
       forgetDelivery(delivery);
     }
+  }
+
+  private @Nullable Delivery findDelivery(Lease lease) {
+    Delivery delivery = findDelivery(lease.getJobKey());
+    return delivery != null && delivery.lease.getLeaseId() == lease.getLeaseId() ? delivery : null;
   }
 
   private void forgetDelivery(Delivery delivery) {
@@ -122,6 +148,10 @@ final class Deliveries {
         && !checkSchedule.isEmpty()
         && checkSchedule.first().checkNanos <= nowNanos) {
       Delivery delivery = checkSchedule.removeFirst();
+      if (delivery.isCancelled) {
+        forgetDelivery(delivery);
+        continue;
+      }
       UpdateJob.Builder query =
           UpdateJob.newBuilder()
               .setJobKey(delivery.lease.getJobKey())
@@ -136,6 +166,9 @@ final class Deliveries {
 
   private void handleCheckResult(Delivery delivery, CommandResult result) {
     runningCheckCount--;
+    if (delivery.isCancelled) {
+      return;
+    }
     if (result == CommandResult.JOB_NOT_FOUND || result == CommandResult.WRONG_STATE) {
       endLease(delivery.lease);
       // Only a check that has found an end starts another before the next tick, which paces them.

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.gateway.jobs.JobHost.CommandResult;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.WorkerMixes;
 import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.JobEvent;
@@ -27,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Registers the workers' demand with every leader, and passes the leased jobs to subscriptions. */
 public final class JobBroker {
-  /** Every demand lists all subscriptions, so their number bounds its size. */
+  /** Every demand lists all subscriptions, so their number and their names bound its size. */
   public static final int MAX_SUBSCRIPTIONS = 2_000;
+
+  /** The variable names of all subscriptions may exceed their allowances by this much in total. */
+  public static final int MAX_EXCESS_NAME_BYTES = 2 << 20;
 
   /** The Java client's inbound limit of 5 MiB, minus space for the fields that the gateway adds. */
   private static final int MAX_JOB_BYTES = (5 << 20) - (16 << 10);
@@ -52,6 +56,7 @@ public final class JobBroker {
   private final Map<Long, Subscription> subscriptionsById = new HashMap<>();
   private final Set<Subscription> changed = new LinkedHashSet<>();
   private long lastSubscriptionId;
+  private long excessNameBytes;
   private int workerCount;
   private boolean isShutDown;
 
@@ -159,19 +164,25 @@ public final class JobBroker {
     if (subscription != null) {
       return subscription;
     }
-    if (subscriptions.size() >= MAX_SUBSCRIPTIONS) {
+    if (!hasRoomFor(selection)) {
       List.copyOf(subscriptions.values()).stream()
           .filter(candidate -> !candidate.hasWorkersOrJobs())
           .forEach(this::removeSubscription);
-      if (subscriptions.size() >= MAX_SUBSCRIPTIONS) {
+      if (!hasRoomFor(selection)) {
         return null;
       }
     }
     subscription = new Subscription(host, this, ++lastSubscriptionId, selection, requestSync());
     subscriptions.put(selection, subscription);
+    excessNameBytes += selection.getExcessNameBytes();
     subscriptionsById.put(subscription.id, subscription);
     tickTimer.runWithin(TICK_NANOS);
     return subscription;
+  }
+
+  private boolean hasRoomFor(JobSelection selection) {
+    return subscriptions.size() < MAX_SUBSCRIPTIONS
+        && excessNameBytes + selection.getExcessNameBytes() <= MAX_EXCESS_NAME_BYTES;
   }
 
   /** Asks all partitions to confirm the next demand, and returns its sequence. */
@@ -192,11 +203,7 @@ public final class JobBroker {
     WorkerMix.Builder total = mix.toBuilder();
     for (JobSession session : sessions.values()) {
       if (!session.link.isRetired()) {
-        WorkerMix others = session.getCredit(subscription).otherWorkers;
-        total
-            .setStreamerNames(total.getStreamerNames() | others.getStreamerNames())
-            .setPollerNames(total.getPollerNames() | others.getPollerNames())
-            .setPollSize(Math.max(total.getPollSize(), others.getPollSize()));
+        WorkerMixes.addNames(total, session.getCredit(subscription).otherWorkers);
       }
     }
     return total.build();
@@ -312,6 +319,7 @@ public final class JobBroker {
           affected.addAll(subscriptions.values());
         }
         case ENDED -> deliveries.endLease(event.getEnded());
+        case CANCELLED -> deliveries.cancelLease(event.getCancelled());
         case OTHER_WORKERS -> {
           Subscription subscription =
               subscriptionsById.get(event.getOtherWorkers().getSubscriptionId());
@@ -451,11 +459,14 @@ public final class JobBroker {
     evictUnservedWorkers();
     boolean isReviewDue = ++tickCount % TICKS_PER_STREAM_REVIEW == 0;
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
-      subscription.runTick();
-      if (!subscription.hasWorkersOrJobs() && subscription.polling.getPollSize() == 0) {
+      // A partition remembers the streams of a subscription that disappears while it has some.
+      if (!subscription.hasWorkersOrJobs() && !subscription.hasReportedWorkers()) {
         removeSubscription(subscription);
-      } else if (isReviewDue) {
-        subscription.recordPollSize();
+        continue;
+      }
+      subscription.runTick();
+      if (isReviewDue) {
+        subscription.recordPolls();
       }
     }
     deliveries.startDueChecks();
@@ -494,6 +505,7 @@ public final class JobBroker {
 
   private void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription.selection);
+    excessNameBytes -= subscription.selection.getExcessNameBytes();
     subscriptionsById.remove(subscription.id);
     changed.remove(subscription);
     sessions.values().forEach(session -> session.removeCredit(subscription.id));

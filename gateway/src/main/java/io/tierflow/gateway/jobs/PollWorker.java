@@ -3,6 +3,7 @@ package io.tierflow.gateway.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.WorkerMix;
 import io.tierflow.runtime.EventLoop;
 import java.util.List;
 
@@ -10,6 +11,9 @@ import java.util.List;
 final class PollWorker extends Worker {
   /** A long poll that is not full waits this long for the jobs of other partitions. */
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Half of a smaller poll leaves no room for a stream's job and the one that is just ending. */
+  private static final int MIN_SHARED_JOBS = 3;
 
   final PollRequest request;
 
@@ -43,15 +47,27 @@ final class PollWorker extends Worker {
     return host.scheduleTask(MILLISECONDS.toNanos(Math.max(0, delayMillis)), task);
   }
 
+  /** Returns whether the stream of this poll's worker must get no job. */
+  boolean isExclusive() {
+    return request.maxJobs() < MIN_SHARED_JOBS;
+  }
+
   /**
-   * The stock Java worker polls for its capacity minus its polled jobs, once these are down to 30%.
-   * With half of that it holds 65% at most, which leaves room for its {@link StreamWindow}.
+   * The stock Java worker polls for its capacity minus its polled jobs, and deadlocks if the answer
+   * does not fit beside the jobs of its stream. The poll therefore gets nothing until the stream is
+   * down to its {@link StreamWindow}, and then half. That also leaves room for the jobs of streams
+   * that were lost with their nodes.
    */
   @Override
   int getFreeCapacity() {
-    return subscription.mayHaveStream(this) && !request.isImmediate()
-        ? Math.ceilDiv(request.maxJobs(), 2)
-        : request.maxJobs();
+    WorkerMix mix = subscription.getTotalMix();
+    if (request.isImmediate() || !isNamedIn(mix.getStreamerNames())) {
+      return request.maxJobs();
+    }
+    if (isExclusive()) {
+      return isNamedIn(mix.getActiveStreamerNames()) ? 0 : request.maxJobs();
+    }
+    return isNamedIn(mix.getConcurrentStreamerNames()) ? 0 : request.maxJobs() / 2;
   }
 
   @Override
@@ -89,7 +105,7 @@ final class PollWorker extends Worker {
 
   @Override
   void finishJob(long durationNanos) {
-    subscription.polling.removeJob(request);
+    subscription.polling.changeActivity(this, -1);
   }
 
   /** Ends the poll with the held jobs, if any. */
@@ -134,7 +150,7 @@ final class PollWorker extends Worker {
   }
 
   private void finishPoll(List<LeasedJob> jobs) {
-    subscription.polling.addJobs(request, jobs.size());
+    subscription.polling.changeActivity(this, jobs.size());
     close();
     host.deferCallback(() -> receiver.onJobs(jobs));
   }

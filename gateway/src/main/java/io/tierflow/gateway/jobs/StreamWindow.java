@@ -1,24 +1,23 @@
 package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tierflow.protocol.WorkerMixes;
 
 /**
  * How many unfinished jobs a stream may have. A stream does not state its worker's capacity. Jobs
  * beyond that capacity expire in the client and run twice, and they deadlock the stock Java client.
  *
- * <p>That client also polls, for its whole capacity. The stream gets a quarter of that, and {@link
- * PollWorker} leaves room for it. Within that limit, the window follows how soon jobs end.
+ * <p>That client also polls, and bounds the jobs of its polls itself. So the stream of a worker
+ * that polls gets one job, whatever the worker's capacity, and {@link PollWorker} leaves room for
+ * it. The stream cannot go without jobs, because the client pauses for up to a minute after an
+ * empty poll. The window of any other stream follows how soon its jobs end.
  */
 final class StreamWindow {
-  /** A capacity below this cannot be split between a stream and a poll. */
-  static final int MIN_SHARED_CAPACITY = 3;
-
   /** How long a new stream waits for its worker's first poll, which may go to another node. */
   static final long FIRST_POLL_NANOS = SECONDS.toNanos(3);
-
-  /** The stock client's longest pause after an empty poll, plus that poll. */
-  private static final long POLL_PAUSE_NANOS = SECONDS.toNanos(80);
 
   private static final int INITIAL_SIZE = 4;
 
@@ -27,12 +26,9 @@ final class StreamWindow {
   private int size = INITIAL_SIZE;
   private boolean isAwaitingPoll = true;
   private boolean hasSeenEmptyBacklog;
-  private boolean isPolling;
-
-  /** The largest recent poll, or 0. */
-  private int statedCapacity;
-
-  private long statedNanos;
+  private boolean hasPolls;
+  private boolean hasExclusivePoll;
+  private long polledNanos;
 
   StreamWindow(int maxSize, long jobTimeoutMillis) {
     this.maxSize = maxSize;
@@ -40,17 +36,22 @@ final class StreamWindow {
   }
 
   int getSize() {
-    int limit;
-    if (statedCapacity >= MIN_SHARED_CAPACITY) {
-      limit = Math.max(1, statedCapacity / 4);
-    } else if (statedCapacity > 0) {
-      limit = isPolling ? 0 : 1;
-    } else if (isAwaitingPoll) {
-      limit = hasSeenEmptyBacklog ? 1 : 0;
-    } else {
-      limit = maxSize;
+    int initialLimit = hasSeenEmptyBacklog ? 1 : 0;
+    return Math.min(
+        Math.min(size, getLimit()), isAwaitingPoll && !hasPolls ? initialLimit : maxSize);
+  }
+
+  /** Returns the size that the window can reach while its worker's polls stay as they are. */
+  int getLimit() {
+    if (hasPolls) {
+      return hasExclusivePoll ? 0 : 1;
     }
-    return Math.min(Math.min(size, maxSize), limit);
+    return maxSize;
+  }
+
+  /** Returns whether the stream's worker polls too, or may be about to. */
+  boolean isShared() {
+    return hasPolls || isAwaitingPoll;
   }
 
   void recordEmptyBacklog() {
@@ -61,15 +62,15 @@ final class StreamWindow {
     isAwaitingPoll = false;
   }
 
-  /** {@code pollSize} is the largest poll of the workers that are polling now, or 0. */
-  void recordPollSize(int pollSize, long nowNanos) {
-    isPolling = pollSize > 0;
-    // A busy worker polls again within one job timeout.
-    boolean isOutdated = nowNanos - statedNanos - POLL_PAUSE_NANOS > jobTimeoutNanos;
-    if (pollSize >= statedCapacity || isOutdated) {
-      statedCapacity = pollSize;
-      statedNanos = nowNanos;
-    }
+  /** Notes whether a worker with the stream's name is polling now. */
+  void recordPolls(boolean isPolling, boolean isExclusive, long nowNanos) {
+    hasExclusivePoll = isExclusive;
+    polledNanos = isPolling ? nowNanos : polledNanos;
+    hasPolls =
+        (hasPolls || isPolling)
+            && WorkerMixes.mayPollAgain(
+                NANOSECONDS.toMillis(nowNanos - polledNanos),
+                NANOSECONDS.toMillis(jobTimeoutNanos));
   }
 
   /** {@code unfinishedCount} includes the job that has ended after {@code durationNanos}. */

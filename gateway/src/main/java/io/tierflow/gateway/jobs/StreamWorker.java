@@ -8,6 +8,9 @@ final class StreamWorker extends Worker {
   final StreamWindow window;
   final long openedNanos;
 
+  /** The level that the subscription's {@link StreamActivity} includes. */
+  StreamActivity.Level countedLevel = StreamActivity.Level.CLOSED;
+
   private final JobHost host;
   private int unfinishedCount;
   private boolean isRelocating;
@@ -17,6 +20,20 @@ final class StreamWorker extends Worker {
     this.host = host;
     window = new StreamWindow(maxJobs, subscription.selection.timeoutMillis());
     openedNanos = host.getNanos();
+  }
+
+  /** The jobs of a closed stream count until they end, because its worker still has them. */
+  StreamActivity.Level getLevel() {
+    int maxJobs = Math.max(unfinishedCount, isClosed() ? 0 : window.getLimit());
+    if (maxJobs > 0) {
+      return maxJobs == 1 ? StreamActivity.Level.ONE_JOB : StreamActivity.Level.SEVERAL_JOBS;
+    }
+    return isClosed() ? StreamActivity.Level.CLOSED : StreamActivity.Level.NO_JOB;
+  }
+
+  @Override
+  boolean countsCancelledJobs() {
+    return window.isShared();
   }
 
   @Override
@@ -35,6 +52,7 @@ final class StreamWorker extends Worker {
     List<LeasedJob> jobs = subscription.takeHeldJobs(1, this);
     if (!jobs.isEmpty()) {
       unfinishedCount++;
+      subscription.streaming.recordJobStart(this);
       subscription.updateCapacity(this);
       host.deferCallback(() -> receiver.onJobs(jobs));
     }
@@ -43,6 +61,7 @@ final class StreamWorker extends Worker {
   @Override
   void finishJob(long durationNanos) {
     window.recordJobEnd(durationNanos, unfinishedCount--);
+    subscription.streaming.recordJobEnd(this);
     subscription.updateCapacity(this);
     if (isRelocating) {
       relocate();

@@ -27,6 +27,7 @@ final class Subscription {
   final JobSelection selection;
   final JobBroker broker;
   final PollActivity polling;
+  final StreamActivity streaming;
   final HeldJobs heldJobs;
 
   /** The first demand that includes this subscription. */
@@ -53,8 +54,7 @@ final class Subscription {
   /** Includes the workers of other gateways. */
   private WorkerMix totalMix = WorkerMix.getDefaultInstance();
 
-  /** The name bits of the streams since there was none. */
-  private long streamerNames;
+  private boolean isLocalMixOutdated;
 
   private long excessUntilNanos = NO_EXCESS;
 
@@ -66,6 +66,7 @@ final class Subscription {
     this.selection = selection;
     this.firstSequence = firstSequence;
     polling = new PollActivity(host);
+    streaming = new StreamActivity(host);
     heldJobs = new HeldJobs(host, broker.ledger);
     description =
         JobSubscription.newBuilder()
@@ -98,22 +99,25 @@ final class Subscription {
     return streams.size();
   }
 
-  /** Returns whether the worker of {@code poll} may also have a stream, on any gateway. */
-  boolean mayHaveStream(PollWorker poll) {
-    return (totalMix.getStreamerNames() & poll.nameBit) != 0;
+  WorkerMix getTotalMix() {
+    return totalMix;
+  }
+
+  /** Returns whether the partitions are still told of a worker that may come back. */
+  boolean hasReportedWorkers() {
+    return !localMix.equals(WorkerMix.getDefaultInstance());
   }
 
   void addStream(StreamWorker stream) {
     streams.add(stream);
     newStreams.add(stream);
     streamsAwaitingBacklog.add(stream);
-    streamerNames |= stream.nameBit;
-    stream.window.recordPollSize(getPollSize(stream), host.getNanos());
+    recordPolls(stream);
     addWorker(stream);
   }
 
   void addPoll(PollWorker poll) {
-    polling.addPoll(poll.request, poll.nameBit);
+    polling.changeActivity(poll, 1);
     if (poll.request.isImmediate()) {
       stopAwaitingPolls(Long.MAX_VALUE);
       addShortPoll(poll);
@@ -138,7 +142,7 @@ final class Subscription {
   void removeWorker(Worker worker) {
     workers.remove(worker);
     if (worker instanceof PollWorker poll) {
-      polling.removePoll(poll.request);
+      polling.changeActivity(poll, -1);
       if (shortPolls.remove(poll) && shortPolls.isEmpty()) {
         broker.requestDemands();
       }
@@ -146,14 +150,14 @@ final class Subscription {
       streams.remove(stream);
       newStreams.remove(stream);
       streamsAwaitingBacklog.remove(stream);
-      streamerNames = streams.isEmpty() ? 0 : streamerNames;
     }
     broker.countWorkers(-1);
     updateCapacity(worker);
   }
 
   void updateCapacity(Worker worker) {
-    if (pool.updateWorker(worker)) {
+    isLocalMixOutdated |= worker instanceof StreamWorker stream && streaming.updateStream(stream);
+    if (pool.updateWorker(worker) || isLocalMixOutdated) {
       broker.markChanged(this);
     }
   }
@@ -178,12 +182,11 @@ final class Subscription {
   }
 
   private void updateLocalMix() {
-    WorkerMix mix =
-        WorkerMix.newBuilder()
-            .setStreamerNames(streamerNames)
-            .setPollerNames(polling.getNames())
-            .setPollSize(polling.getPollSize())
-            .build();
+    isLocalMixOutdated = false;
+    WorkerMix.Builder names = WorkerMix.newBuilder();
+    polling.describeWorkers(names);
+    streaming.describeWorkers(names, totalMix.getExclusivePollerNames());
+    WorkerMix mix = names.build();
     if (!mix.equals(localMix)) {
       localMix = mix;
       broker.requestDemands();
@@ -195,25 +198,31 @@ final class Subscription {
   void updateTotalMix() {
     WorkerMix mix = broker.addOtherWorkers(this, localMix);
     if (!mix.equals(totalMix)) {
-      // The previous size has held until now.
-      recordPollSize();
+      // The previous polls have lasted until now.
+      recordPolls();
       totalMix = mix;
-      recordPollSize();
+      recordPolls();
       updateCapacities();
     }
   }
 
-  /** Call periodically, so that the streams forget a capacity that no worker states any more. */
-  void recordPollSize() {
-    long nowNanos = host.getNanos();
+  /** Call periodically, so that the streams forget workers that do not poll any more. */
+  void recordPolls() {
     for (StreamWorker stream : streams) {
-      stream.window.recordPollSize(getPollSize(stream), nowNanos);
+      recordPolls(stream);
       updateCapacity(stream);
     }
   }
 
-  private int getPollSize(StreamWorker stream) {
-    return (totalMix.getPollerNames() & stream.nameBit) == 0 ? 0 : totalMix.getPollSize();
+  /**
+   * An exclusive poll waits while any stream with its name holds a job. The streams then continue,
+   * or one long job would stop all workers that share the name.
+   */
+  private void recordPolls(StreamWorker stream) {
+    stream.window.recordPolls(
+        stream.isNamedIn(totalMix.getPollerNames()),
+        stream.isNamedIn(totalMix.getExclusivePollerNames() & ~totalMix.getBusyStreamerNames()),
+        host.getNanos());
   }
 
   /** Passes held jobs to workers, returns those held too long, and ends short polls. */
@@ -224,6 +233,9 @@ final class Subscription {
         updateCapacity(stream);
       }
       streamsAwaitingBacklog.clear();
+    }
+    while (isLocalMixOutdated) {
+      updateLocalMix();
     }
     while (!heldJobs.isEmpty()
         && pool.getWorkerCount() > 0

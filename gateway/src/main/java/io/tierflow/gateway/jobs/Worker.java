@@ -33,6 +33,16 @@ abstract class Worker implements JobHandle {
     return 0;
   }
 
+  /** Returns whether a cancelled job uses capacity until its result arrives, or its timeout. */
+  boolean countsCancelledJobs() {
+    return false;
+  }
+
+  /** Returns whether the worker's name is in {@code names}, a set of {@code WorkerMix}. */
+  final boolean isNamedIn(long names) {
+    return (names & nameBit) != 0;
+  }
+
   /** Takes some of the subscription's held jobs. */
   abstract void takeJobs();
 

@@ -13,7 +13,9 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.Latency;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -455,6 +457,34 @@ class JobDeliveryTest {
         results.add("unconfirmed");
       }
     };
+  }
+
+  @Test
+  void longVariableListsAreRefusedBeforeADemandExceedsItsEnvelope() {
+    startCluster(1, 1);
+    List<Integer> envelopeSizes = new ArrayList<>();
+    fixture.network.addFilter((from, to, envelope) -> {
+      envelopeSizes.add(envelope.getSerializedSize());
+      return 0;
+    });
+    List<String> names =
+        IntStream.range(0, 16).mapToObj(index -> index + "\u4e2d".repeat(1_000)).toList();
+
+    List<JobHandle> streams =
+        IntStream.range(0, 750)
+            .mapToObj(index ->
+                core.openJobStream(new JobSelection("type" + index, 1_000, names), _ -> {}))
+            .filter(Objects::nonNull)
+            .toList();
+    core.pollJobs(
+        new JobSelection(FakeJobs.TYPE, 1_000, List.of("id")), 1, 1_000, delivered::addAll);
+    createJobs(1, 1);
+    fixture.runMillis(100);
+
+    assertThat(Collections.max(envelopeSizes)).isLessThan(4 << 20);
+    assertThat(delivered).hasSize(1);
+    streams.getFirst().close();
+    assertThat(core.openJobStream(new JobSelection("another", 1_000, names), _ -> {})).isNotNull();
   }
 
   @Test
