@@ -6,8 +6,8 @@
 
 **Cause.** Only commands checked whether a leader was reachable. The load balancer keeps the connections of a node that answers 503.
 
-**Fix.** After 5 s without any serving partition, the node ends its streams and polls with `UNAVAILABLE` and closes their connections. A long poll that ends while
-one partition has no leader is refused and loses its connection too. The commands' own test, that no replica answers, was not used: it stays false in a
+**Fix.** After 5 s without any serving partition, the node ends its streams and polls with `UNAVAILABLE` and closes their connections. A long poll that one partition
+has not served is refused and loses its connection too. The commands' own test, that no replica answers, was not used: it stays false in a
 minority of two nodes. New workers are accepted and then ended, because their demand is what makes the gateway look for leaders.
 
 **Cost.** If the whole cluster has no leader for 5 s, streams reconnect.

@@ -16,7 +16,7 @@ A late answer's refusal follows the return of its jobs. A Node.js client's poll 
 
 Rejected: waiting for a failed gateway until its leases end. Polls would be refused for a whole job timeout after each kill. After 3 s without an
 answer, its jobs count as delivered, which is the documented fate of jobs on their way to a failed node. Also rejected: fresh evidence for each long poll, which
-costs a demand per partition and poll. A long poll is refused if a partition has no serving leader at its end.
+costs a demand per partition and poll. A long poll is refused if a partition has no serving leader at its end and confirmed nothing during it.
 
 **Cost.** A poll that does not wait and gets fewer jobs than it asked for takes about two more quorum rounds. For up to 3 s after a node's failure, one that finds no job is refused.
 

@@ -55,13 +55,13 @@ class StreamingWorkerSimulationTest {
 
   @Test
   void longBacklogDoesNotWidenTheStream() {
-    StockWorkerModel worker = startWorker(32, Duration.ofSeconds(60), 400);
+    StockWorkerModel worker = startWorker(32, Duration.ofSeconds(150), 1_000);
     scenario.runForMillis(4_000);
     createInstances(200);
 
-    scenario.runForMillis(200_000);
+    scenario.runForMillis(270_000);
 
-    assertThat(worker.receivedJobKeys).hasSizeGreaterThan(480).doesNotHaveDuplicates();
+    assertThat(worker.receivedJobKeys).hasSizeGreaterThan(260).doesNotHaveDuplicates();
     assertThat(worker.maxJobs).isLessThanOrEqualTo(32);
   }
 

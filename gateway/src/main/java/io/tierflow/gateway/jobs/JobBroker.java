@@ -258,14 +258,18 @@ public final class JobBroker {
   }
 
   /**
-   * Returns whether every known partition serves and has registered {@code subscription}. A new
+   * Returns whether {@link JobSession#hasServedPoll} holds for every known partition. A new
    * partition has no job before its first term.
    */
-  boolean isRegisteredEverywhere(Subscription subscription) {
+  boolean hasServedPoll(Subscription subscription, long sequence) {
     return hasServingSession()
         && sessions.values().stream()
             .filter(session -> !session.link.isRetired() && session.link.getTerm() != 0)
-            .allMatch(session -> session.isServing() && session.hasConfirmed(subscription));
+            .allMatch(session -> session.hasServedPoll(subscription, sequence));
+  }
+
+  long getNextSequence() {
+    return nextSequence;
   }
 
   public void handleLinkChange(PartitionLink link) {
@@ -329,7 +333,7 @@ public final class JobBroker {
           }
         }
         case EVENT_NOT_SET -> {
-          session.recordPing();
+          session.recordPing(nowNanos);
           requestUpdate();
         }
       }

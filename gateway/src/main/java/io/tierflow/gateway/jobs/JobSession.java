@@ -106,8 +106,14 @@ final class JobSession {
     return lastActiveSequence != 0 && syncedSequence <= lastActiveSequence && !link.isRetired();
   }
 
-  boolean hasConfirmed(Subscription subscription) {
-    return lastConfirmedSequence >= subscription.firstSequence;
+  /**
+   * Returns whether the partition would have pushed a job to a poll that was opened before the
+   * demand {@code sequence}: it serves {@code subscription} now, or it had no backlog meanwhile.
+   */
+  boolean hasServedPoll(Subscription subscription, long sequence) {
+    return isServing()
+        ? lastConfirmedSequence >= subscription.firstSequence
+        : lastConfirmedSequence >= sequence && !getCredit(subscription).hasBacklog;
   }
 
   /** Returns whether the engine waits for a demand, or will have to ask for one. */
@@ -115,9 +121,10 @@ final class JobSession {
     return (isPinged || !unsettledCounts.isEmpty()) && !link.isRetired();
   }
 
-  void recordPing() {
+  void recordPing(long nowNanos) {
     isPinged = true;
-    requestUpdate(false);
+    // An inactive session has no other refresh, and would register again and again.
+    requestUpdate(nowNanos - sentNanos >= refreshNanos);
   }
 
   /** Counts a lease of the last accepted event as unsettled, until the result is run. */

@@ -21,6 +21,7 @@ final class PollWorker extends Worker {
   long requiredSequence;
 
   private final JobHost host;
+  private final long openedSequence;
   private EventLoop.Timer timer;
   private boolean isInFinalCheck;
 
@@ -29,6 +30,7 @@ final class PollWorker extends Worker {
     this.host = host;
     this.request = request;
     requiredSequence = subscription.firstSequence;
+    openedSequence = subscription.broker.getNextSequence();
     isInFinalCheck = request.isImmediate();
     timer =
         request.isShort() && !request.isImmediate()
@@ -126,7 +128,7 @@ final class PollWorker extends Worker {
     JobBroker broker = subscription.broker;
     if (isInFinalCheck
         ? broker.isBacklogEmpty(subscription, requiredSequence)
-        : broker.isRegisteredEverywhere(subscription)) {
+        : broker.hasServedPoll(subscription, openedSequence)) {
       finishPoll(List.of());
       return;
     }

@@ -445,6 +445,22 @@ class JobDeliveryTest {
     assertThat(results).containsExactly("unconfirmed");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, unconfirmed", "9000, 0 jobs"})
+  void aLongPollFailsIfOnePartitionHasNotServedIt(long outageStartMillis, String expectedResult) {
+    startCluster(1, 2);
+    core.pollJobs(SELECTION, 1, 1_000, delivered::addAll);
+    fixture.runMillis(1_001);
+    List<String> results = new ArrayList<>();
+
+    core.pollJobs(SELECTION, 1, 20_000, createRecorder(results));
+    fixture.runMillis(outageStartMillis);
+    fixture.cluster.deposeLeader(2);
+    fixture.runMillis(20_001);
+
+    assertThat(results).containsExactly(expectedResult);
+  }
+
   private static JobReceiver createRecorder(List<String> results) {
     return new JobReceiver() {
       @Override
