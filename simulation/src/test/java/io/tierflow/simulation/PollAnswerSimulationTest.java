@@ -105,6 +105,32 @@ class PollAnswerSimulationTest {
   }
 
   @Test
+  void gatewayWithoutWorkersReturnsALostPushToTheNewOwnerOfItsSlot() {
+    Machine leader = scenario.getLeader(1);
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(MAX_JOBS - 1);
+    Filter loss =
+        (_, to, envelope) ->
+            to == gateway.getNodeId() && envelope.hasResponses() ? Filter.DROP : Filter.PASS;
+    scenario.network.addFilter(loss);
+    assertThat(pollJobs(gateway, NO_WAIT)).isEqualTo(Answer.REFUSED);
+    scenario.startResize(4);
+    scenario.runForMillis(100);
+    scenario.cluster.waitUntil(
+        "the resize", () -> !scenario.cluster.getNewestMetadata().hasResize(), Scenario.TIMEOUT);
+    StockWorkerModel worker =
+        new StockWorkerModel(scenario, leader, Duration.ofMinutes(5), Duration.ofMinutes(1));
+    worker.startPolling(100);
+    scenario.runForMillis(10_000);
+
+    scenario.network.removeFilter(loss);
+    scenario.runForMillis(3_000);
+
+    int jobCount = worker.receivedJobKeys.size() + pollJobs(leader, NO_WAIT).jobs().size();
+    assertThat(jobCount).isEqualTo(MAX_JOBS - 1);
+  }
+
+  @Test
   void pollsDuringAResizeGetAllJobs() {
     scenario = new Scenario(1, 3, 2);
     startInstances(MAX_JOBS - 1);

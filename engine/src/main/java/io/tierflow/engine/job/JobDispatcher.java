@@ -245,7 +245,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   }
 
   public void onTick() {
-    leaseOffers.startPass();
+    leaseOffers.onTick();
     long nowMillis = host.getMonotonicMillis();
     for (GatewayRegistration registration : registrations.values()) {
       if (registration.isRefreshOverdue(nowMillis)) {

@@ -6,7 +6,9 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.job.LeaseScanner.GatewayLease;
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeaseOffer;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.BitSet;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * during a pass over the lease index share the next pass.
  */
 final class LeaseOffers {
+  private static final long REMINDER_INTERVAL_MILLIS = 1_000;
+
   private final EngineHost host;
   private final LeaseScanner scanner;
   private final Map<GatewayId, GatewayRegistration> registrations;
@@ -32,6 +36,12 @@ final class LeaseOffers {
   /** The gateways that have leases and have not registered, with the end of the wait for each. */
   private final Map<GatewayId, Long> absentDeadlinesMillis = new HashMap<>();
 
+  /**
+   * The gateways that have yet to settle an offer, with the calendar time of their last deadline.
+   */
+  private final Map<GatewayId, Long> lastDeadlinesMillis = new LinkedHashMap<>();
+
+  private long remindedMillis;
   private long acquiredMillis;
 
   /** Whether the next pass, or the running one, may find a lease that its gateway will return. */
@@ -59,7 +69,7 @@ final class LeaseOffers {
   /** {@code previous} is the registration that {@code added} replaces, if any. */
   void addRegistration(GatewayRegistration added, @Nullable GatewayRegistration previous) {
     isNextPassRequired |=
-        absentDeadlinesMillis.remove(added.gateway) != null
+        lastDeadlinesMillis.containsKey(added.gateway)
             || (previous != null && previous.hasUnsettledLeases());
     // A node runs one gateway at a time.
     absentDeadlinesMillis.keySet().removeIf(each -> each.nodeId() == added.gateway.nodeId());
@@ -82,6 +92,26 @@ final class LeaseOffers {
       }
     }
     return isSettled;
+  }
+
+  /** An idle gateway sends no demand, and does not know that its leases have moved here. */
+  void onTick() {
+    startPass();
+    if (host.getMonotonicMillis() - remindedMillis < REMINDER_INTERVAL_MILLIS) {
+      return;
+    }
+    remindedMillis = host.getMonotonicMillis();
+    lastDeadlinesMillis.values().removeIf(deadlineMillis -> deadlineMillis < host.getTimeMillis());
+    for (GatewayId gateway : List.copyOf(lastDeadlinesMillis.keySet())) {
+      GatewayRegistration registration = registrations.get(gateway);
+      if (registration == null) {
+        host.sendCommittedJobEvents(gateway, List.of(JobEvent.getDefaultInstance()));
+      } else if (registration.lastOffer != null && !registration.lastOffer.isSettled()) {
+        registration.events.sendPing();
+      } else {
+        lastDeadlinesMillis.remove(gateway);
+      }
+    }
   }
 
   private void offerLeases(Collection<GatewayRegistration> recipients, SlotRange slots) {
@@ -144,6 +174,12 @@ final class LeaseOffers {
     }
     offers.forEach((gateway, offer) -> requireNonNull(recipients.get(gateway)).sendOffer(offer));
     if (isRunningPassRequired) {
+      for (GatewayLease lease : leases) {
+        long offsetMillis =
+            host.getTimeOffsetMillis(Keys.getSlot(lease.record().getJob().getElementKey()));
+        lastDeadlinesMillis.merge(
+            lease.gateway(), DueIndex.getDueMillis(lease.entry().key()) - offsetMillis, Math::max);
+      }
       leases.stream().map(GatewayLease::gateway).distinct().forEach(this::recordAbsentGateway);
     }
   }

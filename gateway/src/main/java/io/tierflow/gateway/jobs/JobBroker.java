@@ -289,6 +289,10 @@ public final class JobBroker {
     long nowNanos = host.getNanos();
     Set<Subscription> affected = new LinkedHashSet<>();
     for (JobEvent event : batch.getJobEventsList()) {
+      if (event.getRegistration() == 0) {
+        session.recordPing(nowNanos);
+        requestUpdate();
+      }
       if (!session.acceptEvent(event, nowNanos)) {
         continue;
       }
