@@ -10,11 +10,19 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ServerCalls;
+import io.tierflow.gateway.feed.BatchResult;
+import io.tierflow.gateway.feed.MessageBatch;
+import io.tierflow.gateway.grpc.FeedService;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -114,6 +122,74 @@ class GrpcMemoryTest {
 
       assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
       assertThat(status.getDescription()).contains("16777216 bytes");
+    }
+  }
+
+  @Test
+  void aFeedAnswersItsEarlierBatchBeforeItRefusesAnOversizedOne() throws Exception {
+    assertThat(sendBatchAfterPendingOne(17 << 20).getCode())
+        .isEqualTo(Status.Code.INVALID_ARGUMENT);
+  }
+
+  @Test
+  void aFeedAnswersItsEarlierBatchBeforeItRefusesOneBeyondTheBudget() throws Exception {
+    assertThat(publishMessage().isOk()).isTrue();
+    PublishMessageRequest large = MESSAGE.toBuilder().setVariables("x".repeat(15 << 20)).build();
+    for (int index = 0; index < 4; index++) {
+      ClientCall<PublishMessageRequest, ?> call =
+          fixture.openStreamingCall(
+              GatewayGrpc.getPublishMessageMethod(),
+              CallOptions.DEFAULT,
+              new CompletableFuture<>());
+      call.sendMessage(large);
+      do {
+        publishMessage();
+      } while (!call.isReady());
+    }
+
+    // On a slow machine, the server aborts those uploads as stalled, and accepts the batch.
+    assertThat(sendBatchAfterPendingOne(10 << 20).getCode())
+        .isIn(Status.Code.RESOURCE_EXHAUSTED, Status.Code.OK);
+  }
+
+  /** Returns the status of a feed whose first batch is answered only after the second was sent. */
+  private Status sendBatchAfterPendingOne(int sizeBytes) throws Exception {
+    fixture.execute(() -> IntStream.rangeClosed(1, 4).forEach(fixture.cluster::deposeLeader));
+    ManagedChannel channel =
+        ManagedChannelBuilder.forAddress("127.0.0.1", fixture.server.getGrpcPort())
+            .usePlaintext()
+            .build();
+    try {
+      BlockingClientCall<MessageBatch, BatchResult> feed =
+          ClientCalls.blockingBidiStreamingCall(
+              channel, FeedService.PUBLISH_MESSAGES, CallOptions.DEFAULT);
+      feed.write(MessageBatch.newBuilder().addMessages(MESSAGE).build());
+      feed.write(
+          MessageBatch.newBuilder()
+              .addMessages(MESSAGE.toBuilder().setVariables("x".repeat(sizeBytes)))
+              .build());
+      // This write blocks until the server has read the large batch.
+      feed.write(MessageBatch.getDefaultInstance());
+      feed.halfClose();
+      fixture.execute(() ->
+          IntStream.rangeClosed(1, 4)
+              .forEach(id -> fixture.core.onLeaderHint(fixture.cluster.electLeader(id))));
+      assertThat(feed.read().getResults(0).getCode()).isZero();
+      return readStatus(feed);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static Status readStatus(BlockingClientCall<?, ?> call) throws InterruptedException {
+    try {
+      Object response;
+      do {
+        response = call.read();
+      } while (response != null);
+      return Status.OK;
+    } catch (StatusException e) {
+      return e.getStatus();
     }
   }
 

@@ -520,4 +520,26 @@ class HttpServerTest {
     fixture.waitForWorkers(0);
     assertThat(fixture.callOnLoop(fixture.core::getStats).deliveredJobCount()).isZero();
   }
+
+  @Test
+  void servesTheRequestsThatAClientPipelinedBeforeItDisconnected() throws Exception {
+    String poll =
+        "{\"type\":\"t\",\"timeout\":1000,\"maxJobsToActivate\":1,\"requestTimeout\":600000}";
+    String completions = formatRequest("POST /v2/jobs/7/completion", HOST, "{}").repeat(10);
+    String polling = formatRequest("POST /v2/jobs/activation", HOST, poll);
+    writeRequests(completions + polling + completions).close();
+
+    fixture.waitUntil(() -> fixture.cluster.appliedRequests.size() == 20);
+    fixture.waitForWorkers(0);
+  }
+
+  @Test
+  void servesNoRequestBehindTheLastResponse() throws Exception {
+    String request = formatRequest(PUBLISH, HOST, "{\"name\":\"m\"}");
+    fixture.server.drainJobs(0);
+
+    assertThat(exchangeText(request.repeat(3))).containsOnlyOnce("HTTP/1.1");
+    fixture.server.shutdown(5_000);
+    assertThat(fixture.cluster.appliedRequests).hasSize(1);
+  }
 }

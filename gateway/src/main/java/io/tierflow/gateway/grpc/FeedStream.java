@@ -85,6 +85,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
     publisher =
         new OrderedPublisher(
             bridge.getLoop(), RANDOM.nextLong(), () -> replies.addReply(() -> endStream(failure)));
+    MessageLimiter.setRefusalListener(this::endStream);
     call.sendHeaders(new Metadata());
   }
 

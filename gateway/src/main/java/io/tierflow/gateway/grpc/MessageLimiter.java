@@ -9,6 +9,8 @@ import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
+import io.tierflow.gateway.connections.RequestInput;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MessageLimiter extends ServerStreamTracer.Factory {
   private static final String HEALTH_METHOD_PREFIX = GrpcAuthorizer.HEALTH_SERVICE_NAME + "/";
-  private static final Context.Key<BufferBudget.Transfer> UPLOAD = Context.key("upload");
+  private static final Context.Key<CallTracer> TRACER = Context.key("tracer");
 
   private final BufferBudget uploads;
   private final BufferBudget responses;
@@ -34,7 +36,15 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
 
   /** Uncounts the current call's single request. Otherwise it counts until the call ends. */
   static void releaseRequest() {
-    UPLOAD.get().releaseBytes();
+    TRACER.get().upload.releaseBytes();
+  }
+
+  /**
+   * If a request of the current feed exceeds a limit, the rest of its input is discarded, and
+   * {@code listener} must close the call with the status.
+   */
+  static void setRefusalListener(Consumer<Status> listener) {
+    TRACER.get().refusalListener = listener;
   }
 
   @Override
@@ -52,6 +62,9 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
     private volatile @Nullable ServerCallInfo<?, ?> call;
     private MethodType type = MethodType.UNKNOWN;
     private long messageBytes;
+    private final @Nullable RequestInput input =
+        RequestInput.CURRENT.isBound() ? RequestInput.CURRENT.get() : null;
+    private @Nullable Consumer<Status> refusalListener;
 
     /** gRPC still reports a response to a cancelled call, and nothing would release its bytes. */
     private boolean isClosed;
@@ -62,7 +75,7 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
 
     @Override
     public Context filterContext(Context context) {
-      return context.withValue(UPLOAD, upload);
+      return context.withValue(TRACER, this);
     }
 
     @Override
@@ -76,21 +89,28 @@ public final class MessageLimiter extends ServerStreamTracer.Factory {
       messageBytes = 0;
     }
 
-    /** If this throws, the deframer frees its buffers and sends the status. */
     @Override
     public void inboundWireSize(long partBytes) {
       messageBytes += partBytes;
+      boolean isWithinBudget = isClosed || isHealthCall || upload.reserveBytes(partBytes);
       if (messageBytes > RequestParsing.MAX_MESSAGE_BYTES) {
-        upload.releaseBytes();
         // gRPC's own limit answers RESOURCE_EXHAUSTED, which clients retry without end.
-        throw Status.INVALID_ARGUMENT
-            .withDescription(RequestParsing.describeSizeLimit(RequestParsing.MAX_MESSAGE_BYTES))
-            .asRuntimeException();
+        refuseMessage(
+            Status.INVALID_ARGUMENT.withDescription(
+                RequestParsing.describeSizeLimit(RequestParsing.MAX_MESSAGE_BYTES)));
+      } else if (!isWithinBudget) {
+        refuseMessage(Status.RESOURCE_EXHAUSTED.withDescription(BufferBudget.REFUSAL));
       }
-      if (!isClosed && !isHealthCall && !upload.reserveBytes(partBytes)) {
+    }
+
+    private void refuseMessage(Status status) {
+      if (input == null || refusalListener == null) {
         upload.releaseBytes();
-        throw Status.RESOURCE_EXHAUSTED.withDescription(BufferBudget.REFUSAL).asRuntimeException();
+        // The deframer frees its buffers and sends the status.
+        throw status.asRuntimeException();
       }
+      input.discardFrames();
+      refusalListener.accept(status);
     }
 
     @Override

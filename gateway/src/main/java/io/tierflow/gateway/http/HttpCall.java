@@ -24,12 +24,13 @@ public final class HttpCall {
   private final AtomicBoolean isAnswered = new AtomicBoolean();
   boolean isKeepAlive;
   boolean isAuthenticated;
+  boolean isStarted;
 
   /** If set, this answers the call when it is its turn. */
   @Nullable HttpReply refusal;
 
   List<String> pathParameters = List.of();
-  Runnable disconnectListener = () -> {};
+  @Nullable Runnable disconnectListener;
   Consumer<Boolean> writeListener = _ -> {};
 
   /** Throws IllegalArgumentException if the URI is malformed. */
@@ -95,7 +96,10 @@ public final class HttpCall {
     return connection.isOpen();
   }
 
-  /** Call on the I/O thread. The listener runs there if the client leaves before the response. */
+  /**
+   * Call on the I/O thread. The listener runs there if the client leaves before the response, which
+   * is then not needed.
+   */
   public void setDisconnectListener(Runnable listener) {
     disconnectListener = listener;
   }
@@ -118,7 +122,7 @@ public final class HttpCall {
   /** Thread-safe. Only the first call has an effect. */
   public void respond(HttpReply reply) {
     if (isAnswered.compareAndSet(false, true)) {
-      connection.sendReply(reply);
+      connection.sendReply(this, reply);
     }
   }
 

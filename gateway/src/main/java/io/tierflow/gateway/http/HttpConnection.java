@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the requests of one connection, one at a time and in order. */
+/**
+ * Serves the requests of one connection, one at a time and in order. Those that a client has
+ * pipelined are served even if it disconnects, because they may be results of jobs.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -54,6 +57,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private final HttpServer server;
   private final Channel channel;
   private boolean hasRefusedNextCall;
+  private volatile boolean isEndedByServer;
   private volatile long reusableUntilNanos = System.nanoTime();
 
   /** The first call is being served. More are present only if the client pipelines. */
@@ -68,7 +72,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   HttpConnection(HttpServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
-    pipelinedBodies = server.uploadBudget.createTransfer(this::resetChannel);
+    pipelinedBodies = server.uploadBudget.createTransfer(this::abortPipeline);
     unsentResponse = server.responseBudget.createTransfer(this::resetChannel);
   }
 
@@ -101,8 +105,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         });
   }
 
+  /** Drops the calls that have not started. Thread-safe. */
   void resetChannel() {
+    isEndedByServer = true;
     channel.close();
+  }
+
+  /** The channel may be closed already, while its calls wait behind a slow one. Thread-safe. */
+  private void abortPipeline() {
+    resetChannel();
+    channel.eventLoop().execute(this::dropCallsAfterClose);
+  }
+
+  private void dropCallsAfterClose() {
+    if (!isOpen()) {
+      if (!calls.isEmpty()) {
+        notifyDisconnection(calls.getFirst());
+      }
+      if (isEndedByServer || (calls.size() == 1 && calls.getFirst().isStarted)) {
+        dropCalls();
+      }
+    }
   }
 
   void markAuthenticated() {
@@ -174,15 +197,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
   }
 
-  void sendReply(HttpReply reply) {
+  void sendReply(HttpCall call, HttpReply reply) {
     if (!channel.eventLoop().inEventLoop()) {
-      if (isOpen()) {
-        channel.eventLoop().execute(() -> sendReply(reply));
+      if (isOpen() || !channel.eventLoop().isShuttingDown()) {
+        channel.eventLoop().execute(() -> sendReply(call, reply));
       }
       return;
     }
-    HttpCall call = calls.peek();
-    if (call == null) {
+    if (!call.equals(calls.peek())) {
       return;
     }
     FullHttpResponse response = createResponse(reply);
@@ -199,7 +221,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     write.addListener(_ -> {
       unsentResponse.releaseBytes();
       call.writeListener.accept(write.isSuccess());
-      finishCall(write.isSuccess() && isKeepAlive);
+      // A client that is told of the end repeats its later requests on another connection.
+      if (!isKeepAlive) {
+        resetChannel();
+      } else if (!write.isSuccess()) {
+        channel.close();
+      }
+      finishCall(call);
     });
     if (call.isAuthenticated && reply.body().length >= BufferBudget.MIN_RESPONSE_BYTES) {
       // It is too late to refuse this response, but it keeps later ones out.
@@ -234,20 +262,45 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         });
   }
 
-  private void finishCall(boolean isKeepAlive) {
-    if (calls.poll() != null) {
-      server.countCalls(-1);
-      ClientConnection.countCalls(channel, -1);
+  private void finishCall(HttpCall call) {
+    if (!calls.remove(call)) {
+      return;
     }
+    server.countCalls(-1);
+    ClientConnection.countCalls(channel, -1);
     HttpCall next = calls.peek();
-    if (!isKeepAlive) {
-      channel.close();
-    } else if (next == null) {
+    if (next == null) {
       pipelinedBodies.releaseBytes();
       channel.config().setAutoRead(true);
+    } else if (isEndedByServer) {
+      dropCalls();
     } else {
-      channel.eventLoop().execute(() -> server.serveCall(next));
+      channel.eventLoop().execute(() -> serveQueuedCall(next));
     }
+  }
+
+  private void serveQueuedCall(HttpCall call) {
+    if (call.equals(calls.peek())) {
+      server.serveCall(call);
+      if (!isOpen()) {
+        notifyDisconnection(call);
+      }
+    }
+  }
+
+  private void notifyDisconnection(HttpCall call) {
+    Runnable listener = call.disconnectListener;
+    if (listener != null) {
+      call.disconnectListener = null;
+      listener.run();
+      finishCall(call);
+    }
+  }
+
+  private void dropCalls() {
+    server.countCalls(-calls.size());
+    calls.clear();
+    pipelinedBodies.releaseBytes();
   }
 
   private static FullHttpResponse createResponse(HttpReply reply) {
@@ -267,10 +320,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    server.countCalls(-calls.size());
-    calls.forEach(call -> call.disconnectListener.run());
-    calls.clear();
-    pipelinedBodies.releaseBytes();
+    dropCallsAfterClose();
     context.fireChannelInactive();
   }
 

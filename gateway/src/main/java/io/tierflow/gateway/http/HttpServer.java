@@ -179,6 +179,7 @@ public final class HttpServer {
   }
 
   void serveCall(HttpCall call) {
+    call.isStarted = true;
     try {
       if (call.refusal != null) {
         call.respond(call.refusal);

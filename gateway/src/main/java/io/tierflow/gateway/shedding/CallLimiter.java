@@ -18,6 +18,7 @@ import io.netty.util.AsciiString;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
+import io.tierflow.gateway.connections.RequestInput;
 import io.tierflow.gateway.grpc.FeedService;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +65,9 @@ final class CallLimiter extends Http2FrameListenerDecorator {
   private static final class Charge {
     final boolean isHealthCall;
     long sizeBytes;
+
+    /** Set only for a feed. */
+    @Nullable RequestInput input;
 
     /** Counts the stream until its request has ended, so that a stalled one can be aborted. */
     BufferBudget.@Nullable Transfer upload;
@@ -132,12 +136,22 @@ final class CallLimiter extends Http2FrameListenerDecorator {
           streamId, Http2Error.PROTOCOL_ERROR, "Unexpected HEADERS frame");
     }
     Status status = admitCall(context, stream, headers, endsStream);
-    if (status.isOk()) {
-      super.onHeadersRead(
-          context, streamId, headers, dependencyId, weight, isExclusive, padding, endsStream);
-    } else {
+    if (!status.isOk()) {
       releaseCharge(stream);
       refuseCall(context, streamId, status, endsStream);
+      return;
+    }
+    ScopedValue.CallableOp<Boolean, Http2Exception> start =
+        () -> {
+          super.onHeadersRead(
+              context, streamId, headers, dependencyId, weight, isExclusive, padding, endsStream);
+          return true;
+        };
+    RequestInput input = stream.<Charge>getProperty(chargeKey).input;
+    if (input == null) {
+      start.call();
+    } else {
+      ScopedValue.where(RequestInput.CURRENT, input).call(start);
     }
   }
 
@@ -160,8 +174,10 @@ final class CallLimiter extends Http2FrameListenerDecorator {
       return tryReserveBytes(charge, uploadBytes) ? Status.OK : TOO_MANY_HEALTH_CALLS;
     }
     ClientConnection.markAuthenticated(context.channel());
-    // The request of a feed never ends.
-    if (!endsStream && !path.equals(FEED_PATH)) {
+    if (path.equals(FEED_PATH)) {
+      // The request of a feed never ends, so it is not counted as an upload.
+      charge.input = new RequestInput();
+    } else if (!endsStream) {
       charge.upload = uploads.createTransfer(() -> closeChannel(context));
       if (!charge.upload.reserveBytes(uploadBytes)) {
         return TOO_MANY_CALLS;
@@ -208,7 +224,7 @@ final class CallLimiter extends Http2FrameListenerDecorator {
     Http2Stream stream = handler.connection().stream(streamId);
     Charge charge = stream.getProperty(chargeKey);
     int sizeBytes = data.readableBytes();
-    if (charge == null) {
+    if (charge == null || (charge.input != null && charge.input.isDiscarding())) {
       return sizeBytes + padding;
     }
     if (charge.isHealthCall && !tryReserveBytes(charge, sizeBytes + FRAME_OVERHEAD_BYTES)) {
