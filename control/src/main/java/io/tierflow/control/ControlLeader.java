@@ -59,7 +59,7 @@ final class ControlLeader {
   private final ResizeCoordinator resizes;
   private final HotPartitionBalancer hotPartitions;
   private final StatusReporter status;
-  private final RequestExecutor executor;
+  private final IdempotentResponses responses;
   private final BatchTrigger proposalTrigger;
   private final Map<Integer, ControlCallLog> callLogByNode = new HashMap<>();
 
@@ -100,7 +100,8 @@ final class ControlLeader {
     resizes = new ResizeCoordinator(mover);
     hotPartitions = new HotPartitionBalancer(mover, settings.hotPartitionDelayMillis());
     status = new StatusReporter(state, statistics, resizes);
-    executor = new RequestExecutor(state, statistics, deployments, resizes, status);
+    RequestExecutor executor = new RequestExecutor(state, statistics, deployments, resizes, status);
+    responses = new IdempotentResponses(stored.responses(), executor);
     long intervalNanos =
         Math.max(
             MIN_PROPOSAL_INTERVAL_NANOS,
@@ -192,7 +193,7 @@ final class ControlLeader {
     MutationBatch.Builder batch = MutationBatch.newBuilder();
     ControlMessage.CallReply reply =
         RequestExecutor.isReadOnly(call.getRequest())
-            ? executeCall(call)
+            ? executeCall(call, batch)
             : executeOnce(nodeId, call, batch);
     if (reply != null) {
       proposeChanges(batch);
@@ -228,18 +229,19 @@ final class ControlLeader {
         updated.addReplies(stored);
       }
     }
-    ControlMessage.CallReply reply = executeCall(call);
+    ControlMessage.CallReply reply = executeCall(call, batch);
     log = updated.addReplies(reply).build();
     callLogByNode.put(nodeId, log);
     ControlStore.putCallLog(batch, log);
     return reply;
   }
 
-  private ControlMessage.CallReply executeCall(ControlMessage.Call call) {
+  private ControlMessage.CallReply executeCall(
+      ControlMessage.Call call, MutationBatch.Builder batch) {
     return ControlMessage.CallReply.newBuilder()
         .setIncarnation(call.getIncarnation())
         .setCallId(call.getCallId())
-        .setResponse(executor.executeRequest(call.getRequest()))
+        .setResponse(responses.executeRequest(call.getRequest(), elapsedMillis, batch))
         .build();
   }
 
@@ -288,6 +290,9 @@ final class ControlLeader {
     }
     if (elapsedMillis % HotPartitionBalancer.SAMPLE_INTERVAL_MILLIS == 0) {
       hotPartitions.sampleLoad();
+    }
+    if (responses.hasExpired(elapsedMillis) && session.isAcceptingProposals()) {
+      proposeChanges(responses.deleteExpired(elapsedMillis));
     }
     requestProposal();
   }

@@ -11,6 +11,7 @@ import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.ControlCallLog;
 import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.IdempotentResponse;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MetadataDelta;
 import io.tierflow.protocol.schema.MutationBatch;
@@ -28,11 +29,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ControlStore {
   /** The deployments are summaries. The metadata has none, and index 0 if the store is empty. */
-  record Contents(Metadata metadata, List<Deployment> deployments, List<ControlCallLog> callLogs) {}
+  record Contents(
+      Metadata metadata,
+      List<Deployment> deployments,
+      List<ControlCallLog> callLogs,
+      List<IdempotentResponse> responses) {}
 
   private static final int HEADER_TABLE = 0;
   private static final int DEPLOYMENT_TABLE = 16;
   private static final int CALL_LOG_TABLE = 17;
+  private static final int RESPONSE_TABLE = 20;
   private static final int SCAN_COUNT = 4_096;
 
   private ControlStore() {}
@@ -55,7 +61,10 @@ final class ControlStore {
       deployments.add(Deployments.createSummary(deployment));
     }
     return new Contents(
-        metadata.build(), deployments, scanTable(store, CALL_LOG_TABLE, ControlCallLog.parser()));
+        metadata.build(),
+        deployments,
+        scanTable(store, CALL_LOG_TABLE, ControlCallLog.parser()),
+        scanTable(store, RESPONSE_TABLE, IdempotentResponse.parser()));
   }
 
   /** Blocks. */
@@ -75,6 +84,14 @@ final class ControlStore {
 
   static void putCallLog(MutationBatch.Builder batch, ControlCallLog log) {
     putRow(batch, CALL_LOG_TABLE, log.getNodeId(), log);
+  }
+
+  static void putResponse(MutationBatch.Builder batch, IdempotentResponse response) {
+    putRow(batch, RESPONSE_TABLE, response.getIdempotencyId(), response);
+  }
+
+  static void deleteResponse(MutationBatch.Builder batch, long idempotencyId) {
+    batch.addMutations(Mutations.createDelete(createKey(RESPONSE_TABLE, idempotencyId)));
   }
 
   /** For bytes that have passed a checksum, so that a failure is a defect. */

@@ -56,6 +56,30 @@ class DeploymentTest {
   }
 
   @Test
+  void aRepeatWithAnIdempotencyIdGetsTheFirstResponseForAnHour() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    ControlRequest deploy =
+        TestCluster.createDeploy("a", FIRST).toBuilder().setIdempotencyId(-1).build();
+    ControlRequest deletion =
+        ControlRequest.newBuilder().setDeleteDefinitionKey(2).setIdempotencyId(2).build();
+    ControlResponse deployed = cluster.submitRequest(deploy);
+    cluster.expectOk(TestCluster.createDeploy("a", SECOND));
+    cluster.expectOk(deletion);
+    TestNode leader = cluster.getLeader(0);
+    leader.killProcess();
+    leader.start();
+    cluster.runSeconds(3_590);
+
+    assertThat(cluster.submitRequest(deploy)).isEqualTo(deployed);
+    cluster.expectOk(deletion);
+
+    cluster.runSeconds(60);
+    assertThat(cluster.submitRequest(deploy).getDeployment().getSequence()).isEqualTo(4);
+    assertThat(cluster.submitRequest(deletion).getStatus())
+        .isEqualTo(ControlResponse.Status.NOT_FOUND);
+  }
+
+  @Test
   void aNearlyFullDiskRefusesOnlyNewVersions() {
     TestCluster cluster = TestCluster.startCluster(1, 3, 1);
     cluster.expectOk(TestCluster.createDeploy("a", FIRST));

@@ -525,11 +525,17 @@ class HttpServerTest {
   void servesTheRequestsThatAClientPipelinedBeforeItDisconnected() throws Exception {
     String poll =
         "{\"type\":\"t\",\"timeout\":1000,\"maxJobsToActivate\":1,\"requestTimeout\":600000}";
-    String completions = formatRequest("POST /v2/jobs/7/completion", HOST, "{}").repeat(10);
-    String polling = formatRequest("POST /v2/jobs/activation", HOST, poll);
-    writeRequests(completions + polling + completions).close();
+    StringBuilder requests = new StringBuilder();
+    for (int index = 0; index < 100; index++) {
+      long jobKey = fixture.callOnLoop(() -> fixture.cluster.jobs.createJob(0, "{}"));
+      requests.append(formatRequest("POST /v2/jobs/" + jobKey + "/completion", HOST, "{}"));
+      if (index == 10) {
+        requests.append(formatRequest("POST /v2/jobs/activation", HOST, poll));
+      }
+    }
+    writeRequests(requests.toString()).close();
 
-    fixture.waitUntil(() -> fixture.cluster.appliedRequests.size() == 20);
+    fixture.waitUntil(() -> fixture.cluster.jobs.getJobCount() == 0);
     fixture.waitForWorkers(0);
   }
 

@@ -10,6 +10,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.IdempotencyKeys;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -64,15 +65,15 @@ public final class Deployer {
 
   /** Deploys all resources or none. Calls back on any thread. */
   public void deployResources(
-      DeployResourceRequest request, long timeoutMillis, Consumer<Result> callback) {
-    deployResources(request, false, timeoutMillis, callback);
+      DeployResourceRequest request, CallOptions options, Consumer<Result> callback) {
+    deployResources(request, false, options, callback);
   }
 
   /** Without {@code keepsUnchangedVersions}, one changed resource gives all a new version. */
   public void deployResources(
       DeployResourceRequest request,
       boolean keepsUnchangedVersions,
-      long timeoutMillis,
+      CallOptions options,
       Consumer<Result> callback) {
     Checks.checkTenant(request.getTenantId());
     Checks.requireCondition(
@@ -101,7 +102,8 @@ public final class Deployer {
           callback.accept(result);
         };
     long deadlineNanos =
-        System.nanoTime() + MILLISECONDS.toNanos(Math.min(timeoutMillis, Limits.MAX_RETRY_MILLIS));
+        System.nanoTime()
+            + MILLISECONDS.toNanos(Math.min(options.timeoutMillis(), Limits.MAX_RETRY_MILLIS));
     validator.execute(() -> {
       DeploymentCompiler compiler = new DeploymentCompiler(processCache);
       Result failure = compileResources(request, compiler, deadlineNanos);
@@ -111,7 +113,7 @@ public final class Deployer {
                 .setDeploy(
                     compiler.getDeployment().toBuilder()
                         .setKeepsUnchangedVersions(keepsUnchangedVersions)),
-            NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()),
+            options.withTimeoutMillis(NANOSECONDS.toMillis(deadlineNanos - System.nanoTime())),
             finish);
       } else {
         finish.accept(failure);
@@ -121,11 +123,11 @@ public final class Deployer {
 
   /** Calls back on any thread. There is no history, so {@code deleteHistory} has no effect. */
   public void deleteResource(
-      DeleteResourceRequest request, long timeoutMillis, Consumer<CallResult> callback) {
+      DeleteResourceRequest request, CallOptions options, Consumer<CallResult> callback) {
     Checks.requireAbsent("operationReference", request.getOperationReference() != 0);
     submitRequest(
         ControlRequest.newBuilder().setDeleteDefinitionKey(request.getResourceKey()),
-        timeoutMillis,
+        options,
         result -> callback.accept(result.call()));
   }
 
@@ -150,10 +152,10 @@ public final class Deployer {
   }
 
   private void submitRequest(
-      ControlRequest.Builder request, long timeoutMillis, Consumer<Result> callback) {
+      ControlRequest.Builder request, CallOptions options, Consumer<Result> callback) {
     control.submitDeployment(
-        request.build(),
-        Math.clamp(timeoutMillis, 1, Limits.MAX_RETRY_MILLIS),
+        IdempotencyKeys.applyKey(request.build(), options.idempotencyKey()),
+        Math.clamp(options.timeoutMillis(), 1, Limits.MAX_RETRY_MILLIS),
         response -> callback.accept(translateResponse(response)));
   }
 

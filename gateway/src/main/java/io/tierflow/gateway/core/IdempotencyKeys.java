@@ -2,11 +2,16 @@ package io.tierflow.gateway.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
+import io.tierflow.protocol.schema.Resource;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Derives request ids from clients' idempotency keys. Thread-safe. */
@@ -31,6 +36,21 @@ public final class IdempotencyKeys {
             .setLow(hash.getLong())
             .setClientSupplied(true);
     return request.toBuilder().setRequestId(id).build();
+  }
+
+  /** The target of a deployment is its resources' names and contents. */
+  public static ControlRequest applyKey(ControlRequest request, @Nullable String key) {
+    if (key == null) {
+      return request;
+    }
+    Hasher hasher = Hashing.sha256().newHasher().putInt(key.length()).putString(key, UTF_8);
+    hasher.putLong(request.getDeleteDefinitionKey());
+    for (Resource resource : request.getDeploy().getResourcesList()) {
+      for (ByteString part : List.of(resource.getNameBytes(), resource.getContent())) {
+        hasher.putInt(part.size()).putBytes(part.asReadOnlyByteBuffer());
+      }
+    }
+    return request.toBuilder().setIdempotencyId(hasher.hash().asLong()).build();
   }
 
   private static String getTarget(Request request) {

@@ -207,7 +207,7 @@ public final class GatewayService {
     deployer.deployResources(
         request,
         keepsUnchangedVersions,
-        options.timeoutMillis(),
+        options,
         result ->
             replies.runOnIoThread(() ->
                 GrpcCalls.sendResult(
@@ -225,7 +225,7 @@ public final class GatewayService {
     ReplyQueue replies = api.getReplyQueue();
     deployer.deleteResource(
         request,
-        options.timeoutMillis(),
+        options,
         result -> replies.runOnIoThread(() -> GrpcCalls.sendResult(call, result, _ -> deleted)));
   }
 

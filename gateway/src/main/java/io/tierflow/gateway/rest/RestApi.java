@@ -145,14 +145,14 @@ public final class RestApi {
     long resourceKey = RestCalls.getPathKey(call);
     deployer.deleteResource(
         parseBody(call, body -> RestParsers.parseDeletion(resourceKey, body)),
-        RestCalls.getOptions(call).timeoutMillis(),
+        RestCalls.getOptions(call),
         RestCalls.createResponder(call, _ -> RestViews.describeDeletion(resourceKey)));
   }
 
   private void deployResources(HttpCall call) {
     deployer.deployResources(
         DeploymentForms.parseForm(call),
-        RestCalls.getOptions(call).timeoutMillis(),
+        RestCalls.getOptions(call),
         result ->
             RestCalls.createResponder(
                     call, response -> RestViews.describeDeployment(result.deployment()))

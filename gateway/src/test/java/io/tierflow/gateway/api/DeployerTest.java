@@ -109,7 +109,8 @@ class DeployerTest {
           .setContent(ByteString.copyFromUtf8(document.formatted(body)));
     }
     List<Deployer.Result> results = new ArrayList<>();
-    deployer.deployResources(request.build(), timeoutMillis, results::add);
+    deployer.deployResources(
+        request.build(), new CallOptions(timeoutMillis, null, () -> false), results::add);
     return results.getFirst();
   }
 

@@ -96,7 +96,7 @@ class InstancePlacementTest {
     Request latest = placeInstance(CREATION, null, "first", "second");
     assertThat(latest.getSlot()).isEqualTo(Slots.getSlotOfCorrelationKey("b"));
     assertThat(latest.getCreateInstance())
-        .isEqualTo(CREATION.toBuilder().setPlacementKey("b").build());
+        .isEqualTo(CREATION.toBuilder().setPlacementKey("b").setPlacementDefinitionKey(2).build());
     assertThat(
             placeInstance(CREATION.toBuilder().setVersion(1).build(), null, "first", "second")
                 .getSlot())
@@ -113,7 +113,8 @@ class InstancePlacementTest {
 
   @Test
   void anUnknownProcessGoesToAPartitionUnlessTheCreationIsIdempotent() {
-    assertThat(placeInstance(CREATION, null).getCreateInstance()).isEqualTo(CREATION);
+    assertThat(placeInstance(CREATION, null).getCreateInstance())
+        .isEqualTo(CREATION.toBuilder().setPlacementDefinitionKey(0).build());
     assertThat(placeInstance(CREATION, "key")).isNull();
   }
 
