@@ -2,6 +2,7 @@ package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.TimeOffset;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -64,6 +65,12 @@ public interface Transaction {
    * run on another thread. The result is cached by {@code key} while anything else references it.
    */
   <T> T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder);
+
+  /**
+   * Returns the sizes of records that exist, and that earlier transactions wrote and none replaces.
+   * Another thread reads them one at a time, so they count against no limit on reads or memory.
+   */
+  List<Integer> measureRecords(List<ByteString> keys);
 
   void put(ByteString key, ByteString value);
 

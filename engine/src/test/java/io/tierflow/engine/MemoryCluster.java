@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.time.Duration;
@@ -63,6 +64,10 @@ final class MemoryCluster {
   final List<Partition> partitions = new ArrayList<>();
   final Statistics statistics = new Statistics();
   long nowMillis = 1_800_000_000_000L;
+
+  /** By how much the calendar of all transactions is behind {@link #nowMillis}. */
+  TimeOffset timeOffset = TimeOffset.getDefaultInstance();
+
   long nextCounter = Keys.FIRST_COUNTER;
   int workLimit = Integer.getInteger("engine.workLimit", WorkBudget.DEFAULT_LIMIT);
   int maxTransactionBytes = Limits.MAX_TRANSACTION_BYTES;

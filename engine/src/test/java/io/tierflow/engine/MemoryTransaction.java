@@ -5,6 +5,7 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.KeyRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,6 +54,11 @@ final class MemoryTransaction implements Transaction {
   @Override
   public long getTimeMillis() {
     return cluster.nowMillis;
+  }
+
+  @Override
+  public TimeOffset getTimeOffset() {
+    return cluster.timeOffset;
   }
 
   @Override
@@ -124,6 +130,11 @@ final class MemoryTransaction implements Transaction {
     return value == null
         ? null
         : type.cast(cluster.decoded.computeIfAbsent(key, _ -> decoder.apply(value)));
+  }
+
+  @Override
+  public List<Integer> measureRecords(List<ByteString> keys) {
+    return keys.stream().map(key -> cluster.values.get(key).size()).toList();
   }
 
   @Override

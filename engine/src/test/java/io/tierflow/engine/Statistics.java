@@ -13,6 +13,7 @@ final class Statistics {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   long transactionCount;
+  long attemptCount;
   long readCount;
   long putCount;
   long deleteCount;
@@ -32,7 +33,7 @@ final class Statistics {
   private final Map<RecordKind, long[]> countsByKind = new TreeMap<>();
 
   void resetCounters() {
-    transactionCount = readCount = putCount = deleteCount = 0;
+    attemptCount = transactionCount = readCount = putCount = deleteCount = 0;
     writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
     scannedRangeCount = totalWork = maxWork = maxLoopWork = maxReadBytes = 0;
     countsByKind.clear();
@@ -40,6 +41,7 @@ final class Statistics {
 
   /** Runs one attempt of a transaction, and adds its CPU time and allocation. */
   void measureAttempt(Consumer<Transaction> body, Transaction transaction) {
+    attemptCount++;
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     long startNanos = THREADS.getCurrentThreadCpuTime();
     body.accept(transaction);

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredMessageTest {
   private static final List<Integer> TEN_VALUES = IntStream.range(0, 10).boxed().toList();
 
-  private final Properties fixture = new Properties();
+  private Properties fixture;
   private MemoryCluster cluster;
   private MessageClient messages;
 
@@ -103,11 +103,17 @@ class StoredMessageTest {
     return messages.getSeenValues(Long.parseLong(fixture.getProperty("instance." + key)));
   }
 
-  private void loadFixture(String name) throws IOException {
+  static Properties readFixture(String name) throws IOException {
+    Properties properties = new Properties();
     try (InputStream input =
-        new GZIPInputStream(getClass().getResourceAsStream(name + ".properties.gz"))) {
-      fixture.load(input);
+        new GZIPInputStream(StoredMessageTest.class.getResourceAsStream(name + ".properties.gz"))) {
+      properties.load(input);
     }
+    return properties;
+  }
+
+  private void loadFixture(String name) throws IOException {
+    fixture = readFixture(name);
     cluster = StoredOutboxTest.loadCluster(fixture, 1);
     messages = new MessageClient(new TestClient(cluster));
     // The fixture's requests had the first ids.

@@ -25,6 +25,8 @@ final class OverlayTransaction implements Transaction {
   /** Bounds the time for which one attempt reads the store; further records load on the pool. */
   private static final int MAX_READS_ON_LOOP = 64;
 
+  private record RecordSizes(List<Integer> byteCounts) {}
+
   private final StateOverlay overlay;
   private final DecodedRecordCache decodedRecords;
   private final PartitionCounters counters;
@@ -134,6 +136,23 @@ final class OverlayTransaction implements Transaction {
               waiter.run();
             }));
     throw new StateMiss();
+  }
+
+  /** A record can be deleted during the read. The next attempt then asks for other keys. */
+  @Override
+  public List<Integer> measureRecords(List<ByteString> keys) {
+    List<Supplier<@Nullable ByteString>> readers = new ArrayList<>(keys.size());
+    keys.forEach(key -> readers.add(overlay.createReader(key)));
+    return computeInBackground(
+            keys,
+            RecordSizes.class,
+            _ -> new RecordSizes(readers.stream().map(OverlayTransaction::readSize).toList()))
+        .byteCounts();
+  }
+
+  private static int readSize(Supplier<@Nullable ByteString> reader) {
+    ByteString value = reader.get();
+    return value == null ? 0 : value.size();
   }
 
   @Override

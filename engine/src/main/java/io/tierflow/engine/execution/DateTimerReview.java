@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.TaskQueue;
@@ -91,7 +92,8 @@ public final class DateTimerReview {
     TimerEntries entries = new TimerEntries(execution, owner.getInstance());
     for (int index = 0; index < owner.getDetails().getTimersCount(); index++) {
       TimerRecord timer = owner.getDetails().getTimers(index);
-      TimerRecord moved = new Timers(execution.getTransaction()).tryMoveToDate(timer);
+      FlowNode event = owner.getDefinition().getNode(timer.getEventIndex());
+      TimerRecord moved = new Timers(execution.getTransaction()).tryMoveToDate(timer, event);
       if (moved != null) {
         entries.cancelTimer(owner, timer);
         owner.editDetails().setTimers(index, moved);

@@ -195,12 +195,13 @@ public final class Events {
     try {
       execution.getStepGuard().beginStep(execution, owner);
       Timers calculator = new Timers(execution.getTransaction());
-      TimerRecord postponed = calculator.tryPostpone(timer);
+      FlowNode event = owner.getDefinition().getNode(timer.getEventIndex());
+      TimerRecord postponed = calculator.tryPostpone(timer, event, owner.getVariables());
       if (owner.getState() == ElementState.ACTIVE) {
         startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
       }
       if (postponed == null) {
-        triggerEvent(owner, owner.getDefinition().getNode(timer.getEventIndex()), List.of());
+        triggerEvent(owner, event, List.of());
       }
     } catch (StepFailure failure) {
       FailedEvent.Builder failed = FailedEvent.newBuilder().setEventIndex(timer.getEventIndex());

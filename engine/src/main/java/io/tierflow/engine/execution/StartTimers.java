@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.schema.DueTask;
@@ -131,7 +132,8 @@ public final class StartTimers {
     for (TimerRecord timer : timers) {
       if (timer.getEventIndex() == eventIndex) {
         Timers calculator = new Timers(execution.getTransaction());
-        TimerRecord postponed = calculator.tryPostpone(timer);
+        TimerRecord postponed =
+            calculator.tryPostpone(timer, getEvent(timer), VariableLookup.EMPTY);
         isPostponed = postponed != null;
         addTimer(postponed == null ? calculator.advanceTimer(timer) : postponed);
       } else {
@@ -150,7 +152,8 @@ public final class StartTimers {
   void moveTimersToDates() {
     List<TimerRecord> timers = List.copyOf(record.getTimersList());
     for (TimerRecord timer : timers) {
-      TimerRecord moved = new Timers(execution.getTransaction()).tryMoveToDate(timer);
+      TimerRecord moved =
+          new Timers(execution.getTransaction()).tryMoveToDate(timer, getEvent(timer));
       if (moved != null) {
         execution.getDueTasks().cancelTimer(TimerEntries.createId(record.getOwnerKey(), timer));
         record.removeTimers(record.getTimersList().indexOf(timer));
@@ -197,6 +200,14 @@ public final class StartTimers {
         .mapToLong(TimerRecord::getFiredCount)
         .findFirst()
         .orElse(wasInvalid ? 0 : Long.MAX_VALUE);
+  }
+
+  private FlowNode getEvent(TimerRecord timer) {
+    return execution
+        .getState()
+        .getDefinitions()
+        .getDefinition(record.getDefinitionKey())
+        .getNode(timer.getEventIndex());
   }
 
   private void addTimer(TimerRecord timer) {

@@ -1,7 +1,11 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.model.CatchEvent;
+import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.timer.TimerDefinition;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.TimerRecord;
@@ -42,9 +46,13 @@ final class Timers {
    * Returns null if {@code timer}, whose slot time has come, must fire. Otherwise the slot's time
    * has skipped a part of the wait, and the result replaces the timer.
    */
-  @Nullable TimerRecord tryPostpone(TimerRecord timer) {
-    long dueMillis = getCalendarDueMillis(timer);
-    if (dueMillis <= calendarMillis || timer.getWaitMillis() == 0) {
+  @Nullable TimerRecord tryPostpone(TimerRecord stored, FlowNode event, VariableLookup variables) {
+    long dueMillis = getCalendarDueMillis(stored);
+    if (dueMillis <= calendarMillis) {
+      return null;
+    }
+    TimerRecord timer = lacksWait(stored) ? restoreWait(stored, event, variables) : stored;
+    if (timer.getWaitMillis() == 0) {
       return null;
     }
     long startMillis = dueMillis - timer.getWaitMillis();
@@ -64,8 +72,9 @@ final class Timers {
   /**
    * Returns the replacement of a date timer that a larger offset has scheduled too late, or null.
    */
-  @Nullable TimerRecord tryMoveToDate(TimerRecord timer) {
-    if (!timer.getHasDates() || timer.getCalendarOffsetMillis() <= offset.getMillis()) {
+  @Nullable TimerRecord tryMoveToDate(TimerRecord timer, FlowNode event) {
+    boolean hasDates = lacksWait(timer) ? hasDates(timer, event) : timer.getHasDates();
+    if (!hasDates || timer.getCalendarOffsetMillis() <= offset.getMillis()) {
       return null;
     }
     // The index orders only positive times.
@@ -84,6 +93,43 @@ final class Timers {
     long previousMillis = Math.min(getCalendarDueMillis(timer), calendarMillis);
     return startWait(
         next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
+  }
+
+  /** Release 0.1.0 stored neither the length nor the kind of a wait. */
+  private static boolean lacksWait(TimerRecord timer) {
+    return timer.getWaitMillis() == 0 && !timer.getHasDates();
+  }
+
+  /** Derives both from the timer's definition. The due time stays as it is. */
+  private TimerRecord restoreWait(TimerRecord timer, FlowNode event, VariableLookup variables) {
+    TimerSchedule cycle = parseCycle(timer);
+    // Without a schedule, the wait counts from the epoch, so that it never ends early.
+    long endMillis = calendarMillis + getCalendarDueMillis(timer);
+    if (cycle != null) {
+      endMillis = cycle.getNextDueMillis(calendarMillis, timer.getFiredCount(), calendarMillis);
+    } else if (getDefinition(event).kind() == TimerDefinition.Kind.DURATION) {
+      try {
+        TimerSchedule schedule = getDefinition(event).evaluateSchedule(variables, calendarMillis);
+        endMillis = schedule.getFirstDueMillis(calendarMillis);
+      } catch (EvaluationException e) {
+        LOG.debug("The duration of {} can no longer be evaluated", event, e);
+      }
+    }
+    return timer.toBuilder()
+        .setWaitMillis(Math.max(0, endMillis - calendarMillis))
+        .setHasDates(hasDates(timer, event))
+        .build();
+  }
+
+  private static boolean hasDates(TimerRecord timer, FlowNode event) {
+    TimerSchedule cycle = parseCycle(timer);
+    return cycle == null
+        ? getDefinition(event).kind() == TimerDefinition.Kind.DATE
+        : cycle.hasDates();
+  }
+
+  private static TimerDefinition getDefinition(FlowNode event) {
+    return ((EventDefinition.Timer) ((CatchEvent) event).getDefinition()).timer();
   }
 
   private TimerRecord startWait(TimerRecord.Builder timer, TimerSchedule schedule, long dueMillis) {

@@ -64,6 +64,7 @@ public final class Channel {
     this.log = new MessageLog(state, this, reader);
     if (reader.getVersion() < 2 && !log.isEmpty()) {
       attributes.setEarlyAcknowledgedEnd(log.getEndPosition());
+      attributes.setUnconsumedPosition(findUnconsumedPosition());
     }
     this.storedRetainedPosition = groups.isPaged() ? getRetainedPosition() : 0;
   }
@@ -275,6 +276,15 @@ public final class Channel {
     groups.saveGroups(writer);
     subscribers.saveEntries(writer);
     log.saveLog(writer);
+  }
+
+  /** Derives the attribute that a record of version 1 lacks. */
+  private long findUnconsumedPosition() {
+    long position = log.getFirstPosition();
+    for (SubscriberGroup group : groups.getLoaded()) {
+      position = Math.max(position, group.getCursor().getPosition());
+    }
+    return isSignal() || position >= log.getEndPosition() ? 0 : position;
   }
 
   /** A group becomes unused when it changes, or when this does. */

@@ -12,7 +12,7 @@ import java.util.Map;
 /**
  * The variables of one scope that have a record each. The scope holds a reference in place of the
  * value: a zero byte, which starts no JSON value, and the value's size. The references that version
- * 0.1.0 wrote are empty, so their size is known only after loading.
+ * 0.1.0 wrote are empty, so their records must be measured or loaded.
  */
 final class LargeVariables {
   static final int UNKNOWN_SIZE = -1;
@@ -41,6 +41,11 @@ final class LargeVariables {
     return isReference(value) ? ByteBuffer.wrap(value).getInt(1) : value.length;
   }
 
+  /** Returns a reference with the size of a value, which need not be stored. */
+  static byte[] createReference(int size) {
+    return ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, size).array();
+  }
+
   byte[] loadValue(String name, byte[] reference) {
     byte[] value = loadedValues.get(name);
     if (value == null) {
@@ -59,14 +64,14 @@ final class LargeVariables {
   /** Returns the reference to {@code value}. */
   byte[] storeValue(String name, byte[] value) {
     state.getTransaction().put(createKey(name), UnsafeByteOperations.unsafeWrap(value));
-    return ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, value.length).array();
+    return createReference(value.length);
   }
 
   void deleteValue(String name) {
     state.getTransaction().delete(createKey(name));
   }
 
-  private ByteString createKey(String name) {
+  ByteString createKey(String name) {
     state.getBudget().chargeWork(RECORD_COST);
     return state.startKey(RecordKind.LARGE_VARIABLE).addLong(scopeKey).addString(name).build();
   }

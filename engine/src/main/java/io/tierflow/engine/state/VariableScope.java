@@ -210,6 +210,16 @@ public final class VariableScope implements VariableLookup {
         value == null ? requireNonNull(getColdValues().findValue(name)) : value);
   }
 
+  /** Returns the key of a large variable's own record. */
+  ByteString createLargeKey(String name) {
+    return getLargeVariables().createKey(name);
+  }
+
+  /** Adds {@code size} to a reference without one. Only another change of the scope stores it. */
+  void setMeasuredSize(String name, int size) {
+    values.putValue(name, LargeVariables.createReference(size));
+  }
+
   /** Returns the known size of the variable's own record, or 0. */
   int getSeparateBytes(String name) {
     byte[] value = values.findValue(name);

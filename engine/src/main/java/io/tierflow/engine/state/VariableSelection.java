@@ -1,5 +1,8 @@
 package io.tierflow.engine.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.Transaction;
@@ -37,16 +40,10 @@ public final class VariableSelection {
    * Returns all variables. Throws LimitExceededException if their JSON exceeds {@code maxBytes}.
    */
   public List<JsonVariable> loadAll(int maxBytes) {
+    measureUnknownSizes();
     long byteCount = 0;
     for (Map.Entry<String, VariableScope> entry : scopeByName.entrySet()) {
-      byteCount +=
-          getOverheadBytes(entry.getKey()) + Math.max(0, entry.getValue().peekSize(entry.getKey()));
-    }
-    for (Map.Entry<String, VariableScope> entry : scopeByName.entrySet()) {
-      if (byteCount <= maxBytes
-          && entry.getValue().peekSize(entry.getKey()) == LargeVariables.UNKNOWN_SIZE) {
-        byteCount += entry.getValue().loadLocal(entry.getKey()).length;
-      }
+      byteCount += getOverheadBytes(entry.getKey()) + entry.getValue().peekSize(entry.getKey());
     }
     if (byteCount > maxBytes) {
       throw new LimitExceededException(
@@ -61,22 +58,36 @@ public final class VariableSelection {
    * maxBytes}.
    */
   public List<JsonVariable> loadFitting(int maxBytes) {
+    measureUnknownSizes();
     long byteCount = 0;
     for (var entries = scopeByName.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<String, VariableScope> entry = entries.next();
       int size = entry.getValue().peekSize(entry.getKey());
-      if (size == LargeVariables.UNKNOWN_SIZE
-          && transaction.getWorkMeter().getReadBytes() < MAX_PASSED_BYTES) {
-        size = entry.getValue().loadLocal(entry.getKey()).length;
-      }
       long total = byteCount + getOverheadBytes(entry.getKey()) + size;
-      if (size == LargeVariables.UNKNOWN_SIZE || total > maxBytes) {
+      if (total > maxBytes) {
         entries.remove();
       } else {
         byteCount = total;
       }
     }
     return loadVariables();
+  }
+
+  /** Loading such values instead could exceed every limit before one is known to fit. */
+  private void measureUnknownSizes() {
+    List<String> names = new ArrayList<>(0);
+    List<ByteString> keys = new ArrayList<>(0);
+    scopeByName.forEach((name, scope) -> {
+      if (scope.peekSize(name) == LargeVariables.UNKNOWN_SIZE) {
+        names.add(name);
+        keys.add(scope.createLargeKey(name));
+      }
+    });
+    List<Integer> sizes = keys.isEmpty() ? List.of() : transaction.measureRecords(keys);
+    for (int index = 0; index < sizes.size(); index++) {
+      String name = names.get(index);
+      requireNonNull(scopeByName.get(name)).setMeasuredSize(name, sizes.get(index));
+    }
   }
 
   private List<JsonVariable> loadVariables() {
