@@ -18,9 +18,12 @@ loop's task queues with the instance's other inputs. A cancellation overtakes an
 | Count repetitions only, about 30,000 | A loop of 5 ms per iteration would take no input for ten minutes |
 | Count per instance instead of per scope | The merges inside 30,000 loop instances look like one cycle |
 
+With only the count, `CostlyInputTest` failed: the call that began an endless cycle of 50 ms per iteration timed out. A cycle whose repetitions write the same
+values for that work now counts as endless too, since nothing but the time or a random number can end it.
+
 No rule tells every long finite cycle from an endless one, because that is the halting problem. A finite cycle beyond both bounds still takes inputs between its steps.
 
 **Cost.** A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
-out. An endless loop whose iterations cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
+out. An endless loop whose iterations change variables and cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
 
 **Test.** `LongRunTest`.

@@ -122,8 +122,8 @@ final class Agenda {
     }
   }
 
-  void addStepWork(long work) {
-    repetitions.addStepWork(work);
+  void addStep(long work, long writeHash) {
+    repetitions.addStep(work, writeHash);
   }
 
   /** Notes that the queue is empty, so that the steps of the next input count from zero. */

@@ -204,10 +204,12 @@ public final class Interpreter {
       Agenda agenda = runnableAgendas.getFirst();
       if (!agenda.isEmpty()) {
         long earlierWork = budget.getRepeatableWork();
+        long earlierHash = budget.getWriteHash();
         budget.chargeStep();
         runStep(agenda.removeFirst());
-        agenda.addStepWork(
-            Math.ceilDiv(budget.getRepeatableWork() - earlierWork, WorkBudget.UNITS_PER_STEP));
+        agenda.addStep(
+            Math.ceilDiv(budget.getRepeatableWork() - earlierWork, WorkBudget.UNITS_PER_STEP),
+            budget.getWriteHash() - earlierHash);
         // Removing early lets a following wait take a terminated one's subscription over.
         removals.runRemovals();
       }

@@ -28,14 +28,17 @@ final class Repetitions {
 
   private final long runKey;
   private long stepWork;
+  private long writeHash;
 
   Repetitions(AgendaRecord record) {
     runKey = record.getRunKey();
     stepWork = record.getStepWork();
+    writeHash = record.getWriteHash();
   }
 
-  void addStepWork(long work) {
+  void addStep(long work, long stepWriteHash) {
     stepWork += work;
+    writeHash += stepWriteHash;
   }
 
   /** Counts an activation of {@code node}, and returns true if that shows an endless loop. */
@@ -49,14 +52,32 @@ final class Repetitions {
             .computeIfAbsent(
                 node.getIndex(),
                 index -> Repetition.newBuilder().setNodeIndex(index).setStartWork(stepWork));
-    repetition.setCount(repetition.getCount() + 1);
-    return repetition.getCount() > MAX_COUNT
-        && stepWork - repetition.getStartWork() >= ENDLESS_LOOP_WORK;
+    boolean isUnchanged = repetition.getCount() > 0 && compareWrites(repetition);
+    repetition
+        .setCount(repetition.getCount() + 1)
+        .setLastWork(stepWork)
+        .setLastWriteHash(writeHash);
+    return (repetition.getCount() > MAX_COUNT
+            && stepWork - repetition.getStartWork() >= ENDLESS_LOOP_WORK)
+        || (isUnchanged && stepWork - repetition.getUnchangedSinceWork() >= ENDLESS_LOOP_WORK);
+  }
+
+  /**
+   * Returns whether the repetition that ends now wrote the same variables as the previous one. The
+   * next then starts from the same values, so a costly cycle need not reach {@link #MAX_COUNT}.
+   */
+  private boolean compareWrites(Repetition.Builder repetition) {
+    long hash = writeHash - repetition.getLastWriteHash();
+    if (repetition.hasRepetitionHash() && repetition.getRepetitionHash() == hash) {
+      return true;
+    }
+    repetition.setRepetitionHash(hash).setUnchangedSinceWork(repetition.getLastWork());
+    return false;
   }
 
   /** Stores the counts for the run's next transaction. {@code record} has the run's key. */
   void saveCounts(AgendaRecord.Builder record) {
-    record.setStepWork(stepWork);
+    record.setStepWork(stepWork).setWriteHash(writeHash);
     countsByScope.forEach((scope, counts) -> {
       ElementDetails.Builder details = scope.editDetails();
       details.setRepetitionRunKey(record.getRunKey()).clearRepetitions();

@@ -129,7 +129,7 @@ public final class VariableScope implements VariableLookup {
       return;
     }
     state.getBudget().chargeWork(VARIABLE_COST);
-    state.getBudget().chargeBytes(name.length() + value.length);
+    state.getBudget().chargeVariableWrite(name, value);
     byte[] previous = values.putValue(name, value);
     if (previous != null && LargeVariables.isReference(previous)) {
       replacedLargeNames.add(name);

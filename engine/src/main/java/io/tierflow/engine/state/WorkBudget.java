@@ -3,8 +3,10 @@ package io.tierflow.engine.state;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.WorkMeter;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ public final class WorkBudget {
   /** The work that is the same wherever a transaction ends: steps, expressions and writes. */
   private long repeatableWork;
 
+  private long writeHash;
   private long stepCost;
   private long stepVariableBytes;
   private @Nullable Set<VariableId> stepVariables;
@@ -68,6 +71,18 @@ public final class WorkBudget {
   /** Returns the work so far that no cache and no budget affects, in units of the meter. */
   public long getRepeatableWork() {
     return repeatableWork;
+  }
+
+  /** Returns the sum of the hashes of the variables that the transaction has written. */
+  public long getWriteHash() {
+    return writeHash;
+  }
+
+  public void chargeVariableWrite(String name, byte[] value) {
+    chargeBytes(name.length() + value.length);
+    // Mixing keeps the changes of two counters from cancelling each other in the sum.
+    writeHash +=
+        new SplittableRandom(((long) name.hashCode() << 32) + Arrays.hashCode(value)).nextLong();
   }
 
   /** Resets the limits of a step. */
