@@ -2,6 +2,7 @@ package io.tierflow.cli;
 
 import static io.tierflow.cli.TestCluster.runCommand;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -20,6 +21,7 @@ import io.tierflow.cli.TestCluster.CommandResult;
 import io.tierflow.loadtest.client.Credentials;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -34,6 +36,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,12 +114,30 @@ class SecurityTest {
     try (ChildProcess balancer =
         ChildProcess.start(
             directory, addresses, List.of(haproxy.toString(), "-db", "-f", config))) {
-      // HAProxy forwards to a server until its first check has failed.
-      TestCluster.waitUntil(
-          "the checks without TLS have failed",
-          () -> balancer.readOutput().contains("'rest' has no server available"));
+      // At its start, HAProxy assumes that the backends of both kinds are up.
+      try (SSLSocket early = connectWhenListening(port + 1)) {
+        early.startHandshake();
+        TestCluster.waitUntil(
+            "the checks without TLS have failed",
+            () -> balancer.readOutput().contains("'rest' has no server available"));
+        early
+            .getOutputStream()
+            .write("GET /health/live HTTP/1.0\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+        assertThat(early.getInputStream()).asString(UTF_8).contains(" 200 OK");
+      }
 
       assertThat(getHttpStatus(HttpRequest.newBuilder(address))).isEqualTo(200);
+    }
+  }
+
+  private static SSLSocket connectWhenListening(int port) throws Exception {
+    SSLSocketFactory factory = createContext(null).getSocketFactory();
+    while (true) {
+      try {
+        return (SSLSocket) factory.createSocket(HOST, port);
+      } catch (ConnectException e) {
+        Thread.sleep(5);
+      }
     }
   }
 
