@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.camunda.client.CamundaClient;
+import io.camunda.client.api.response.DeploymentEvent;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
@@ -342,6 +344,17 @@ class HttpServerTest {
     assertThat(
             fixture.core.getMetadata().getDeployments(0).getResources(0).getContent().toByteArray())
         .isEqualTo(MODEL);
+  }
+
+  @Test
+  void acceptsAFileNameThatTheJavaClientSendsInLatin1() {
+    try (CamundaClient client = fixture.createClient(true)) {
+      DeploymentEvent deployment =
+          client.newDeployResourceCommand().addResourceBytes(MODEL, "Zollprüfung.bpmn").execute();
+
+      assertThat(deployment.getProcesses().getFirst().getResourceName())
+          .isEqualTo("Zollprüfung.bpmn");
+    }
   }
 
   /** Returns the deployment's entry. */

@@ -69,10 +69,12 @@ final class DeploymentForms {
       Checks.requireCondition(
           deployment.getResourcesCount() < Deployer.MAX_RESOURCES, Deployer.RESOURCE_COUNT_LIMIT);
       ByteString name = ByteString.copyFrom(fileName, ISO_8859_1);
-      Checks.requireCondition(name.isValidUtf8(), "A file name is not valid UTF-8");
+      // A plain filename declares no character set: the Java client sends ISO 8859-1, others UTF-8.
+      Checks.requireCondition(
+          extendedName == null || name.isValidUtf8(), "The value of filename* is not valid UTF-8");
       deployment
           .addResourcesBuilder()
-          .setName(name.toString(UTF_8))
+          .setName(name.isValidUtf8() ? name.toString(UTF_8) : fileName)
           .setContent(ByteString.copyFrom(content, ISO_8859_1));
     } else if (fileName == null && "tenantId".equals(parameters.get("name"))) {
       Checks.checkTenant(content);
