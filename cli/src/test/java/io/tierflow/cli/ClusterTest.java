@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.camunda.client.CamundaClient;
 import io.camunda.client.CamundaClientBuilder;
 import io.camunda.client.api.command.ActivateJobsCommandStep1.ActivateJobsCommandStep3;
+import io.camunda.client.api.command.ClientException;
 import io.camunda.client.api.command.ClientStatusException;
 import io.camunda.client.api.command.CreateProcessInstanceCommandStep1.CreateProcessInstanceCommandStep3;
 import io.camunda.client.api.command.ProblemException;
@@ -221,9 +222,20 @@ abstract class ClusterTest {
   }
 
   void assertNoJob(String type) {
-    assertThat(
-            prepareActivation(type, 1).requestTimeout(Duration.ofMillis(300)).execute().getJobs())
-        .isEmpty();
+    // A poll is refused if a partition has not confirmed its empty backlog within the timeout.
+    while (true) {
+      try {
+        assertThat(
+                prepareActivation(type, 1)
+                    .requestTimeout(Duration.ofMillis(300))
+                    .execute()
+                    .getJobs())
+            .isEmpty();
+        return;
+      } catch (ClientException e) {
+        assertThat(e).hasMessageContaining("No job was activated");
+      }
+    }
   }
 
   void completeJob(ActivatedJob job, String variables) {
