@@ -16,7 +16,6 @@ added its handle list. The other rows rest on general knowledge of the libraries
 
 ## Left open
 
-- The binding's list keeps a small closed handle for each dropped column family until the node stops.
 - `SendQueue` does not flush its `CodedOutputStream`. For a `ByteBuffer` that only leaves the position unchanged, and
   the code does not use that position.
 

@@ -7,6 +7,7 @@ import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;
 import io.tierflow.storage.state.table.DirectTables;
+import io.tierflow.storage.state.transfer.ColumnFamilyHandles;
 import io.tierflow.storage.state.transfer.TableExport;
 import io.tierflow.storage.state.transfer.TransferDirectory;
 import java.io.IOException;
@@ -316,9 +317,11 @@ final class RocksStore implements RocksReader {
     synchronized (ingestionLock) {
       state = State.DELETED;
     }
-    try (handle) {
+    try {
       database.columnFamilies().dropColumnFamily(handle);
       stopCalls(State.DELETED);
+    } finally {
+      ColumnFamilyHandles.closeHandle(database.db(), handle);
     }
     damage.deleteFile();
   }
@@ -326,7 +329,7 @@ final class RocksStore implements RocksReader {
   /** Waits for the calls in progress, and keeps the data. */
   void closeColumnFamily() {
     stopCalls(State.CLOSED);
-    handle.close();
+    ColumnFamilyHandles.closeHandle(database.db(), handle);
   }
 
   private void stopCalls(State finalState) {

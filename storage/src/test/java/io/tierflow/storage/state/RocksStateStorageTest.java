@@ -3,6 +3,7 @@ package io.tierflow.storage.state;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
@@ -58,6 +59,18 @@ class RocksStateStorageTest {
         .containsExactly(null, copyFromUtf8("b"), copyFromUtf8(""));
     assertThat(store.estimateSizeBytes()).isPositive();
     assertThat(listKeys(storage.openStore(2))).isEmpty();
+  }
+
+  @Test
+  void deletedStoresLeaveNoHandle() {
+    KeyValueStore kept = storage.openStore(1);
+    IntStream.range(2, 6).forEach(storage::openStore);
+    IntStream.of(3, 2, 5, 4).forEach(storage::deleteStores);
+
+    putKeys(kept, "a");
+    assertThat(listKeys(kept)).containsExactly("a");
+    // Those of the remaining store and of the default column family.
+    assertThat(storage).extracting("database.db.ownedColumnFamilyHandles", LIST).hasSize(2);
   }
 
   @Test

@@ -88,8 +88,10 @@ public final class ReceivedTables implements AutoCloseable {
           db.ingestExternalFile(handle, List.of(increment.toString()), ingestion);
         }
       } catch (RocksDBException e) {
-        try (handle) {
+        try {
           db.dropColumnFamily(handle);
+        } finally {
+          ColumnFamilyHandles.closeHandle(db, handle);
         }
         throw e;
       }
