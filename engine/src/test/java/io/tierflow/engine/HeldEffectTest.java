@@ -230,7 +230,7 @@ class HeldEffectTest extends EngineFixture {
       client.publishMessage(name, key, TestClient.TTL_MILLIS, "{'value':" + value + "}");
     }
     cluster.maxDelayMillis = 30;
-    cluster.lossProbability = 0.1;
+    cluster.lossProbability = 0.3;
     cluster.duplicationProbability = 0.3;
 
     long instanceKey = client.createInstance(PROCESS, "k", "{'key':'" + key + "','seen':[]}");

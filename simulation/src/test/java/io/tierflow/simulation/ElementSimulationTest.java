@@ -14,7 +14,7 @@ class ElementSimulationTest {
         RandomSimulation.runSeed(
             seed, List.of(FaultType.RESIZE), ElementCaseType.values(), ElementCaseType.PROCESS_IDS))
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-4")),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-8")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 }

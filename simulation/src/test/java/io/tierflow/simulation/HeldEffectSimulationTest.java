@@ -61,7 +61,7 @@ class HeldEffectSimulationTest {
     Machine gateway = scenario.cluster.getMachine(0);
     List<CallResult> created = new ArrayList<>();
 
-    for (int elapsedMillis = 0; elapsedMillis < 10_000 && created.isEmpty(); elapsedMillis += 10) {
+    for (int elapsedMillis = 0; elapsedMillis < 4_000 && created.isEmpty(); elapsedMillis += 2) {
       for (String key : List.of("left", "right")) {
         scenario.startCall(
             gateway, Commands.publishMessage("event", key, 60_000, Commands.createVariables("")));
@@ -71,7 +71,7 @@ class HeldEffectSimulationTest {
             Commands.createInstance("alternating", Commands.createVariables(""));
         scenario.workload.getClient().sendUntilAnswered(creation, "creation", created::add);
       }
-      scenario.runForMillis(10);
+      scenario.runForMillis(2);
     }
 
     assertThat(created).extracting(CallResult::outcome).containsExactly(Outcome.OK);
