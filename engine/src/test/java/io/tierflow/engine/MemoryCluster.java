@@ -211,9 +211,13 @@ final class MemoryCluster {
 
   /** Runs the events that are due, without advancing time. */
   void runPending() {
-    while (!events.isEmpty() && events.peek().timeMillis() <= nowMillis) {
+    while (hasPendingEvent()) {
       runNextEvent();
     }
+  }
+
+  boolean hasPendingEvent() {
+    return !events.isEmpty() && events.peek().timeMillis() <= nowMillis;
   }
 
   void runNextEvent() {

@@ -41,6 +41,9 @@ class TinyBudgetTest {
   class TimerEntry extends TimerEntryTest {}
 
   @Nested
+  class TimerOrder extends TimerOrderTest {}
+
+  @Nested
   class LoopResult extends LoopResultTest {}
 
   @Nested

@@ -19,9 +19,9 @@ import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.KeyValue;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,31 +193,43 @@ public final class DueTasks {
   }
 
   /**
-   * Returns the timers of {@code instance} that are due, and that the input of {@code source} must
-   * not overtake, in order. For an instance with very many elements, these are the timers that the
-   * index has found. Those suffice for an entry, which the index finds in order.
+   * Returns, in order, the timers of {@code instance} that were due by {@code boundMillis}, and
+   * that the input of {@code source} must not overtake. For an instance with very many elements,
+   * these are the timers that the index has found. Those suffice for an entry, which the index
+   * finds in order.
    */
-  List<HeldInputs.Input> listOverdueTimers(Instance instance, @Nullable Object source) {
-    List<ByteString> keys = new ArrayList<>(0);
+  List<HeldInputs.Input> listOverdueTimers(
+      Instance instance, @Nullable Object source, long boundMillis) {
+    Predicate<ByteString> precedesSource =
+        key ->
+            !(source instanceof ByteString sourceKey)
+                || ByteString.unsignedLexicographicalComparator().compare(key, sourceKey) < 0;
     if (source instanceof ByteString
         ? instance.areAllElementsLoaded()
         : instance.tryLoadDueElements()) {
-      new TimerEntries(execution, instance).listDueEntries().forEach(id -> keys.add(createKey(id)));
-    } else {
-      int slot = execution.getTransaction().getSlot();
-      for (KeyValue entry : execution.getServices().dueTasks().getUnfinishedEntries(slot)) {
-        if (entry.key().equals(source)) {
-          break;
-        }
-        DueTask task = Records.parseRecord(DueTask.parser(), entry.value());
-        if (task.getTimer().getInstance().getInstanceKey() == instance.getKey()) {
-          keys.add(entry.key());
-        }
-      }
+      List<TimerId> entries = new TimerEntries(execution, instance).listDueEntries(boundMillis);
+      return entries.isEmpty()
+          ? List.of()
+          : entries.stream()
+              .map(this::createKey)
+              .takeWhile(precedesSource)
+              .map(this::createInput)
+              .toList();
     }
-    return keys.isEmpty()
-        ? List.of()
-        : keys.stream().takeWhile(key -> !key.equals(source)).map(this::createInput).toList();
+    int slot = execution.getTransaction().getSlot();
+    return execution.getServices().dueTasks().getUnfinishedEntries(slot).stream()
+        .takeWhile(entry ->
+            DueIndex.getDueMillis(entry.key()) <= boundMillis && precedesSource.test(entry.key()))
+        .filter(entry -> isPendingTimer(entry, instance))
+        .map(entry -> createInput(entry.key()))
+        .toList();
+  }
+
+  /** The timer may have fired as a held input while the index's own task was still queued. */
+  private boolean isPendingTimer(KeyValue entry, Instance instance) {
+    DueTask task = Records.parseRecord(DueTask.parser(), entry.value());
+    return task.getTimer().getInstance().getInstanceKey() == instance.getKey()
+        && execution.getTransaction().get(entry.key()) != null;
   }
 
   private HeldInputs.Input createInput(ByteString key) {

@@ -44,7 +44,8 @@ public final class Settlement {
   }
 
   /**
-   * Returns whether the instance may take a command, timer or live delivery now.
+   * Returns whether the instance may take a command, timer or live delivery now. A timer that was
+   * due when the input arrived comes first, however long its own task is delayed.
    *
    * @param source as in {@link HeldInputs.Input}, or null for an input that was never held
    */
@@ -53,20 +54,40 @@ public final class Settlement {
     return isSettled(instance)
         && !execution.getSuccessions().yieldsToPublications(instance)
         && !holds.getInputs().hasEarlierInput(instance.getKey(), source)
-        && !holds.getAnswers().isAwaited(new HeldAnswers.InstanceSettled(instance.getKey()));
+        && !holds.getAnswers().isAwaited(new HeldAnswers.InstanceSettled(instance.getKey()))
+        && !hasEarlierTimer(instance, source);
+  }
+
+  boolean hasEarlierTimer(Instance instance, @Nullable Object source) {
+    return !listEarlierTimers(instance, source).isEmpty();
+  }
+
+  private List<HeldInputs.Input> listEarlierTimers(Instance instance, @Nullable Object source) {
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    long boundMillis =
+        inputs.getTimerBoundMillis(instance.getKey(), source, execution.getTimeMillis());
+    return execution.getDueTasks().listOverdueTimers(instance, source, boundMillis);
   }
 
   /** Runs {@code input} after the instance has settled. Returns false if too much is held. */
   public boolean tryHoldInput(Instance instance, HeldInputs.Input input) {
-    return tryHoldInput(instance.getKey(), input);
+    return tryHoldInput(instance.getKey(), input, listEarlierTimers(instance, input.source()));
   }
 
-  /** {@code awaitedKey} is that of an instance, or of the transition of a start lock. */
-  public boolean tryHoldInput(long awaitedKey, HeldInputs.Input input) {
+  /** Runs {@code input} after the transition of a start lock. Returns false if too much is held. */
+  public boolean tryHoldInput(long transitionKey, HeldInputs.Input input) {
+    return tryHoldInput(transitionKey, input, List.of());
+  }
+
+  private boolean tryHoldInput(
+      long awaitedKey, HeldInputs.Input input, List<HeldInputs.Input> earlierTimers) {
     HeldInputs inputs = execution.getServices().holds().getInputs();
     boolean hasCapacity = inputs.hasCapacity(awaitedKey, input.source());
     if (hasCapacity) {
-      execution.getTransaction().runAfterSuccess(() -> inputs.addInput(awaitedKey, input));
+      long nowMillis = execution.getTimeMillis();
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> inputs.addInput(awaitedKey, input, earlierTimers, nowMillis));
     }
     return hasCapacity;
   }

@@ -202,7 +202,8 @@ final class SubscriptionCommands {
         holdDelivery(instance);
         return;
       }
-      if (!execution.getState().getBudget().allowsDelivery()) {
+      if (!execution.getState().getBudget().allowsDelivery()
+          || settlement.hasEarlierTimer(instance, getSource())) {
         break;
       }
     }

@@ -144,9 +144,13 @@ final class TimerEntries {
     return true;
   }
 
-  /** Returns the entries through which the due timers of the loaded elements fire, in order. */
-  List<TimerId> listDueEntries() {
+  /**
+   * Returns, in order, the entries through which the due timers of the loaded elements fire, except
+   * for those whose date follows {@code boundMillis}.
+   */
+  List<TimerId> listDueEntries(long boundMillis) {
     List<DueTimer> timers = listDueTimers();
+    timers.removeIf(timer -> timer.dateMillis() > boundMillis);
     if (timers.isEmpty()) {
       return List.of();
     }

@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests, timers and deliveries that wait for an instance to settle. Those of one instance
- * run one at a time in arrival order, and a new one queues behind them, so none starves. A
- * publication that waits for a start lock is queued under the key of the lock's transition.
+ * run one at a time in arrival order, and a new one queues behind them, so none starves. A timer
+ * counts as having arrived at its due time. A publication that waits for a start lock is queued
+ * under the key of the lock's transition.
  */
 public final class HeldInputs {
   /** The limits of the inputs that are not calls. */
   private static final int MAX_TASK_COUNT = 100_000;
 
   private static final long MAX_TASK_BYTES = 64 << 20;
+
+  /** A loop can start overdue timers without end, which must not starve an input. */
+  private static final int MAX_YIELD_COUNT = 16;
 
   /**
    * Work that has not run yet.
@@ -40,7 +44,19 @@ public final class HeldInputs {
     }
   }
 
-  private record Entry(Input input, HeldCalls.@Nullable Registration registration) {}
+  private static final class Entry {
+    final Input input;
+    final long arrivalMillis;
+    HeldCalls.@Nullable Registration registration;
+
+    /** How often the input was first, and had to let timers run before it. */
+    int yieldCount;
+
+    Entry(Input input, long arrivalMillis) {
+      this.input = input;
+      this.arrivalMillis = arrivalMillis;
+    }
+  }
 
   private final EngineHost host;
   private final HeldCalls calls;
@@ -69,17 +85,36 @@ public final class HeldInputs {
         : taskCount < MAX_TASK_COUNT && taskBytes < MAX_TASK_BYTES;
   }
 
-  /** An input that is queued already keeps its position. */
-  public void addInput(long instanceKey, Input input) {
-    queuesByInstanceKey.computeIfAbsent(instanceKey, InputQueue::new).addInput(input);
+  /** Returns the latest due time of a timer that precedes the input of {@code source}. */
+  public long getTimerBoundMillis(long instanceKey, @Nullable Object source, long nowMillis) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    Entry entry = queue == null ? null : queue.entries.get(source);
+    if (entry == null) {
+      return nowMillis;
+    }
+    return entry.yieldCount < MAX_YIELD_COUNT ? entry.arrivalMillis : Long.MIN_VALUE;
+  }
+
+  /**
+   * Queues {@code input} behind {@code earlierTimers}. Otherwise, an input that is queued already
+   * keeps its position.
+   */
+  public void addInput(long instanceKey, Input input, List<Input> earlierTimers, long nowMillis) {
+    InputQueue queue = queuesByInstanceKey.computeIfAbsent(instanceKey, InputQueue::new);
+    earlierTimers.forEach(timer -> queue.addInput(timer, nowMillis));
+    queue.addInput(input, nowMillis);
+    if (queue.isRunning(input.source())) {
+      earlierTimers.reversed().forEach(timer -> queue.moveToFront(timer.source()));
+    } else if (!earlierTimers.isEmpty()) {
+      queue.submitFirst();
+    }
   }
 
   /** Lets a held cancellation overtake the other inputs of an instance that is still unsettled. */
   public void resumeCancellation(long instanceKey) {
     InputQueue queue = queuesByInstanceKey.get(instanceKey);
     if (queue != null && queue.running == null && !queue.cancellationSources.isEmpty()) {
-      Object source = queue.cancellationSources.getFirst();
-      queue.entries.putFirst(source, requireNonNull(queue.entries.get(source)));
+      queue.moveToFront(queue.cancellationSources.getFirst());
       queue.submitFirst();
     }
   }
@@ -115,29 +150,35 @@ public final class HeldInputs {
     }
 
     boolean isRunning(@Nullable Object source) {
-      return running != null && running.input().source().equals(source);
+      return running != null && running.input.source().equals(source);
     }
 
-    void addInput(Input input) {
+    void addInput(Input input, long nowMillis) {
       Object source = input.source();
       if (input.isCancellation()) {
         cancellationSources.add(source);
       }
       if (entries.containsKey(source)) {
         keepsWaiting |= isRunning(source);
-      } else if (source instanceof GatewayCall call) {
+        return;
+      }
+      Entry entry = new Entry(input, nowMillis);
+      entries.put(source, entry);
+      if (source instanceof GatewayCall call) {
         Runnable onExpiry =
             () -> {
               removeEntry(source);
               submitFirst();
             };
-        entries.put(
-            source, new Entry(input, calls.registerCall(call, input.sizeBytes(), onExpiry)));
+        entry.registration = calls.registerCall(call, input.sizeBytes(), onExpiry);
       } else {
-        entries.put(source, new Entry(input, null));
         taskCount++;
         taskBytes += input.sizeBytes();
       }
+    }
+
+    void moveToFront(Object source) {
+      entries.putFirst(source, requireNonNull(entries.get(source)));
     }
 
     void submitFirst() {
@@ -154,14 +195,14 @@ public final class HeldInputs {
               // A slot can move away and back before the host runs a task.
               if (entry.equals(running)) {
                 transaction.runAfterSuccess(() -> keepsWaiting = false);
-                entry.input().task().executeTransaction(transaction);
+                entry.input.task().executeTransaction(transaction);
                 transaction.runAfterSuccess(() -> finishEntry(entry, keepsWaiting));
               }
             }
 
             @Override
             public void onFailure(RuntimeException failure) {
-              entry.input().task().onFailure(failure);
+              entry.input.task().onFailure(failure);
               finishEntry(entry, false);
             }
           });
@@ -170,10 +211,10 @@ public final class HeldInputs {
     void refuseInputs() {
       running = null;
       for (Entry entry : List.copyOf(entries.values())) {
-        if (entry.registration() != null) {
-          entry.registration().answerCall(HeldCalls.createStatus(Response.Status.SLOT_NOT_OWNED));
+        if (entry.registration != null) {
+          entry.registration.answerCall(HeldCalls.createStatus(Response.Status.SLOT_NOT_OWNED));
         }
-        removeEntry(entry.input().source());
+        removeEntry(entry.input.source());
       }
       queuesByInstanceKey.remove(instanceKey, this);
     }
@@ -181,7 +222,10 @@ public final class HeldInputs {
     private void finishEntry(Entry entry, boolean isStillHeld) {
       running = null;
       if (!isStillHeld) {
-        removeEntry(entry.input().source());
+        removeEntry(entry.input.source());
+        submitFirst();
+      } else if (!entries.isEmpty() && !entries.firstEntry().getValue().equals(entry)) {
+        entry.yieldCount++;
         submitFirst();
       }
     }
@@ -189,11 +233,11 @@ public final class HeldInputs {
     private void removeEntry(Object source) {
       Entry entry = entries.remove(source);
       cancellationSources.remove(source);
-      if (entry != null && entry.registration() != null) {
-        entry.registration().endHold();
+      if (entry != null && entry.registration != null) {
+        entry.registration.endHold();
       } else if (entry != null) {
         taskCount--;
-        taskBytes -= entry.input().sizeBytes();
+        taskBytes -= entry.input.sizeBytes();
       }
       if (entries.isEmpty() && running == null) {
         queuesByInstanceKey.remove(instanceKey, this);

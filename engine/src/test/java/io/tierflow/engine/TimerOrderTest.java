@@ -1,0 +1,177 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.END;
+import static io.tierflow.engine.Models.SIGNAL;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.Response;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither a later timer nor a later input overtakes an overdue timer. */
+class TimerOrderTest extends EngineFixture {
+  private static final String FORK = createNode("parallelGateway", "fork");
+
+  /** Its items make the instance's elements spill, or too many to search. */
+  private static final String PADDING =
+      connectItems(
+          "fork",
+          createTask("padding")
+              .replace("</serviceTask>", createLoop(false, "", "") + "</serviceTask>"));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 300})
+  void earlierTimerWinsAlthoughItsTransactionIsParked(int itemCount) {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, FORK, createTask("work")),
+            connectItems("fork", createTask("other")),
+            PADDING,
+            createTimerPath("late", "timeDuration", "PT15S"),
+            createTimerPath("early", "timeDuration", "PT10S")));
+    List<Long> keys =
+        IntStream.range(0, 20)
+            .mapToObj(index ->
+                client.createInstance(PROCESS, "k" + index, formatVariables("k", itemCount)))
+            .toList();
+    cluster.maxParkMillis = 50;
+    cluster.missProbability = 0.5;
+
+    cluster.advanceTime(20_000);
+    cluster.runFor(5_000);
+
+    assertThat(keys)
+        .allSatisfy(key -> assertThat(client.getVariables(key)).containsEntry("winner", "'early'"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "completion, 0",
+    "completion, 40",
+    "update, 0",
+    "update, 40",
+    "k, 0",
+    "k, 40",
+    "remote, 0",
+    "signal, 0",
+    "signal, 40"
+  })
+  void overdueTimerPrecedesALaterInput(String input, int itemCount) {
+    long key =
+        deployAndStart(
+            formatVariables(input.equals("remote") ? input : "k", itemCount),
+            connectItems(
+                START, FORK, createTask("work"), createScript("noteJob", "winner", "=\"job\"")),
+            connectItems("fork", createTask("other")),
+            PADDING,
+            createTimerPath("early", "timeDuration", "PT10S"),
+            createBoundary("message", "work", true, createMessage("scan")),
+            createBoundary("signal", "work", true, SIGNAL));
+    long jobKey = client.activateJob("work").getLease().getJobKey();
+    // No tick follows, so the index has not found the timer.
+    cluster.nowMillis += 20_000;
+
+    switch (input) {
+      case "completion" ->
+          assertThat(client.sendRequest(client.createCompleteRequest(jobKey, "{}")).getStatus())
+              .isEqualTo(Response.Status.NOT_FOUND);
+      case "update" -> client.setVariables(key, "{'winner':'update'}");
+      case "signal" -> client.broadcastSignal("alert", "{'winner':'signal'}");
+      default -> client.publishMessage("scan", input, 0, "{'winner':'message'}");
+    }
+    cluster.runFor(1_000);
+
+    assertThat(client.getVariables(key))
+        .containsEntry("winner", input.equals("update") ? "'update'" : "'early'");
+  }
+
+  @Test
+  void overdueTimerEndsTheInstanceBeforeALaterCancellation() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createTask("work")),
+            createTimerPath("early", "timeDuration", "PT10S"));
+    cluster.nowMillis += 20_000;
+
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.NOT_FOUND);
+    assertThat(client.awaitResult(key)).containsEntry("winner", "'early'");
+  }
+
+  @Test
+  void heldInputPrecedesATimerThatIsDueAfterItsArrival() {
+    long key =
+        deployAndStart(
+            formatVariables("remote", 0),
+            connectItems(
+                START, FORK, createTask("work"), createScript("noteJob", "winner", "=\"job\"")),
+            connectItems(
+                "fork", createTask("other"), createCatch("receive", createMessage("scan"))),
+            createTimerPath("late", "timeDuration", "PT10S"));
+    long jobKey = client.activateJob("work").getLease().getJobKey();
+    long otherJobKey = client.activateJob("other").getLease().getJobKey();
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(client.createCompleteRequest(otherJobKey, "{}"));
+    long callId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
+
+    cluster.runFor(20_000);
+    cluster.lossProbability = 0;
+
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(client.getVariables(key)).containsEntry("winner", "'job'");
+  }
+
+  @Test
+  void earliestOfThePastDatesWins() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createTask("work"), END),
+            createTimerPath("late", "timeDate", "2020-01-02T00:00:00Z"),
+            createTimerPath("early", "timeDate", "2020-01-01T00:00:00Z"),
+            createTimerPath("last", "timeDate", "2020-01-03T00:00:00Z"));
+
+    assertThat(client.awaitResult(key)).containsEntry("winner", "'early'");
+  }
+
+  @Test
+  void loopOverAPastDateStarvesNoInput() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                createNode("exclusiveGateway", "again"),
+                createCatch("wait", createTimer("timeDate", "2020-01-01T00:00:00Z")),
+                "again"));
+
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.assertNoRecordRemains();
+  }
+
+  private static String createTimerPath(String id, String kind, String value) {
+    return connectItems(
+        createBoundary(id, "work", true, createTimer(kind, value)),
+        createScript(id + "Note", "winner", "=\"" + id + "\""));
+  }
+
+  private static String formatVariables(String correlationKey, int itemCount) {
+    return "{'key':'%s','items':%s}".formatted(correlationKey, formatRange(itemCount));
+  }
+}
