@@ -25,7 +25,6 @@ import io.tierflow.gateway.feed.BatchResult;
 import io.tierflow.gateway.feed.MessageBatch;
 import io.tierflow.gateway.feed.MessageResult;
 import io.tierflow.gateway.grpc.FeedService;
-import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.schema.PublishMessage;
@@ -309,6 +308,7 @@ class GrpcServerTest {
   }
 
   @ParameterizedTest
+  @Timeout(120)
   @CsvSource({"grpc-node-js/1.0, false", "other, false", "grpc-node-js/1.0, true"})
   void aPollThatCannotConfirmTheBacklogFailsAndTheNodeSdkFirstWaitsForLeaders(
       String userAgent, boolean isLeaderElected) throws Exception {
@@ -323,7 +323,8 @@ class GrpcServerTest {
     GatewayGrpc.newStub(channel)
         .activateJobs(POLL.toBuilder().setRequestTimeout(-1).build(), recorder);
     if (isLeaderElected) {
-      Thread.sleep(2 * PollRequest.FINAL_CHECK_MILLIS);
+      // Other polls are ended after 5 s without any leader.
+      Thread.sleep(6_000);
       assertThat(recorder.end).isNotDone();
       electAllLeaders();
     }

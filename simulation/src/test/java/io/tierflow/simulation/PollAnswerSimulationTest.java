@@ -72,6 +72,28 @@ class PollAnswerSimulationTest {
   }
 
   @Test
+  void concurrentPollsOfOneGatewayAreBothFilled() {
+    scenario = new Scenario(1, 3, 3);
+    startInstances(10 * MAX_JOBS);
+
+    for (int round = 0; round < 4; round++) {
+      Recorder recorder = new Recorder();
+      var node = getMachine(round % 3).getNode();
+      for (int index = 0; index < 2; index++) {
+        node.loop()
+            .execute(
+                () -> node.core().getGateway().pollJobs(SELECTION, MAX_JOBS, NO_WAIT, recorder));
+      }
+      scenario.runForMillis(1_000);
+
+      assertThat(recorder.answers)
+          .as("round " + round)
+          .extracting(answer -> answer.jobs().size())
+          .containsExactly(MAX_JOBS, MAX_JOBS);
+    }
+  }
+
+  @Test
   void retryOfARefusedPollIsNotToldThatNoJobExists() {
     Machine leader = scenario.getLeader(1);
     Machine slow = scenario.getFollowers(1).getFirst();

@@ -74,6 +74,7 @@ final class JobCalls {
       extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
     private final ClientApi api;
     private final boolean isNodeClient;
+    private volatile boolean mayStartNodeWorker;
 
     PollListener(
         ClientApi api,
@@ -91,14 +92,20 @@ final class JobCalls {
      */
     @Override
     public long getFinalCheckMillis(long timeoutMillis) {
-      return isNodeClient && timeoutMillis < 0
+      return mayStartNodeWorker
           ? Limits.MAX_RETRY_MILLIS
           : super.getFinalCheckMillis(timeoutMillis);
     }
 
     @Override
+    public boolean canReconnect() {
+      return !mayStartNodeWorker;
+    }
+
+    @Override
     void handleRequest(ActivateJobsRequest request) {
       template = Responses.createJobTemplate(request.getType(), request.getWorker());
+      mayStartNodeWorker = isNodeClient && request.getRequestTimeout() < 0;
       worker = api.pollJobs(request, GrpcCalls.getTimeoutMillis(), this);
     }
 

@@ -84,7 +84,7 @@ final class PollWorker extends Worker {
    */
   @Override
   long getGatherNanos() {
-    if (!subscription.canGatherJobs(getFreeCapacity())) {
+    if (!subscription.canGatherJobs(this)) {
       return 0;
     }
     if (!request.isImmediate()) {
@@ -98,7 +98,10 @@ final class PollWorker extends Worker {
 
   @Override
   void takeJobs() {
-    int jobCount = Math.min(getFreeCapacity(), subscription.getPollShare());
+    int jobCount =
+        request.isImmediate()
+            ? getFreeCapacity()
+            : Math.min(getFreeCapacity(), subscription.getPollShare());
     List<LeasedJob> jobs = subscription.takeHeldJobs(jobCount, this);
     if (!jobs.isEmpty()) {
       finishPoll(jobs);

@@ -259,10 +259,13 @@ final class Subscription {
     }
   }
 
-  /** Returns whether a poll for {@code maxJobs} is the only worker, and has room for more jobs. */
-  boolean canGatherJobs(int maxJobs) {
-    return pool.getWorkerCount() == 1
-        && heldJobs.getCount() < maxJobs
+  /**
+   * Returns whether {@code poll} has room for more jobs, and may wait for them. A long poll does so
+   * only as the only worker.
+   */
+  boolean canGatherJobs(PollWorker poll) {
+    return (poll.request.isImmediate() || pool.getWorkerCount() == 1)
+        && heldJobs.getCount() < poll.getFreeCapacity()
         && !heldJobs.isResponseFull();
   }
 
