@@ -10,6 +10,7 @@
       <directory>${maven.multiModuleProjectDirectory}</directory>
       <outputDirectory/>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>bin/find-jdk.sh</include>
@@ -17,6 +18,8 @@
         <include>config/tierflow.yaml</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>gateway/src/main/protobuf/tierflow/v1/feed.proto</include>
+        <include>journal/**</include>
         <include>packaging/alerts.yml</include>
         <include>packaging/completion.bash</include>
         <include>packaging/tierflow.service</include>

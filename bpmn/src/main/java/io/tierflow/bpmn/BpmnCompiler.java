@@ -11,6 +11,7 @@ import io.tierflow.bpmn.xml.BpmnXmlParser;
 import io.tierflow.bpmn.xml.DesignTimeValidation;
 import io.tierflow.bpmn.xml.ModelException;
 import io.tierflow.bpmn.xml.XmlElement;
+import io.tierflow.bpmn.xml.XmlEncoding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,9 @@ public final class BpmnCompiler {
           resourceName, "it has " + xml.length + " bytes; the limit is " + MAX_RESOURCE_BYTES);
     }
     try {
+      if (validating) {
+        XmlEncoding.checkDeclaration(xml);
+      }
       XmlElement definitions = BpmnXmlParser.parseDefinitions(xml);
       List<XmlElement> executables =
           definitions.getChildren().stream()

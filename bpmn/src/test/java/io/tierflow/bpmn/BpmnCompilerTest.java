@@ -9,6 +9,7 @@ import static io.tierflow.bpmn.Models.getElement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonDocuments;
@@ -27,6 +28,7 @@ import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.bpmn.model.UserTask;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -269,6 +271,30 @@ class BpmnCompilerTest {
       assertThat(task.getIndex()).isEqualTo(2);
       assertThat(task.getJob().type().getConstantString()).isEqualTo("größe-荷");
     }
+  }
+
+  @Test
+  void namesADeclaredEncodingThatContradictsTheBytes() throws Exception {
+    String body =
+        Models.createDocument("<documentation>Zürich</documentation>" + START)
+            .replaceFirst("<\\?xml.*?\\?>", "");
+    Function<String, String> declareEncoding =
+        name -> "<?xml version='1.0' encoding='" + name + "'?>" + body;
+    byte[] markedLatin = ("\uFEFF" + declareEncoding.apply("ISO-8859-1")).getBytes(UTF_8);
+
+    for (byte[] xml :
+        List.of(
+            declareEncoding.apply("UTF-8").getBytes(StandardCharsets.UTF_16),
+            declareEncoding.apply("UTF-8").getBytes(StandardCharsets.UTF_16LE),
+            declareEncoding.apply("UTF-16").getBytes(UTF_8),
+            markedLatin)) {
+      assertThatThrownBy(() -> Models.compileBytes(xml))
+          .hasMessageContainingAll("declares the encoding", "is saved as");
+    }
+    Models.compileBytes(declareEncoding.apply("ISO-8859-1").getBytes(StandardCharsets.ISO_8859_1));
+    Models.compileBytes(declareEncoding.apply("utf-16").getBytes(StandardCharsets.UTF_16));
+    assertThat(BpmnCompiler.compileDeployed("stored.bpmn", markedLatin, new byte[0]).getProcesses())
+        .hasSize(1);
   }
 
   @Test

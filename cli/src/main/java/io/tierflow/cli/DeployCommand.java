@@ -45,16 +45,20 @@ final class DeployCommand implements Callable<Integer> {
             request.build());
     ObjectNode json =
         ClientOptions.createObject().put("deploymentKey", Long.toString(response.getKey()));
+    ArrayNode deployments = json.putArray("deployments");
+    // Scripts for earlier releases read the same objects from "processes".
     ArrayNode processes = json.putArray("processes");
     List<String> lines = new ArrayList<>();
     for (Deployment deployment : response.getDeploymentsList()) {
       ProcessMetadata process = deployment.getProcess();
-      processes
-          .addObject()
-          .put("processDefinitionId", process.getBpmnProcessId())
-          .put("processDefinitionVersion", process.getVersion())
-          .put("processDefinitionKey", Long.toString(process.getProcessDefinitionKey()))
-          .put("resourceName", process.getResourceName());
+      ObjectNode definition =
+          processes
+              .addObject()
+              .put("processDefinitionId", process.getBpmnProcessId())
+              .put("processDefinitionVersion", process.getVersion())
+              .put("processDefinitionKey", Long.toString(process.getProcessDefinitionKey()))
+              .put("resourceName", process.getResourceName());
+      deployments.addObject().set("processDefinition", definition);
       lines.add(
           "Deployed %s, version %d, from %s"
               .formatted(

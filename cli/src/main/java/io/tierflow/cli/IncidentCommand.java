@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "incident", description = "Lists or resolves incidents.")
@@ -45,6 +46,11 @@ final class IncidentCommand {
       @Mixin VariableOptions variableOptions,
       @Mixin ClientOptions client)
       throws IOException {
+    // The node would refuse it only after the variables are set.
+    if (retries < 1) {
+      throw new ParameterException(
+          client.command.commandLine(), "--retries must be at least 1, but is " + retries);
+    }
     String variables = variableOptions.readVariables();
     // A cursor is the first key of its page.
     ObjectNode search = PageOptions.createSearch(Long.toString(incidentKey), 1);

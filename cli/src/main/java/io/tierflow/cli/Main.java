@@ -42,7 +42,15 @@ public final class Main {
       System.err.println("Error: An argument is not valid UTF-8, or contains U+FFFD");
       System.exit(CommandLine.ExitCode.USAGE);
     }
-    System.exit(createCommandLine().execute(arguments));
+    CommandLine command = createCommandLine();
+    int exitCode = command.execute(arguments);
+    command.getOut().flush();
+    // System.out does not throw when a write fails.
+    if (exitCode == 0 && System.out.checkError()) {
+      System.err.println("Error: The command has run, but writing to standard output failed");
+      exitCode = 1;
+    }
+    System.exit(exitCode);
   }
 
   static CommandLine createCommandLine() {

@@ -3,6 +3,7 @@ package io.tierflow.storage;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.runtime.FileStore;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 
@@ -40,9 +41,24 @@ public record DiskIdentity(int nodeId, long diskId) {
   public void migrateDirectory(FileStore files) {
     if (readContents(files).getInt(0) < FORMAT_VERSION) {
       writeFile(files, TEMPORARY_FILE_NAME);
-      files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
-      files.syncDirectory();
+      commitFile(files);
     }
+  }
+
+  /** Begins the initialisation of a disk, which {@link #commitFile} ends. */
+  void stageFile(FileStore files) {
+    writeFile(files, TEMPORARY_FILE_NAME);
+    files.syncDirectory();
+  }
+
+  static void commitFile(FileStore files) {
+    files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
+    files.syncDirectory();
+  }
+
+  static boolean isOnlyStaged(FileStore files) {
+    List<String> names = files.listFiles();
+    return names.contains(TEMPORARY_FILE_NAME) && !names.contains(FILE_NAME);
   }
 
   private static ByteBuffer readContents(FileStore files) {

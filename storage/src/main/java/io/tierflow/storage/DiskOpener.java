@@ -9,11 +9,13 @@ import io.tierflow.storage.state.RocksStateStorage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +39,12 @@ record DiskOpener(
 
   Disk openDisk() {
     Path directory = root.resolve(DISK);
-    if (Files.exists(directory)) {
+    if (isPartlyInitialised(directory)) {
+      Stream.of(STATE, METADATA, LOG_FILES)
+          .map(directory::resolve)
+          .filter(Files::exists)
+          .forEach(DiskOpener::deletePart);
+    } else if (Files.exists(directory)) {
       SoleReplicas soleReplicas = findSoleReplicas(directory);
       try {
         return recoverDisk(directory, soleReplicas);
@@ -62,13 +69,35 @@ record DiskOpener(
     }
     DiskIdentity identity = DiskIdentity.generate(nodeId, new SecureRandom());
     FileStore files = new DiskFileStore(directory);
+    identity.stageFile(files);
     Disk disk =
         openParts(
             directory,
             identity,
             RocksStateStorage.create(directory.resolve(STATE), settings.state()));
-    identity.write(files);
+    DiskIdentity.commitFile(files);
     return disk;
+  }
+
+  /** Such a disk has never been in use, so it is not damaged and has nothing to quarantine. */
+  private static boolean isPartlyInitialised(Path directory) {
+    String[] names = directory.toFile().list();
+    return names != null
+        && (names.length == 0 || DiskIdentity.isOnlyStaged(new DiskFileStore(directory)))
+        && !hasStoredData(directory);
+  }
+
+  private static void deletePart(Path part) {
+    DiskFileStore.runIo(
+        "delete",
+        part,
+        () -> {
+          try (Stream<Path> paths = Files.walk(part)) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+              Files.delete(path);
+            }
+          }
+        });
   }
 
   /** The log has its own record, because the metadata may be the damaged part. */

@@ -70,6 +70,28 @@ class DataDirectoryTest {
   }
 
   @Test
+  void repeatsAnInterruptedFirstStartWithoutQuarantine() throws IOException {
+    Path disk = root.resolve("disk");
+    Files.move(disk, root.resolve("removed"));
+    Files.createDirectory(disk);
+    openDirectory(4).close();
+    // The state just before the last step of the initialisation.
+    Files.move(disk.resolve("identity"), disk.resolve("identity.tmp"));
+
+    openDirectory(4).close();
+
+    assertThat(root.resolve("quarantine")).doesNotExist();
+    assertThat(disk.resolve("identity")).isNotEmptyFile();
+  }
+
+  @Test
+  void quarantinesStoredDataBesideAStagedIdentity() throws IOException {
+    Files.move(root.resolve("disk/identity"), root.resolve("disk/identity.tmp"));
+
+    verifyQuarantine();
+  }
+
+  @Test
   void refusesLockedDirectoryAndOtherNodeId() {
     try (DataDirectory _ = openDirectory(4)) {
       assertThatThrownBy(() -> openDirectory(4))
