@@ -1,8 +1,10 @@
 package io.tierflow.cli;
 
 import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -21,9 +23,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
-/** Calls the first reachable node of a list. */
+/** Calls the first node of a list that answers. */
 final class AdminClient implements AutoCloseable {
   private static final long VIEW_TIMEOUT_MILLIS = 5000;
+  private static final Metadata.Key<String> CONTENT_TYPE =
+      Metadata.Key.of("content-type", Metadata.ASCII_STRING_MARSHALLER);
+
+  record Answer<R>(String address, R response) {}
 
   private final List<String> addresses;
   private final Credentials credentials;
@@ -35,7 +41,7 @@ final class AdminClient implements AutoCloseable {
   }
 
   ClusterView getClusterView(ClusterViewRequest request) {
-    return callAnyNode(AdminService.GET_CLUSTER_VIEW, request, VIEW_TIMEOUT_MILLIS);
+    return queryAnyNode(AdminService.GET_CLUSTER_VIEW, request).response();
   }
 
   ClusterView getClusterView() {
@@ -43,8 +49,12 @@ final class AdminClient implements AutoCloseable {
   }
 
   ControlResponse submitOperation(ControlRequest.Builder request) {
+    String address =
+        queryAnyNode(AdminService.GET_CLUSTER_VIEW, ClusterViewRequest.getDefaultInstance())
+            .address();
     return requireSuccess(
-        callAnyNode(
+        callNode(
+            address,
             AdminService.SUBMIT_OPERATION,
             request.build(),
             AdminService.CONTROL_TIMEOUT_MILLIS + VIEW_TIMEOUT_MILLIS));
@@ -60,36 +70,37 @@ final class AdminClient implements AutoCloseable {
     };
   }
 
-  /** Tries the next node only if the call was not delivered, or cannot have changed anything. */
-  <Q, R> R callAnyNode(MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+  /** Tries each node in turn, so {@code method} must not change anything. */
+  <Q, R> Answer<R> queryAnyNode(MethodDescriptor<Q, R> method, Q request) {
     List<String> failures = new ArrayList<>();
+    boolean hasAnswer = false;
     for (String address : addresses) {
       try {
-        return ClientCalls.blockingUnaryCall(
-            channelByAddress.computeIfAbsent(address, this::openChannel),
-            method,
-            CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS),
-            request);
+        return new Answer<>(address, sendRequest(address, method, request, VIEW_TIMEOUT_MILLIS));
       } catch (StatusRuntimeException failure) {
-        Status status = failure.getStatus();
-        if (status.getCode() == Status.Code.UNAUTHENTICATED
-            || status.getCode() == Status.Code.PERMISSION_DENIED) {
-          throw new CommandException(
-              "%s answered %s. Pass the operator's token with --token-file"
-                  .formatted(address, failure.getMessage()));
-        }
-        if (status.getCode() != Status.Code.UNAVAILABLE
-            && !method.equals(AdminService.GET_CLUSTER_VIEW)) {
-          throw new CommandException(address + " answered " + failure.getMessage());
-        }
-        failures.add(address + ": " + Throwables.getRootCause(failure).getMessage());
-        // A failed channel waits for its reconnect backoff; a new one connects at once.
-        Objects.requireNonNull(channelByAddress.remove(address)).shutdownNow();
+        hasAnswer |= isAnswer(failure);
+        failures.add(describeFailure(address, failure));
       }
     }
+    String causes = String.join("; ", failures);
     throw new CommandException(
-        "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address. A cluster with TLS requires --ca-file and --token-file"
-            .formatted(String.join("; ", failures)));
+        hasAnswer
+            ? causes
+            : "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address. A cluster with TLS requires --ca-file and --token-file"
+                .formatted(causes));
+  }
+
+  /** Sends {@code request} once: a repeat after a lost response is a duplicate, or is refused. */
+  <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+    try {
+      return sendRequest(address, method, request, timeoutMillis);
+    } catch (StatusRuntimeException failure) {
+      String cause = describeFailure(address, failure);
+      throw new CommandException(
+          isAnswer(failure)
+              ? cause
+              : "No response arrived (%s), so the outcome is unknown".formatted(cause));
+    }
   }
 
   @Override
@@ -97,13 +108,49 @@ final class AdminClient implements AutoCloseable {
     channelByAddress.values().forEach(ManagedChannel::shutdownNow);
   }
 
-  private ManagedChannel openChannel(String address) {
-    if (!address.matches("\\S+:\\d{1,5}")) {
-      throw new CommandException("--address must be HOST:PORT, but is '" + address + "'");
+  private <Q, R> R sendRequest(
+      String address, MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+    try {
+      return ClientCalls.blockingUnaryCall(
+          channelByAddress.computeIfAbsent(address, this::openChannel),
+          method,
+          CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS),
+          request);
+    } catch (StatusRuntimeException failure) {
+      // A failed channel waits for its reconnect backoff; a new one connects at once.
+      Objects.requireNonNull(channelByAddress.remove(address)).shutdownNow();
+      Status.Code code = failure.getStatus().getCode();
+      if (code == Status.Code.UNAUTHENTICATED || code == Status.Code.PERMISSION_DENIED) {
+        throw new CommandException(
+            describeFailure(address, failure) + ". Pass the operator's token with --token-file");
+      }
+      throw failure;
     }
-    return credentials
-        .configureChannel(NettyChannelBuilder.forTarget("dns:///" + address))
-        .maxInboundMessageSize(Integer.MAX_VALUE)
-        .build();
+  }
+
+  /** A status that the channel or an HTTP proxy has generated has no gRPC content type. */
+  private static boolean isAnswer(StatusRuntimeException failure) {
+    Metadata trailers = failure.getTrailers();
+    String contentType = trailers == null ? null : trailers.get(CONTENT_TYPE);
+    return contentType != null && contentType.startsWith("application/grpc");
+  }
+
+  private static String describeFailure(String address, StatusRuntimeException failure) {
+    return address
+        + (isAnswer(failure) ? " answered " : ": ")
+        + Throwables.getRootCause(failure).getMessage();
+  }
+
+  private ManagedChannel openChannel(String address) {
+    NettyChannelBuilder builder;
+    try {
+      HostAndPort target = HostAndPort.fromString(address);
+      builder = NettyChannelBuilder.forAddress(target.getHost(), target.getPort());
+    } catch (IllegalArgumentException | IllegalStateException invalid) {
+      throw new CommandException(
+          "--address must be HOST:PORT or [IPV6]:PORT, with a port up to 65535, but is '%s'"
+              .formatted(address));
+    }
+    return credentials.configureChannel(builder).maxInboundMessageSize(Integer.MAX_VALUE).build();
   }
 }

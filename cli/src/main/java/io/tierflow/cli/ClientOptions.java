@@ -27,8 +27,6 @@ final class ClientOptions {
   static final long CALL_TIMEOUT_MILLIS = 30_000;
   static final String INSTANCE_KEY = "processInstanceKey";
 
-  private static final long PROBE_TIMEOUT_MILLIS = 5000;
-
   /** Keeps every digit of the numbers in variables. */
   private static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -63,8 +61,12 @@ final class ClientOptions {
       throw new CommandException(
           "An argument is not valid in the locale's encoding. Pass UTF-8 and set LC_ALL=C.UTF-8");
     }
-    try (AdminClient client = connectToReadyNode()) {
-      return client.callAnyNode(method, request, timeoutMillis);
+    try (AdminClient client = connection.openClient()) {
+      String address =
+          client
+              .queryAnyNode(GatewayGrpc.getTopologyMethod(), TopologyRequest.getDefaultInstance())
+              .address();
+      return client.callNode(address, method, request, timeoutMillis);
     }
   }
 
@@ -101,21 +103,8 @@ final class ClientOptions {
     printResult(page, lines.isEmpty() ? List.of(emptyText) : lines);
   }
 
-  private AdminClient connectToReadyNode() {
-    List<String> failures = new ArrayList<>();
-    for (String address : connection.addresses) {
-      AdminClient client = connection.openClient(List.of(address));
-      try {
-        client.callAnyNode(
-            GatewayGrpc.getTopologyMethod(),
-            TopologyRequest.getDefaultInstance(),
-            PROBE_TIMEOUT_MILLIS);
-        return client;
-      } catch (CommandException failure) {
-        client.close();
-        failures.add(failure.getMessage());
-      }
-    }
-    throw new CommandException(String.join("\n", failures));
+  /** Writes to standard error, so that a script can still parse the result. */
+  void printNote(String text) {
+    command.commandLine().getErr().println("Note: " + text);
   }
 }

@@ -17,10 +17,6 @@ final class ConnectionOptions {
   @Mixin CredentialOptions credentials = new CredentialOptions();
 
   AdminClient openClient() {
-    return openClient(addresses);
-  }
-
-  AdminClient openClient(List<String> nodeAddresses) {
-    return new AdminClient(nodeAddresses, credentials.readCredentials());
+    return new AdminClient(addresses, credentials.readCredentials());
   }
 }

@@ -97,6 +97,12 @@ final class InstanceCommand {
     }
     instance.path("incidents").forEach(each -> lines.add(IncidentCommand.formatIncident(each)));
     client.printResult(instance, lines);
+    if (instance.path("omitsVariables").asBoolean()) {
+      client.printNote("Variables beyond 4 MiB in total are omitted");
+    }
+    if (instance.path("mayOmitElements").asBoolean()) {
+      client.printNote("Only the first 200 active elements are listed");
+    }
   }
 
   @Command(name = "find", description = "Prints the keys of the instances for a correlation key.")
@@ -118,6 +124,9 @@ final class InstanceCommand {
     client.printResult(
         page,
         page.path("items").valueStream().map(item -> item.path(INSTANCE_KEY).asText()).toList());
+    if (page.at("/page/hasMoreTotalItems").asBoolean()) {
+      client.printNote("More instances match than --limit (%d) allows".formatted(limit));
+    }
   }
 
   @Command(name = "cancel", description = "Cancels an instance and the instances that it called.")

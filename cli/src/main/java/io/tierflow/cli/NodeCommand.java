@@ -1,16 +1,22 @@
 package io.tierflow.cli;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import io.tierflow.node.admin.AdminService;
+import io.tierflow.node.admin.RunningLeaders;
 import io.tierflow.node.warmup.TrainingRun;
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -24,6 +30,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the spec.
 final class NodeCommand {
   private static final long CONFIRM_TIMEOUT_MILLIS = 10_000;
+  private static final Duration ELECTION_WAIT = Duration.ofSeconds(15);
   private static final long TRAINING_CALLS_PER_PHASE = 5_000;
 
   /** The options of an operation on one member. */
@@ -114,33 +121,43 @@ final class NodeCommand {
               required = true,
               description = "The stopped node's id.")
           int nodeId,
-      @Mixin ConnectionOptions connection) {
-    ClusterView view;
+      @Mixin ConnectionOptions connection)
+      throws InterruptedException {
     try (AdminClient client = connection.openClient()) {
-      view = client.getClusterView();
-    }
-    List<Member> members = view.getMetadata().getMembersList();
-    List<Integer> runningIds =
-        view.getNodesList().stream().map(NodeStatus::getNodeId).sorted().toList();
-    if (members.stream().noneMatch(member -> member.getNodeId() == nodeId)) {
-      throw new CommandException("Node " + nodeId + " is not a member; see 'tierflow status'");
-    }
-    if (runningIds.contains(nodeId)) {
-      throw new CommandException("Node " + nodeId + " is running; stop it first");
-    }
-    for (Member member : members) {
-      if (runningIds.contains(member.getNodeId())) {
-        try (AdminClient client = connection.openClient(List.of(member.getGrpcAddress()))) {
+      ClusterView view = client.getClusterView();
+      requireMember(view, nodeId);
+      List<Integer> runningIds =
+          view.getNodesList().stream().map(NodeStatus::getNodeId).sorted().toList();
+      if (runningIds.contains(nodeId)) {
+        throw new CommandException("Node " + nodeId + " is running; stop it first");
+      }
+      List<Integer> groupIds = RunningLeaders.findGroupsAwaitingNode(view, nodeId);
+      if (groupIds.isEmpty()) {
+        throw new CommandException(
+            "No group can continue without node %d: that requires a group without a leader, which has demoted another voter. Nothing has changed; see 'tierflow status'"
+                .formatted(nodeId));
+      }
+      for (Member member : view.getMetadata().getMembersList()) {
+        if (runningIds.contains(member.getNodeId())) {
           AdminClient.requireSuccess(
-              client.callAnyNode(
-                  AdminService.CONTINUE_WITHOUT, Int32Value.of(nodeId), CONFIRM_TIMEOUT_MILLIS));
+              client.callNode(
+                  getRecordedAddress(member),
+                  AdminService.CONTINUE_WITHOUT,
+                  Int32Value.of(nodeId),
+                  CONFIRM_TIMEOUT_MILLIS));
         }
       }
+      List<Integer> leaderlessIds = awaitLeaders(client, groupIds);
+      if (!leaderlessIds.isEmpty()) {
+        throw new CommandException(
+            "Nodes %s have accepted that node %d is stopped, but groups %s still have no leader. Keep it stopped; 'tierflow status' names what else they need"
+                .formatted(runningIds, nodeId, leaderlessIds));
+      }
+      command
+          .commandLine()
+          .getOut()
+          .println("Groups " + groupIds + " continue without node " + nodeId);
     }
-    command
-        .commandLine()
-        .getOut()
-        .println("Nodes " + runningIds + " continue without node " + nodeId);
   }
 
   @Command(
@@ -156,26 +173,67 @@ final class NodeCommand {
                   "Continue although the disk is known to be old or empty. A partition whose only replica is lost starts again without its data.")
           boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
-    String address;
     try (AdminClient client = connection.openClient()) {
-      address =
-          client.getClusterView().getMetadata().getMembersList().stream()
-              .filter(member -> member.getNodeId() == nodeId)
-              .findFirst()
-              .orElseThrow(() ->
-                  new CommandException(
-                      "Node " + nodeId + " is not a member; see 'tierflow status'"))
-              .getGrpcAddress();
-    }
-    try (AdminClient client = connection.openClient(List.of(address))) {
       AdminClient.requireSuccess(
-          client.callAnyNode(
-              AdminService.CONFIRM_DISK, BoolValue.of(acceptsDataLoss), CONFIRM_TIMEOUT_MILLIS));
+          client.callNode(
+              getRecordedAddress(requireMember(client.getClusterView(), nodeId)),
+              AdminService.CONFIRM_DISK,
+              ConfirmDiskRequest.newBuilder()
+                  .setNodeId(nodeId)
+                  .setAcceptsDataLoss(acceptsDataLoss)
+                  .build(),
+              CONFIRM_TIMEOUT_MILLIS));
     }
     command
         .commandLine()
         .getOut()
         .println("Node " + nodeId + " trusts its disk until its next restart");
+  }
+
+  /** Returns the groups that still have no leader at the timeout. */
+  private static List<Integer> awaitLeaders(AdminClient client, List<Integer> groupIds)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + ELECTION_WAIT.toNanos();
+    while (true) {
+      ClusterView view = client.getClusterView();
+      List<Integer> leaderlessIds =
+          groupIds.stream().filter(groupId -> !RunningLeaders.hasLeader(view, groupId)).toList();
+      if (leaderlessIds.isEmpty() || System.nanoTime() > deadlineNanos) {
+        return leaderlessIds;
+      }
+      Thread.sleep(Operations.POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Call once the operation is no longer listed. */
+  private static boolean hasTakenEffect(ControlOperation.Kind kind, @Nullable Member member) {
+    return switch (kind) {
+      case ADD_NODE -> member != null && member.getIntent() == Member.Intent.SERVE;
+      case DRAIN_NODE -> member == null || member.getIntent() != Member.Intent.SERVE;
+      case REMOVE_NODE -> member == null;
+      default -> throw new IllegalArgumentException(kind + " is not an operation on a node");
+    };
+  }
+
+  private static Optional<Member> findMember(Metadata metadata, int nodeId) {
+    return metadata.getMembersList().stream()
+        .filter(member -> member.getNodeId() == nodeId)
+        .findFirst();
+  }
+
+  private static Member requireMember(ClusterView view, int nodeId) {
+    return findMember(view.getMetadata(), nodeId)
+        .orElseThrow(() ->
+            new CommandException("Node " + nodeId + " is not a member; see 'tierflow status'"));
+  }
+
+  private static String getRecordedAddress(Member member) {
+    if (member.getGrpcAddress().isEmpty()) {
+      throw new CommandException(
+          "Node %d has never joined the cluster, so its gRPC address is unknown"
+              .formatted(member.getNodeId()));
+    }
+    return member.getGrpcAddress();
   }
 
   private void submitOperation(
@@ -184,10 +242,22 @@ final class NodeCommand {
     try (AdminClient client = options.connection.openClient()) {
       client.submitOperation(request);
       if (options.waits) {
-        Operations.awaitCompletion(
-            client,
-            operation -> operation.getKind() == kind && operation.getNodeId() == options.nodeId,
-            command.commandLine().getErr());
+        // A removal that replaces a drain still moves all replicas away.
+        Set<ControlOperation.Kind> kinds =
+            kind == ControlOperation.Kind.DRAIN_NODE
+                ? Set.of(kind, ControlOperation.Kind.REMOVE_NODE)
+                : Set.of(kind);
+        Metadata metadata =
+            Operations.awaitCompletion(
+                client,
+                operation ->
+                    kinds.contains(operation.getKind()) && operation.getNodeId() == options.nodeId,
+                command.commandLine().getErr());
+        if (!hasTakenEffect(kind, findMember(metadata, options.nodeId).orElse(null))) {
+          throw new CommandException(
+              "Another command has cancelled the operation on node %d; see 'tierflow status'"
+                  .formatted(options.nodeId));
+        }
       }
     }
     command

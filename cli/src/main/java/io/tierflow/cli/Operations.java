@@ -3,13 +3,14 @@ package io.tierflow.cli;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.Metadata;
 import java.io.PrintWriter;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Builds control operations and follows their progress. */
 final class Operations {
-  private static final long POLL_INTERVAL_MILLIS = 500;
+  static final long POLL_INTERVAL_MILLIS = 500;
 
   private Operations() {}
 
@@ -31,8 +32,11 @@ final class Operations {
     return ControlRequest.newBuilder().setRemoveNodeId(nodeId);
   }
 
-  /** Prints progress until the control leader lists no matching operation. */
-  static void awaitCompletion(
+  /**
+   * Prints progress until the control leader lists no matching operation, and returns the metadata
+   * of that time. The operation may have been cancelled.
+   */
+  static Metadata awaitCompletion(
       AdminClient client, Predicate<ControlOperation> filter, PrintWriter progress)
       throws InterruptedException {
     String lastLine = "";
@@ -46,7 +50,7 @@ final class Operations {
                   .collect(Collectors.joining("; "))
               : "Waiting for the control group";
       if (line.isEmpty()) {
-        return;
+        return view.getMetadata();
       }
       if (!line.equals(lastLine)) {
         progress.println(line);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.ResizePlan;
 import io.tierflow.protocol.schema.SlotAssignment;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -58,7 +60,7 @@ final class ResizeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (dryRun && action.partitionCount == null) {
-      throw new CommandException("--dry-run requires --partitions");
+      throw new ParameterException(command.commandLine(), "--dry-run requires --partitions");
     }
     PrintWriter output = command.commandLine().getOut();
     try (AdminClient client = connection.openClient()) {
@@ -67,11 +69,14 @@ final class ResizeCommand implements Callable<Integer> {
         printPlan(plan, output);
       }
       if (waits && !dryRun && !action.pauses) {
-        Operations.awaitCompletion(
-            client,
-            operation -> operation.getKind() == ControlOperation.Kind.RESIZE,
-            command.commandLine().getErr());
-        checkPartitionCount(client);
+        Metadata metadata =
+            Operations.awaitCompletion(
+                client,
+                operation -> operation.getKind() == ControlOperation.Kind.RESIZE,
+                command.commandLine().getErr());
+        if (!action.cancels) {
+          checkOutcome(metadata);
+        }
       }
       if (printsJson) {
         output.println(action.partitionCount == null ? "{}" : renderPlan(plan));
@@ -95,17 +100,15 @@ final class ResizeCommand implements Callable<Integer> {
         .setResizeAction(action.pauses ? ControlRequest.ResizeAction.PAUSE : other);
   }
 
-  private void checkPartitionCount(AdminClient client) {
-    if (action.partitionCount != null) {
-      long owningCount =
-          client.getClusterView().getMetadata().getSlotMapList().stream()
-              .map(SlotAssignment::getPartitionId)
-              .distinct()
-              .count();
-      if (owningCount != action.partitionCount) {
-        throw new CommandException(
-            "The resize was cancelled, and the cluster has " + owningCount + " partitions");
-      }
+  private void checkOutcome(Metadata metadata) {
+    long owningCount =
+        metadata.getSlotMapList().stream().map(SlotAssignment::getPartitionId).distinct().count();
+    if (metadata.getLastResizeCancelled()
+        || (action.partitionCount != null && owningCount != action.partitionCount)) {
+      throw new CommandException(
+          "The resize was cancelled or superseded, and the cluster has "
+              + owningCount
+              + " partitions");
     }
   }
 

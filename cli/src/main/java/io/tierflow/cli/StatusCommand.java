@@ -41,7 +41,9 @@ final class StatusCommand implements Runnable {
     JsonNode control = status.path("control");
     output.printf(
         "Control group: leader %s, term %s, replicas %s%n%n",
-        control.path("leader").asText("none"),
+        control.path("isLeaderRunning").asBoolean()
+            ? control.path("leader").asText("none")
+            : "none",
         control.path("term").asLong(),
         control.path("replicas"));
     output.printf("%-5s %-24s %-12s %-11s %s%n", "NODE", "ADDRESS", "STATE", "HEALTH", "ZONE");

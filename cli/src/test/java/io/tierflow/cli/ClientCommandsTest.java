@@ -1,11 +1,16 @@
 package io.tierflow.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.camunda.client.api.response.ActivatedJob;
 import io.camunda.zeebe.model.bpmn.Bpmn;
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,6 +103,78 @@ class ClientCommandsTest extends ClusterTest {
     assertThat(runFailing("instance", "create", processId)).contains("NOT_FOUND", processId);
     assertThat(runFailing("message", "publish", "m", "--variables=[1]")).contains("JSON object");
     assertThat(runFailing("instance", "find", "Z\uFFFDrich")).contains("UTF-8");
+  }
+
+  @Test
+  void refusesVariablesThatAreEmptyOrNotUtf8() throws IOException {
+    deployOneTask();
+    Path file = Files.writeString(directory.resolve("variables.json"), "\n");
+    String[] creation = {"instance", "create", processId, "--variables-file=" + file};
+
+    assertThat(runFailing(creation)).contains(file + " is empty");
+    assertThat(runFailing("instance", "create", processId, "--variables", ""))
+        .contains("--variables is empty");
+    for (Charset charset : List.of(UTF_16, UTF_16LE, ISO_8859_1)) {
+      Files.writeString(file, charset.equals(ISO_8859_1) ? "{\"a\":\"ü\"}" : "{\"a\":1}", charset);
+      assertThat(runFailing(creation)).contains(file + " is not UTF-8");
+    }
+    assertNoJob("work");
+  }
+
+  @Test
+  void wrongUsageChangesNothing() {
+    deployOneTask();
+    long instanceKey = createInstance("{}");
+    client.newFailCommand(activateJob("work")).retries(0).execute();
+    String incidentKey = getInstance(instanceKey).at("/incidents/0/incidentKey").asText();
+
+    assertThat(
+            runCommand("incident", "resolve", incidentKey, "--retries=0", "--variables={\"z\":1}")
+                .exitCode())
+        .isEqualTo(2);
+    assertThat(
+            runCommand(
+                    "incident", "resolve", incidentKey, "--variables={}", "--variables-file=absent")
+                .exitCode())
+        .isEqualTo(2);
+    assertThat(runCommand("resize", "--pause", "--dry-run").exitCode()).isEqualTo(2);
+    assertThat(runFailing("incident", "list", "--instance", "")).contains("processInstanceKey");
+    assertThat(getInstance(instanceKey).path("variables")).isEmpty();
+    runJson("instance", "cancel", Long.toString(instanceKey));
+  }
+
+  @Test
+  void notesOmittedMatchesAndPrintsTheFieldsOfRest() throws IOException {
+    Path model = directory.resolve("model.bpmn");
+    Bpmn.writeModelToFile(
+        model.toFile(),
+        startModel().intermediateCatchEvent("wait").message(setMessage("go", "key")).done());
+    assertThat(
+            runJson("deploy", model.toString())
+                .at("/deployments/0/processDefinition/processDefinitionId")
+                .asText())
+        .isEqualTo(processId);
+    IntStream.range(0, 3).forEach(_ -> createInstance("{'key':'%s'}".formatted(processId)));
+
+    assertThat(runCommand("instance", "find", processId, "--limit=2").errorOutput())
+        .contains("More instances match");
+    assertThat(runCommand("instance", "find", processId, "--limit=3").errorOutput()).isEmpty();
+  }
+
+  @Test
+  void failsIfTheOutputCannotBeWritten() throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "--version")
+            .redirectOutput(new File("/dev/full"))
+            .start();
+
+    assertThat(process.errorReader().lines()).anyMatch(line -> line.contains("standard output"));
+    assertThat(process.waitFor()).isEqualTo(1);
   }
 
   @Test

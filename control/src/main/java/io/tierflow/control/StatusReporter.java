@@ -101,6 +101,9 @@ final class StatusReporter {
   }
 
   private String describeOutlook(ResizeState resize, long remainingMillis) {
+    if (resize.getPhase() == ResizeState.Phase.PAUSED) {
+      return "waiting for 'tierflow resize --resume'";
+    }
     if (resize.getPhase() == ResizeState.Phase.RUNNING) {
       List<Integer> fullNodeIds = resizes.findFullNodeIds();
       if (!fullNodeIds.isEmpty()) {

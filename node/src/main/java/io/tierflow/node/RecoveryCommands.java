@@ -3,6 +3,7 @@ package io.tierflow.node;
 import io.tierflow.control.ControlPlane;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.NodeStatus;
@@ -37,6 +38,18 @@ public final class RecoveryCommands {
     this.statusCollector = statusCollector;
     this.control = control;
     this.replicaLoops = replicaLoops;
+  }
+
+  /** The recorded address of the named node may lead to another node. */
+  public void confirmDisk(ConfirmDiskRequest request, Consumer<ControlResponse> callback) {
+    if (request.hasNodeId() && request.getNodeId() != nodeId) {
+      callback.accept(
+          createRefusal(
+              "node %d answers at the recorded address of node %d, so no disk was confirmed"
+                  .formatted(nodeId, request.getNodeId())));
+    } else {
+      confirmDisk(request.getAcceptsDataLoss(), callback);
+    }
   }
 
   /** With {@code acceptsDataLoss}, it also starts again the groups whose only replica is lost. */

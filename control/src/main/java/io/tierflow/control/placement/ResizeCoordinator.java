@@ -117,7 +117,10 @@ public final class ResizeCoordinator {
       }
     }
     if (finished && state.getActiveMoves().isEmpty()) {
-      state.editHeader().clearResize();
+      state
+          .editHeader()
+          .clearResize()
+          .setLastResizeCancelled(resize.getPhase() == ResizeState.Phase.CANCELLING);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
+import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.state.Element;
@@ -17,6 +18,7 @@ import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
+import java.util.List;
 
 /** Describes a running instance with its variables, and a bounded number of its elements. */
 final class InstanceQuery {
@@ -26,6 +28,7 @@ final class InstanceQuery {
   private int variableBytes;
   private int maxBytes;
   private boolean exceedsMaxBytes;
+  private boolean omitsVariables;
 
   InstanceQuery(Execution execution) {
     this.execution = execution;
@@ -37,6 +40,7 @@ final class InstanceQuery {
       throw Rejection.createNotFound("get", "process instance", query.getInstanceKey());
     }
     maxBytes = query.getMaxBytes();
+    omitsVariables = false;
     return Response.newBuilder()
         .setKey(process.getKey())
         .setInstance(describeWithinMaximum(process))
@@ -51,6 +55,7 @@ final class InstanceQuery {
     InstanceView view =
         builder
             .setMayOmitElements(builder.getActiveElementsCount() == MAX_ELEMENT_COUNT)
+            .setOmitsVariables(omitsVariables)
             .setRootInstanceKey(process.getInstance().getKey())
             .setParentElementInstanceKey(process.isRoot() ? 0 : process.getParent().getKey())
             .build();
@@ -91,12 +96,14 @@ final class InstanceQuery {
   /** Omits the variables that would make the response exceed the payload limit. */
   private ByteString joinLocalVariables(Element element) {
     VariableSelection selection = element.getVariables().selectLocal();
+    int variableCount = selection.getVariableCount();
     try {
-      ByteString variables =
-          Records.joinVariables(
-              maxBytes == 0
-                  ? selection.loadFitting(Limits.MAX_PAYLOAD_BYTES - variableBytes)
-                  : selection.loadAll(maxBytes - variableBytes));
+      List<JsonVariable> loaded =
+          maxBytes == 0
+              ? selection.loadFitting(Limits.MAX_PAYLOAD_BYTES - variableBytes)
+              : selection.loadAll(maxBytes - variableBytes);
+      omitsVariables |= loaded.size() < variableCount;
+      ByteString variables = Records.joinVariables(loaded);
       variableBytes += variables.size();
       return variables;
     } catch (LimitExceededException e) {

@@ -36,6 +36,10 @@ public final class VariableSelection {
     scopeByName.putIfAbsent(name, scope);
   }
 
+  public int getVariableCount() {
+    return scopeByName.size();
+  }
+
   /**
    * Returns all variables. Throws LimitExceededException if their JSON exceeds {@code maxBytes}.
    */

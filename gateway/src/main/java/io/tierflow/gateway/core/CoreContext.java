@@ -20,6 +20,7 @@ final class CoreContext {
 
   long submittedCallCount;
   long refusedCallCount;
+  long unavailableCallCount;
   long resentCallCount;
   long unknownOutcomeCount;
   CallObserver callObserver = (_, _, _) -> {};

@@ -285,6 +285,7 @@ public final class GatewayCore {
         jobs.getWorkerCount(),
         context.submittedCallCount + gateRefusalCount,
         context.refusedCallCount + gateRefusalCount,
+        context.unavailableCallCount,
         context.resentCallCount,
         context.unknownOutcomeCount,
         jobs.getDeliveredJobCount(),

@@ -6,6 +6,7 @@ public record GatewayStats(
     int workerCount,
     long submittedCallCount,
     long refusedCallCount,
+    long unavailableCallCount,
     long resentCallCount,
     long unknownOutcomeCount,
     long deliveredJobCount,

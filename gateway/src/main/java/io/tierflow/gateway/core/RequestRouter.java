@@ -87,8 +87,10 @@ final class RequestRouter {
     }
     if (call.channel.partitionId == RoutingTable.UNKNOWN_PARTITION
         && call.submittedNanos - startNanos > JOIN_TIMEOUT_NANOS) {
+      context.unavailableCallCount++;
       context.deferCallback(() -> callback.accept(NOT_JOINED));
     } else if (call.channel.link.isUnreachable()) {
+      context.unavailableCallCount++;
       context.deferCallback(() -> callback.accept(UNREACHABLE));
     } else if (call.channel.admitCall(call) && hasMemoryFor(call, request)) {
       addCall(call);
@@ -347,6 +349,7 @@ final class RequestRouter {
     }
     context.callObserver.onCallFinished(
         call.getCommand(), result.outcome(), context.getNanos() - call.submittedNanos);
+    context.unavailableCallCount += result.outcome() == Outcome.UNAVAILABLE ? 1 : 0;
     context.unknownOutcomeCount += result.outcome() == Outcome.UNKNOWN ? 1 : 0;
     context.deferCallback(() -> call.callback.accept(result));
   }

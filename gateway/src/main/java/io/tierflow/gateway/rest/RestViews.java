@@ -66,6 +66,8 @@ final class RestViews {
             .put("state", instance.getCompleted() ? "COMPLETED" : "ACTIVE")
             .put("startDate", formatTime(instance.getStartTimeMillis()))
             .put("hasIncident", instance.getIncidentsCount() > 0)
+            .put("mayOmitElements", instance.getMayOmitElements())
+            .put("omitsVariables", instance.getOmitsVariables())
             .put("parentProcessInstanceKey", formatKey(instance.getParentInstanceKey()))
             .put("parentElementInstanceKey", formatKey(instance.getParentElementInstanceKey()))
             .put(ROOT_KEY, formatKey(instance.getRootInstanceKey()));

@@ -1,6 +1,5 @@
 package io.tierflow.node.admin;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -12,6 +11,7 @@ import io.grpc.stub.ServerCalls;
 import io.tierflow.node.NodeCore;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.runtime.EventLoop;
@@ -34,10 +34,12 @@ public final class AdminService {
           ControlRequest.getDefaultInstance(),
           ControlResponse.getDefaultInstance());
 
-  /** Applies to the node that receives the call. The request is whether data may be lost. */
-  public static final MethodDescriptor<BoolValue, ControlResponse> CONFIRM_DISK =
+  /** Applies to the node that receives the call. */
+  public static final MethodDescriptor<ConfirmDiskRequest, ControlResponse> CONFIRM_DISK =
       describeMethod(
-          "ConfirmDisk", BoolValue.getDefaultInstance(), ControlResponse.getDefaultInstance());
+          "ConfirmDisk",
+          ConfirmDiskRequest.getDefaultInstance(),
+          ControlResponse.getDefaultInstance());
 
   /** Applies to the node that receives the call. The request is the id of the lost node. */
   public static final MethodDescriptor<Int32Value, ControlResponse> CONTINUE_WITHOUT =
@@ -68,8 +70,8 @@ public final class AdminService {
             CONFIRM_DISK,
             createHandler(
                 loop,
-                (BoolValue request, Consumer<ControlResponse> callback) ->
-                    core.getRecoveryCommands().confirmDisk(request.getValue(), callback)))
+                (ConfirmDiskRequest request, Consumer<ControlResponse> callback) ->
+                    core.getRecoveryCommands().confirmDisk(request, callback)))
         .addMethod(
             CONTINUE_WITHOUT,
             createHandler(

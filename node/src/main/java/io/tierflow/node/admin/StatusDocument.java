@@ -13,6 +13,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.ResizeState;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.raft.host.ReplicaHost;
@@ -58,6 +59,7 @@ public final class StatusDocument {
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() == 0) {
         renderLeaderRecord(group, control, "leader", "term");
+        control.put("isLeaderRunning", isControlLeaderRunning(group));
         renderReplicas(group, control);
       } else if (!group.getRetired()) {
         renderPartition(group, partitions.addObject());
@@ -89,8 +91,27 @@ public final class StatusDocument {
     return root;
   }
 
+  private boolean isControlLeaderRunning(Group group) {
+    NodeStatus status = statusByNodeId.get(group.getLeaderNodeId());
+    return view.hasControlStatus()
+        || (status != null && RunningLeaders.isLeader(status, group.getGroupId()));
+  }
+
   private ArrayNode renderOperations() {
     ArrayNode operations = root.arrayNode();
+    if (!view.hasControlStatus() && view.getMetadata().hasResize()) {
+      ResizeState resize = view.getMetadata().getResize();
+      operations
+          .addObject()
+          .put("kind", ControlOperation.Kind.RESIZE.name())
+          .put(
+              "description",
+              "resize from %d to %d partitions: waiting for the control group"
+                  .formatted(resize.getPartitionCountBefore(), resize.getPartitionCountAfter()))
+          .put("totalSlots", resize.getTotalSlotCount())
+          .put("movedSlots", resize.getMovedSlotCount())
+          .put("movedBytes", resize.getMovedBytes());
+    }
     for (ControlOperation operation : view.getControlStatus().getOperationsList()) {
       ObjectNode json =
           operations
@@ -300,11 +321,27 @@ public final class StatusDocument {
       problems.add(
           "%s has no quorum without node %d. Start it or, if it cannot return, run 'tierflow node continue-without --id %<d'"
               .formatted(subject, findLostPartner(replica)));
+    } else if (!replica.getCaughtUp() && lacksQuorum(replica)) {
+      problems.add(
+          "%s has no quorum, because its voters on nodes %s do not answer. Start them"
+              .formatted(subject, findSilentVoters(replica)));
     } else if (!replica.getAdmitted()
         || !replica.getCaughtUp()
         || !replica.getVoterNodeIdsList().contains(nodeId)) {
       problems.add(subject + " is catching up: " + renderCatchUp(nodeId, replica, commitIndex));
     }
+  }
+
+  private boolean lacksQuorum(NodeStatus.Replica replica) {
+    return 2 * findSilentVoters(replica).size() > replica.getVoterNodeIdsCount();
+  }
+
+  private List<Integer> findSilentVoters(NodeStatus.Replica replica) {
+    return replica.getVoterNodeIdsList().stream()
+        .filter(nodeId -> !statusByNodeId.containsKey(nodeId))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Returns a node that has not answered, and whose exclusion would give the group a quorum. */

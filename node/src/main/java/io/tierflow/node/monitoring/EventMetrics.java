@@ -121,7 +121,7 @@ public final class EventMetrics implements PartitionObserver, CallObserver {
     }
     return Traffic.newBuilder()
         .setCallCount(callCount)
-        .setRefusalCount(stats.refusedCallCount())
+        .setRefusalCount(stats.refusedCallCount() + stats.unavailableCallCount())
         .addAllLatencyCounts(LongStream.of(latencyCounts).boxed().toList())
         .setUptimeMillis(NANOSECONDS.toMillis(System.nanoTime() - startNanos))
         .build();

@@ -1,0 +1,89 @@
+package io.tierflow.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.grpc.Server;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCalls;
+import io.tierflow.node.admin.AdminService;
+import io.tierflow.protocol.schema.ClusterView;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs commands against servers that stop when an operation arrives, before they respond. */
+class AdminClientTest {
+  private final List<Server> servers = new CopyOnWriteArrayList<>();
+  private final AtomicInteger operationCount = new AtomicInteger();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(Server::shutdownNow);
+  }
+
+  @Test
+  void sendsAnOperationOnceIfItsResponseIsLost() throws IOException {
+    String addresses =
+        "127.0.0.1:%d,127.0.0.1:%d".formatted(startServer("127.0.0.1"), startServer("127.0.0.1"));
+
+    var result = TestCluster.runCommand("resize", "--partitions=2", "--address=" + addresses);
+
+    assertThat(operationCount).hasValue(1);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("the outcome is unknown");
+  }
+
+  @Test
+  void connectsToAnIpv6Address() throws IOException {
+    assumeTrue(
+        NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null,
+        "IPv6 is disabled");
+
+    var result = TestCluster.runCommand("status", "--address=[::1]:" + startServer("::1"));
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1:99999", "127.0.0.1", "::1:26500", "[::1", ":26500"})
+  void namesAnInvalidAddress(String address) {
+    var result = TestCluster.runCommand("status", "--address=" + address);
+
+    assertThat(result.errorOutput()).startsWith("Error: --address must be").hasLineCount(1);
+  }
+
+  private int startServer(String host) throws IOException {
+    int serverIndex = servers.size();
+    ServerServiceDefinition service =
+        ServerServiceDefinition.builder(AdminService.SERVICE_NAME)
+            .addMethod(
+                AdminService.GET_CLUSTER_VIEW,
+                ServerCalls.asyncUnaryCall((_, observer) -> {
+                  observer.onNext(ClusterView.getDefaultInstance());
+                  observer.onCompleted();
+                }))
+            .addMethod(
+                AdminService.SUBMIT_OPERATION,
+                ServerCalls.asyncUnaryCall((_, _) -> {
+                  operationCount.incrementAndGet();
+                  servers.get(serverIndex).shutdownNow();
+                }))
+            .build();
+    servers.add(
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral(host), 0))
+            .addService(service)
+            .build()
+            .start());
+    return servers.getLast().getPort();
+  }
+}
