@@ -1,17 +1,20 @@
 // Renders the status document: nodes, partitions, the slot map and what changed.
 import {
-  createBadge, createElement, createRow, createSpan, createSvgElement, formatCount, getElement, setChildren,
+  createBadge, createElement, createRow, createSpan, createSvgElement, formatCount, formatTime, getElement, setChildren,
 } from './dom.js';
 
 const MAX_CHANGE_COUNT = 200;
 const TONE_BY_STATE = { UP: 'good', DOWN: 'bad', UNREACHABLE: 'bad', NEW_DISK: 'bad' };
 
 let previousFacts = null;
+let previousTime = null;
 
 /** Steps by the golden angle, so that neighbouring ids differ for any partition count. */
 const getPartitionColor = id => `oklch(0.68 0.13 ${(id * 137.5 + 120) % 360})`;
 
 const formatLeader = (nodeId, term) => nodeId === null ? 'none' : `node ${nodeId}, term ${term}`;
+
+const getControlLeader = control => control.isLeaderRunning ? control.leader : null;
 
 export const createConsoleLink = node =>
   createElement('a', { href: `//${node.httpAddress}/` }, node.httpAddress);
@@ -40,8 +43,9 @@ function createNodeRow(node, status, rate) {
   return createRow(
     [node.id, createSpan('muted', ` ${node.zone}`)],
     createConsoleLink(node),
-    createBadge(TONE_BY_STATE[node.state] ?? 'warn', node.state),
-    [...(status.control.leader === node.id ? ['control'] : []), ...ledIds].join(', '),
+    node.state === 'UP' && node.health !== 'HEALTHY' ? createBadge('warn', `UP, ${node.health}`)
+      : createBadge(TONE_BY_STATE[node.state] ?? 'warn', node.state),
+    [...(getControlLeader(status.control) === node.id ? ['control'] : []), ...ledIds].join(', '),
     rate === undefined ? '–' : formatCount(rate));
 }
 
@@ -64,27 +68,29 @@ function renderSlotMap({ slotMap, slotMoves, operations }) {
     createElement('progress', operation.totalSlots ? { max: operation.totalSlots, value: operation.movedSlots } : {}))));
 }
 
-/** Lists each sentence that the previous status did not yield. */
-function renderChanges({ nodes, control, partitions }) {
+/** Lists each sentence that the previous status did not yield. After a gap, only the interval of a change is known. */
+function renderChanges({ nodes, control, partitions }, followsGap) {
+  const time = formatTime();
   const facts = new Set([
     ...nodes.map(node => `Node ${node.id} is ${node.state}`),
-    `The control group is led by ${formatLeader(control.leader ?? null, control.term)}`,
+    `The control group is led by ${formatLeader(getControlLeader(control), control.term)}`,
     `The cluster has ${partitions.length} partitions`,
     ...partitions.flatMap(partition => partition.engines.map(engine =>
       `Partition ${partition.id} runs on ${formatLeader(engine.node, engine.term)}`)),
   ]);
   const list = getElement('changes');
   for (const fact of previousFacts ? facts.difference(previousFacts) : []) {
-    list.prepend(createElement('li', {}, createElement('time', { class: 'muted' }, new Date().toLocaleTimeString('en-GB')), fact));
+    list.prepend(createElement('li', {}, createElement('time', { class: 'muted' }, followsGap ? `${previousTime} to ${time}` : time), fact));
     list.children[MAX_CHANGE_COUNT]?.remove();
   }
   previousFacts = facts;
+  previousTime = time;
 }
 
-export function renderCluster(status, rateByNode) {
+export function renderCluster(status, rateByNode, followsGap) {
   getElement('cluster-id').textContent = `cluster ${status.clusterId}`;
   setChildren('partitions', status.partitions.map(partition => createPartitionRow(partition, status.nodes)));
   setChildren('nodes', status.nodes.map(node => createNodeRow(node, status, rateByNode.get(node.id))));
   renderSlotMap(status);
-  renderChanges(status);
+  renderChanges(status, followsGap);
 }

@@ -34,3 +34,5 @@ export function setChildren(id, children) {
 }
 
 export const formatCount = number => Math.round(number).toLocaleString('en');
+
+export const formatTime = () => new Date().toLocaleTimeString('en-GB');

@@ -1,33 +1,56 @@
 import { fetchJson, storeToken } from './api.js';
 import { createConsoleLink, renderCluster } from './cluster.js';
-import { createElement, getElement, setChildren } from './dom.js';
+import { createElement, formatTime, getElement, setChildren } from './dom.js';
 import { listIncidents, listNextIncidents, lookUpInstances } from './instances.js';
 import { recordTraffic, renderPlots } from './traffic.js';
 
 const REFRESH_INTERVAL_MILLIS = 1000;
+const MAX_STATUS_AGE_MILLIS = 4000;
 
 let knownNodes = [];
+let staleTimer = null;
+let isStale = false;
 
 function showHealth(tone, text, problems) {
   Object.assign(getElement('health'), { className: `badge ${tone}`, textContent: text });
   setChildren('problems', problems.map(problem => createElement('li', {}, problem)));
 }
 
+function showStale(text, reason) {
+  clearTimeout(staleTimer);
+  isStale = true;
+  getElement('dashboard').className = 'stale';
+  const links = knownNodes.flatMap(node => [' ', createConsoleLink(node)]);
+  showHealth('bad', text, [[`${reason}. Every node serves the console:`, ...links]]);
+}
+
 function showStatus(status) {
+  const followsGap = isStale;
+  isStale = false;
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(showStale, MAX_STATUS_AGE_MILLIS, 'Stale', `No status has arrived since ${formatTime()}`);
   if (getElement('dashboard').hidden) listIncidents();
   Object.assign(getElement('dashboard'), { hidden: false, className: '' });
   knownNodes = status.nodes;
   const problems = [
     ...status.nodes.filter(node => ['DOWN', 'UNREACHABLE'].includes(node.state))
       .map(node => `Node ${node.id} does not answer`),
+    ...status.nodes.filter(node => node.health === 'RECOVERING')
+      .map(node => `Node ${node.id} was degraded, and its leaderships have not returned yet`),
     ...status.problems,
   ];
-  showHealth(problems.length > 0 ? 'warn' : 'good', problems.length > 0 ? 'Degraded' : 'Healthy', problems);
-  renderCluster(status, recordTraffic(status));
+  if (status.partitions.some(partition => partition.slotCount > 0 && partition.engines.length === 0)) {
+    showHealth('bad', 'Outage', problems);
+  } else {
+    showHealth(problems.length > 0 ? 'warn' : 'good', problems.length > 0 ? 'Degraded' : 'Healthy', problems);
+  }
+  renderCluster(status, recordTraffic(status, followsGap), followsGap);
   renderPlots();
 }
 
 function showSignIn(error) {
+  clearTimeout(staleTimer);
+  isStale = true;
   getElement('dashboard').hidden = true;
   getElement('sign-in').hidden = false;
   if (error.hasSentToken) {
@@ -43,9 +66,7 @@ async function refreshStatus() {
     if (!document.hidden) showStatus(await fetchJson('status'));
   } catch (error) {
     if (error.status === 401 || error.status === 403) return showSignIn(error);
-    getElement('dashboard').className = 'stale';
-    const links = knownNodes.flatMap(node => [' ', createConsoleLink(node)]);
-    showHealth('bad', 'Disconnected', [[`This node does not answer (${error.message}). Every node serves the console:`, ...links]]);
+    showStale('Disconnected', `This node does not answer (${error.message})`);
   }
   setTimeout(refreshStatus, REFRESH_INTERVAL_MILLIS);
 }

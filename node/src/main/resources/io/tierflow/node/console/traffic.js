@@ -3,7 +3,7 @@ import { createSpan, createSvgElement, formatCount, getElement, setChildren } fr
 
 const MIN_WINDOW_MILLIS = 30_000;
 const MAX_WINDOW_MILLIS = 180_000;
-const MARGIN = { left: 58, right: 6, top: 8, bottom: 20 };
+const MARGIN = { left: 76, right: 6, top: 8, bottom: 20 };
 
 const points = [];
 let previousByNode = new Map();
@@ -18,8 +18,9 @@ function estimatePercentile(boundsMillis, counts, callCount, fraction) {
   return lowMillis + (boundsMillis[index] - lowMillis) * (rank - lowCount) / (counts[index] - lowCount);
 }
 
-/** Adds a point to the plots, and returns the requests per second by node id. */
-export function recordTraffic({ traffic, latencyBoundsMillis }) {
+/** Adds a point to the plots, and returns the requests per second by node id. An interval without measurements interrupts the plots. */
+export function recordTraffic({ traffic, latencyBoundsMillis }, followsGap) {
+  if (followsGap) previousByNode.clear();
   const rateByNode = new Map();
   const counts = latencyBoundsMillis.map(() => 0);
   const point = { timeMillis: performance.now(), callRate: 0, refusalRate: 0 };
@@ -36,12 +37,10 @@ export function recordTraffic({ traffic, latencyBoundsMillis }) {
     current.latencyCounts.forEach((count, index) => { counts[index] += count - previous.latencyCounts[index]; });
   }
   previousByNode = new Map(traffic.map(current => [current.node, current]));
-  if (rateByNode.size > 0) {
-    point.p50 = estimatePercentile(latencyBoundsMillis, counts, callCount, 0.5);
-    point.p99 = estimatePercentile(latencyBoundsMillis, counts, callCount, 0.99);
-    points.push(point);
-    while (point.timeMillis - points[0].timeMillis > MAX_WINDOW_MILLIS) points.shift();
-  }
+  point.p50 = estimatePercentile(latencyBoundsMillis, counts, callCount, 0.5);
+  point.p99 = estimatePercentile(latencyBoundsMillis, counts, callCount, 0.99);
+  points.push(rateByNode.size > 0 ? point : { ...point, callRate: null, refusalRate: null });
+  while (point.timeMillis - points[0].timeMillis > MAX_WINDOW_MILLIS) points.shift();
   return rateByNode;
 }
 
@@ -78,7 +77,6 @@ function renderPlot(name, formatValue, series) {
 }
 
 export function renderPlots() {
-  if (points.length === 0) return;
   renderPlot('throughput', rate => `${formatCount(rate)}/s`, [
     { field: 'callRate', label: 'requests', tone: 'accent' },
     { field: 'refusalRate', label: 'refused', tone: 'bad' },
