@@ -3,6 +3,7 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
+import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.ExpectedFailure;
@@ -10,6 +11,7 @@ import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -202,6 +204,37 @@ class RecoveryCommandTest {
   void threeNodesServeAfterADemotionAWipeAndARestart() {
     wipeAndRestartAfterDemotion();
     assertLeaderAfterOutage("confirm-disk --id " + nodeA.getNodeId());
+  }
+
+  @Test
+  @ExpectedFailure(message = "write beside the stalled voter")
+  void demotedReplicaTakesOverFromAVoterWithAStalledDisk() {
+    stallVoterAfterDemotion();
+
+    assertThat(scenario.callGateway(nodeA, Commands.setVariable(registerKey, "value", 2)).outcome())
+        .as("write beside the stalled voter")
+        .isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void continueWithoutEndsTheOutageOnceTheStalledVoterIsStopped() {
+    stallVoterAfterDemotion();
+    nodeB.stop(Termination.KILL);
+    scenario.runForMillis(5_000);
+    Stream.of(nodeA, nodeC)
+        .forEach(machine -> machine.getNode().continueWithout(nodeB.getNodeId()));
+
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+    scenario.writeRegister(nodeA, registerKey, 2);
+  }
+
+  private void stallVoterAfterDemotion() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeB.getNode().process().setDiskStalled(true);
+    nodeC.start();
+    scenario.runForMillis(30_000);
   }
 
   @Test

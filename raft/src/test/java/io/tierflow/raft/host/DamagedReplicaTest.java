@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,41 @@ class DamagedReplicaTest {
     cluster.waitForWrites();
     cluster.getNode(1).start();
     cluster.verifyStores();
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes without an intact replica")
+  void twoDamagedReplicasKeepCommitting() {
+    TestCluster cluster = startWithoutIntactReplica();
+    long acknowledgedCount = cluster.getGroup().getAcknowledgedCount();
+    cluster.runForMillis(2_000);
+
+    assertThat(cluster.getGroup().getAcknowledgedCount())
+        .as("writes without an intact replica")
+        .isGreaterThan(acknowledgedCount);
+  }
+
+  @Test
+  void intactReplicaThatReturnsRepairsTwoDamagedOnes() {
+    TestCluster cluster = startWithoutIntactReplica();
+    cluster.getNode(2).start();
+
+    cluster.waitUntil(
+        "the stores are replaced",
+        () -> cluster.nodes.stream().noneMatch(DamagedReplicaTest::isDamaged));
+    cluster.waitForWrites();
+    cluster.verifyStores();
+  }
+
+  /** Runs until the backlog of the damaged follower is full. */
+  private static TestCluster startWithoutIntactReplica() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    cluster.getNode(2).killProcess();
+    damageStore(cluster.getNode(0), false);
+    damageStore(cluster.getNode(1), false);
+    cluster.runForMillis(240_000);
+    return cluster;
   }
 
   @Test
