@@ -61,7 +61,7 @@ A follower cannot refuse a committed entry, so the control leader reserves three
 and shrinks the move to fit. Pausing a move on a nearly full disk was rejected: its RocksDB snapshot would keep the deleted
 records of all stores. The move is cancelled, and planned again later.
 
-Sizes are the mean per slot. One slot that alone exceeds the free space is copied and cancelled repeatedly, until the resize is cancelled.
+Sizes are the mean per slot. One slot that alone exceeds the free space is copied and cancelled repeatedly, until the resize is cancelled. [Fixed later](bugs/oversized-slot.md).
 
 Three nodes on 1,200 MiB each, 66 to 71% full, `min-free-disk` 100 MiB, on a busy machine: a node that had missed more than the log
 was ready after 28 s, 4 to 8 partitions took 36 s, and 8 to 2 took 43 s. The peak was 1,054 MiB, and no node exited. A cluster that the first

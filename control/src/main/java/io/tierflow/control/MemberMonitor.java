@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Marks members up and down, and records their disks and addresses. Timeouts are counted in the
  * leader's ticks from the start of its term, so neither a failover nor a pause of the leader makes
- * a node time out. Nothing here touches a leader record.
+ * a node time out. The downtime of a member continues from its record. Nothing here touches a
+ * leader record.
  */
 final class MemberMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(MemberMonitor.class);
@@ -24,6 +25,9 @@ final class MemberMonitor {
 
   /** A live node sees the reset too, and sends a heartbeat at once. */
   private static final long RESET_TIMEOUT_MILLIS = 1_250;
+
+  /** The downtime is recorded in this many steps, so a failover loses at most one. */
+  private static final int DOWNTIME_STEP_COUNT = 60;
 
   private final ClusterState state;
   private final ControlChannel channel;
@@ -36,6 +40,12 @@ final class MemberMonitor {
     this.state = state;
     this.channel = channel;
     this.replacementDelayMillis = replacementDelayMillis;
+    for (Member member : state.getMembers()) {
+      if (member.getState() == Member.State.DOWN) {
+        millisSinceHeartbeatByNode.put(
+            member.getNodeId(), HEARTBEAT_TIMEOUT_MILLIS + member.getDowntimeMillis());
+      }
+    }
   }
 
   long getChallenge(int nodeId) {
@@ -68,13 +78,18 @@ final class MemberMonitor {
             .setNodeId(nodeId)
             .setState(member.getState())
             .setIntent(member.getIntent())
+            .setDowntimeMillis(member.getDowntimeMillis())
             .build();
     if (!reported.equals(member) && !consumeChallenge(nodeId, heartbeat.getChallenge())) {
       return false;
     }
     millisSinceHeartbeatByNode.remove(nodeId);
     heardNodeIds.add(nodeId);
-    state.putMember(reported.toBuilder().setState(Membership.getLiveState(member)).build());
+    state.putMember(
+        reported.toBuilder()
+            .setState(Membership.getLiveState(member))
+            .clearDowntimeMillis()
+            .build());
     boolean diskChanged = reported.getDiskId() != member.getDiskId();
     if (diskChanged || member.getState() == Member.State.DOWN) {
       LOG.info("Node {} is up{}", nodeId, diskChanged ? " with a new disk" : "");
@@ -95,7 +110,19 @@ final class MemberMonitor {
           && member.getState() != Member.State.DOWN) {
         LOG.warn("Node {} is down", member.getNodeId());
         state.putMember(member.toBuilder().setState(Member.State.DOWN).build());
+      } else if (member.getState() == Member.State.DOWN) {
+        recordDowntime(member, millisSinceHeartbeat - HEARTBEAT_TIMEOUT_MILLIS);
       }
+    }
+  }
+
+  private void recordDowntime(Member member, long downtimeMillis) {
+    long nextStepMillis = member.getDowntimeMillis() + replacementDelayMillis / DOWNTIME_STEP_COUNT;
+    if (downtimeMillis >= Math.min(nextStepMillis, replacementDelayMillis)) {
+      state.putMember(
+          member.toBuilder()
+              .setDowntimeMillis(Math.min(downtimeMillis, replacementDelayMillis))
+              .build());
     }
   }
 

@@ -104,6 +104,80 @@ class MembershipTest {
   }
 
   @Test
+  void replacementDelayContinuesAcrossControlLeaders() {
+    TestCluster cluster = startClusterWithDelay(60_000);
+    TestNode dead = selectNodeOutsideTheControlGroup(cluster);
+    dead.killProcess();
+    for (int round = 0; round < 2; round++) {
+      cluster.runSeconds(25);
+      restartControlLeader(cluster);
+    }
+    assertThat(countTargetReplicas(cluster, dead.id)).isPositive();
+
+    cluster.runSeconds(25);
+    assertThat(countTargetReplicas(cluster, dead.id)).isZero();
+    assertThat(cluster.getMetadata().getMembers(dead.id).getDowntimeMillis())
+        .as("the downtime stops at the delay")
+        .isEqualTo(60_000);
+  }
+
+  @Test
+  void replacementDelayRestartsWhenTheNodeReturns() {
+    TestCluster cluster = startClusterWithDelay(60_000);
+    TestNode node = selectNodeOutsideTheControlGroup(cluster);
+    long replicaCount = countTargetReplicas(cluster, node.id);
+    for (int round = 0; round < 2; round++) {
+      node.killProcess();
+      cluster.runSeconds(5);
+      restartControlLeader(cluster);
+      cluster.runSeconds(45);
+      assertThat(countTargetReplicas(cluster, node.id)).isEqualTo(replicaCount);
+      node.start();
+      cluster.waitUntilSettled();
+    }
+  }
+
+  private static TestCluster startClusterWithDelay(long replacementDelayMillis) {
+    return new TestCluster(
+            3,
+            4,
+            settings ->
+                settings
+                    .withInitialPartitions(4, 3)
+                    .withReplacementDelayMillis(replacementDelayMillis))
+        .startNodes();
+  }
+
+  private static TestNode selectNodeOutsideTheControlGroup(TestCluster cluster) {
+    return cluster.nodes.stream()
+        .filter(node -> !Groups.isHostedBy(cluster.getMetadata().getGroups(0), node.id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void restartControlLeader(TestCluster cluster) {
+    TestNode leader = cluster.getLeader(0);
+    leader.killProcess();
+    leader.start();
+  }
+
+  @Test
+  void newNodeTakesItsShareWhileAResizeIsPaused() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 8);
+    cluster.ledger.bytesPerSlot = 1 << 20;
+    cluster.runSeconds(3);
+    cluster.expectOk(TestCluster.createResize(4));
+    cluster.expectOk(
+        ControlRequest.newBuilder().setResizeAction(ControlRequest.ResizeAction.PAUSE).build());
+    cluster.expectOk(TestCluster.createAddNode(3, TestCluster.getAddress(3)));
+    cluster.createNode().start();
+    cluster.runSeconds(30);
+
+    assertThat(cluster.getMetadata().hasResize()).isTrue();
+    assertThat(countTargetReplicas(cluster, 3)).isEqualTo(6);
+  }
+
+  @Test
   void replacesANodeOfAThreeNodeClusterForGood() {
     TestCluster cluster = TestCluster.startCluster(4, 3, 4);
     cluster.nodes.getFirst().killProcess();

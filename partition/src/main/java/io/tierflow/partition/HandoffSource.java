@@ -17,6 +17,10 @@ final class HandoffSource {
   private final Engine engine;
   private final Runnable onStepChanged;
   private final Map<Long, OutgoingHandoff> handoffByEpoch = new TreeMap<>();
+
+  /** The most that a closed attempt has copied. It tells the control leader the slots' size. */
+  private final Map<Long, Long> copiedBytesByEpoch = new TreeMap<>();
+
   private long attemptCount;
 
   HandoffSource(PartitionState state, Engine engine, Runnable onStepChanged) {
@@ -32,6 +36,7 @@ final class HandoffSource {
         closeHandoff(epoch);
       }
     }
+    copiedBytesByEpoch.keySet().retainAll(moves.stream().map(SlotMove::getEpoch).toList());
     moves.forEach(this::advanceMove);
   }
 
@@ -55,7 +60,10 @@ final class HandoffSource {
     return MoveReport.newBuilder()
         .setEpoch(move.getEpoch())
         .setStep(getStep(move))
-        .setCopiedBytes(handoff == null ? 0 : handoff.getCopiedBytes())
+        .setCopiedBytes(
+            handoff == null
+                ? copiedBytesByEpoch.getOrDefault(move.getEpoch(), 0L)
+                : handoff.getCopiedBytes())
         .build();
   }
 
@@ -131,6 +139,7 @@ final class HandoffSource {
   private void closeHandoff(long epoch) {
     OutgoingHandoff handoff = handoffByEpoch.remove(epoch);
     if (handoff != null) {
+      copiedBytesByEpoch.merge(epoch, handoff.getCopiedBytes(), Math::max);
       handoff.close();
     }
   }

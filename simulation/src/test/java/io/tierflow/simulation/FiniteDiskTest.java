@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.runtime.testing.SimulatedStateStorage;
+import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.workload.Commands;
@@ -61,6 +63,36 @@ class FiniteDiskTest {
   }
 
   @Test
+  void growthLeavesOutASlotThatExceedsTheFreeSpace() {
+    Scenario scenario = startClusterWithLargeSlot(1);
+    assertThat(requestResize(scenario, 2).hasResizePlan()).isTrue();
+    scenario.waitForConvergence();
+
+    assertThat(scenario.cluster.getActiveGroups()).hasSize(3);
+    verifyRegisters(scenario);
+  }
+
+  @Test
+  void shrinkWaitsWithASlotThatExceedsTheFreeSpace() {
+    Scenario scenario = startClusterWithLargeSlot(2);
+    assertThat(requestResize(scenario, 1).hasResizePlan()).isTrue();
+    scenario.runForMillis(120_000);
+    long lastMoveEpoch = scenario.cluster.getNewestMetadata().getLastMoveEpoch();
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.cluster.getNewestMetadata().getLastMoveEpoch()).isEqualTo(lastMoveEpoch);
+    assertThat(scenario.waitForResult(scenario.startStatusCall(scenario.getLeader(0))).toString())
+        .contains("waiting for disk space on nodes [0, 1, 2]");
+    scenario
+        .cluster
+        .getMachines()
+        .forEach(
+            machine -> machine.getDisk().getState().setCapacityBytes(MachineDisk.CAPACITY_BYTES));
+    scenario.waitForConvergence();
+    verifyRegisters(scenario);
+  }
+
+  @Test
   void returningNodeCatchesUpOnADiskThatIs70PercentFull() {
     Scenario scenario = startFilledCluster(3, 1, 70);
     Machine absent = scenario.getFollowers(1).getFirst();
@@ -85,6 +117,23 @@ class FiniteDiskTest {
   private Scenario startFilledCluster(int nodeCount, int partitionCount, int usedPercent) {
     Scenario scenario = new Scenario(1, nodeCount, partitionCount);
     IntStream.range(0, REGISTER_COUNT).forEach(_ -> registerKeys.add(scenario.createRegister()));
+    return fillDisks(scenario, usedPercent);
+  }
+
+  /** The last slot, which a resize moves first, holds all registers. */
+  private Scenario startClusterWithLargeSlot(int partitionCount) {
+    // As with the defaults, a move takes several seconds to use up the minimum of free space.
+    ClusterSettings settings =
+        ClusterSettings.createDefault(3, partitionCount)
+            .withMoveBytesPerSecond(MachineDisk.MIN_FREE_BYTES / 2);
+    Scenario scenario = new Scenario(1, settings);
+    for (int index = 0; index < REGISTER_COUNT; index++) {
+      registerKeys.add(scenario.createRegister(scenario.getLeader(1), Slots.COUNT - 1));
+    }
+    return fillDisks(scenario, 70);
+  }
+
+  private Scenario fillDisks(Scenario scenario, int usedPercent) {
     for (int index = 0; index < REGISTER_COUNT; index++) {
       scenario.writeRegister(scenario.getLeader(1), registerKeys.get(index), index);
       writePadding(scenario, registerKeys.get(index));

@@ -133,9 +133,13 @@ final class Scenario {
   }
 
   long createRegister(Machine gateway) {
+    return createRegister(gateway, 0);
+  }
+
+  long createRegister(Machine gateway, int slot) {
     List<CallResult> results = new ArrayList<>();
     RunningNode node = gateway.getNode();
-    Request request = Commands.createRegister("register").setSlot(0).build();
+    Request request = Commands.createRegister("register").setSlot(slot).build();
     node.loop()
         .execute(() -> node.core().getGateway().submitRequest(request, 20_000, null, results::add));
     return waitForResult(results).response().getInstance().getInstanceKey();

@@ -1,7 +1,6 @@
 package io.tierflow.control.placement;
 
 import io.tierflow.control.state.ClusterState;
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.SlotLoad;
@@ -101,10 +100,7 @@ public final class HotPartitionBalancer {
     long load = getLoad(source);
     long gap = load - getLoad(target);
     BitSet slots = state.getSlots(source.getGroupId());
-    long maxSlotCount =
-        Math.min(
-            mover.space.countAffordableSlots(target.getGroupId()),
-            Math.min(mover.getMaxSlotsPerMove(), slots.cardinality() - 1));
+    long maxSlotCount = Math.min(mover.getMaxSlotsPerMove(), slots.cardinality() - 1);
     if (maxSlotCount <= 0) {
       return null;
     }
@@ -114,7 +110,9 @@ public final class HotPartitionBalancer {
         continue;
       }
       if (busy.getCommandsPerSecond() <= gap * MAX_SLOT_SHARE_OF_GAP) {
-        return Slots.createRange(busy.getSlot(), busy.getSlot() + 1);
+        BitSet busySlot = new BitSet();
+        busySlot.set(busy.getSlot());
+        return mover.space.selectAffordableRange(busySlot, 1, target.getGroupId());
       }
       slots.clear(busy.getSlot());
       backgroundLoad -= busy.getCommandsPerSecond();
@@ -123,7 +121,7 @@ public final class HotPartitionBalancer {
       return null;
     }
     long slotCount = Math.min(maxSlotCount, gap / 2 * slots.cardinality() / backgroundLoad);
-    return slotCount == 0 ? null : SlotMover.selectRange(slots, (int) slotCount);
+    return mover.space.selectAffordableRange(slots, slotCount, target.getGroupId());
   }
 
   private GroupReport getReport(Group group) {

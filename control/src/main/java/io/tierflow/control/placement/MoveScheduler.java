@@ -4,15 +4,16 @@ import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.protocol.schema.SlotRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** One round of pairing a resize's sources with targets, and of setting the rates of its moves. */
 final class MoveScheduler {
@@ -64,41 +65,41 @@ final class MoveScheduler {
     List<Integer> targetIds = new ArrayList<>(balance.getTargetIds());
     targetIds.removeIf(
         id -> busyPartitionIds.contains(id) || !mover.isReadyAsTarget(state.getGroup(id)));
-    int maxSlotCount = mover.getMaxSlotsPerMove();
     for (int sourceId : balance.getSourceIds()) {
       targetIds.removeIf(id -> getMaxNodeRate(id) + bytesPerSecond > mover.nodeBytesPerSecond);
       if (targetIds.isEmpty()) {
         return;
       }
       BitSet slots = isReadyAsSource(sourceId) ? mover.getMovableSlots(sourceId) : new BitSet();
-      if (slots.isEmpty()) {
-        continue;
+      if (!slots.isEmpty()) {
+        startMove(sourceId, slots, targetIds);
       }
-      Integer targetId = takeTarget(targetIds);
-      if (targetId == null) {
-        return;
-      }
-      int slotCount =
-          Math.min(
-              (int) Math.min(maxSlotCount, mover.space.countAffordableSlots(targetId)),
-              Math.min(balance.getExcess(sourceId), -balance.getExcess(targetId)));
-      mover.startMove(
-          SlotMover.selectRange(slots, slotCount), sourceId, targetId, getBytesPerSecond(targetId));
-      reserveTarget(targetId);
     }
   }
 
-  /** Removes and returns the least loaded target with space for a slot, and drops those without. */
-  private @Nullable Integer takeTarget(List<Integer> targetIds) {
+  /**
+   * Takes the least loaded of {@code targetIds} that has space for one of {@code slots}, and drops
+   * those without space for any source.
+   */
+  private void startMove(int sourceId, BitSet slots, List<Integer> targetIds) {
     targetIds.sort(
         Comparator.comparing(this::hasCongestedFollower).thenComparingLong(this::getMaxNodeRate));
-    while (!targetIds.isEmpty()) {
-      Integer targetId = targetIds.removeFirst();
-      if (mover.space.countAffordableSlots(targetId) > 0) {
-        return targetId;
+    int maxSlotCount = Math.min(mover.getMaxSlotsPerMove(), balance.getExcess(sourceId));
+    for (Iterator<Integer> targets = targetIds.iterator(); targets.hasNext(); ) {
+      int targetId = targets.next();
+      SlotRange range =
+          mover.space.selectAffordableRange(
+              slots, Math.min(maxSlotCount, -balance.getExcess(targetId)), targetId);
+      if (range != null) {
+        mover.startMove(range, sourceId, targetId, getBytesPerSecond(targetId));
+        reserveTarget(targetId);
+        targets.remove();
+        return;
+      }
+      if (!mover.space.canAffordMeanSlot(targetId)) {
+        targets.remove();
       }
     }
-    return null;
   }
 
   private boolean isReadyAsSource(int sourceId) {

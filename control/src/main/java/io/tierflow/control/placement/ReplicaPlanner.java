@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.ResizeState;
 import io.tierflow.raft.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,11 +46,17 @@ public final class ReplicaPlanner {
     state.getLiveGroups().forEach(planner::demoteDrainingLeader);
     planner.resizeControlGroup();
     state.getLiveGroups().forEach(planner::evacuateReplica);
-    // The partitions of a resize have not reached their final sizes, and it uses the same disks.
-    if (!state.getHeader().hasResize()) {
+    if (!planner.isResizeActive()) {
       new ReplicaBalancer(planner.layout).balanceCluster();
     }
     planner.advanceDrains();
+  }
+
+  /** An active resize changes the sizes of the partitions, and uses the same disks. */
+  private boolean isResizeActive() {
+    return state.getHeader().hasResize()
+        && (state.getHeader().getResize().getPhase() != ResizeState.Phase.PAUSED
+            || !state.getActiveMoves().isEmpty());
   }
 
   static int getControlVoterCount(long nodeCount) {

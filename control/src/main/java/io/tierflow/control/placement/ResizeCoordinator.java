@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ResizePlan;
 import io.tierflow.protocol.schema.ResizeState;
 import io.tierflow.protocol.schema.SlotMove;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class ResizeCoordinator {
 
   public ResizePlan startResize(int partitionCount) throws RefusalException {
     ResizePlan plan = planResize(partitionCount);
+    mover.space.clearAbortedCopies();
     beginResize(partitionCount);
     createNextPartitions();
     return plan;
@@ -75,6 +77,7 @@ public final class ResizeCoordinator {
           "the resize is being cancelled; start a new one when it has ended");
     }
     state.editHeader().setResize(resize.toBuilder().setPhase(phase));
+    mover.space.clearAbortedCopies();
     if (phase == ResizeState.Phase.CANCELLING) {
       state.getActiveMoves().forEach(mover::cancelMove);
     }
@@ -141,8 +144,11 @@ public final class ResizeCoordinator {
 
   /** Returns the nodes whose disks keep a partition from taking the slots that it still lacks. */
   public List<Integer> findFullNodeIds() {
-    return computeBalance().getTargetIds().stream()
-        .flatMap(partitionId -> mover.space.findFullNodeIds(partitionId).stream())
+    SlotBalance balance = computeBalance();
+    BitSet slots = new BitSet();
+    balance.getSourceIds().forEach(sourceId -> slots.or(state.getSlots(sourceId)));
+    return balance.getTargetIds().stream()
+        .flatMap(partitionId -> mover.space.findFullNodeIds(slots, partitionId).stream())
         .distinct()
         .sorted()
         .toList();

@@ -3,7 +3,6 @@ package io.tierflow.control.placement;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
 import io.tierflow.protocol.schema.Member;
@@ -51,6 +50,9 @@ public final class SlotMover {
       if (phase == null) {
         state.removeMove(move.getEpoch());
       } else if (phase != move.getPhase()) {
+        if (phase == SlotMove.Phase.ABORTED) {
+          space.recordAbortedCopy(move.getSlots(), moveReport.getCopiedBytes());
+        }
         recordOutcome(move.toBuilder().setPhase(phase).build());
       }
     }
@@ -91,12 +93,6 @@ public final class SlotMover {
         .getMoves()
         .forEach(move -> slots.clear(move.getSlots().getStart(), move.getSlots().getEnd()));
     return slots;
-  }
-
-  /** Returns the last contiguous range of at most {@code maxCount} in a non-empty set. */
-  static SlotRange selectRange(BitSet slots, int maxCount) {
-    int end = slots.length();
-    return Slots.createRange(Math.max(slots.previousClearBit(end - 1) + 1, end - maxCount), end);
   }
 
   static int getSlotCount(SlotMove move) {

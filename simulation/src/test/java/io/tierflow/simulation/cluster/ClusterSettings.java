@@ -127,6 +127,26 @@ public record ClusterSettings(
             tuning.loopPeriodNanos));
   }
 
+  public ClusterSettings withMoveBytesPerSecond(long moveBytesPerSecond) {
+    return new ClusterSettings(
+        nodeCount,
+        partitionCount,
+        replicationFactor,
+        zoneCount,
+        networkLatency,
+        diskLatency,
+        new Tuning(
+            tuning.raft,
+            tuning.partition,
+            tuning.gateway,
+            tuning.log,
+            tuning.replacementDelayMillis,
+            moveBytesPerSecond,
+            tuning.hotPartitionDelayMillis,
+            tuning.maxPartitionLoopCount,
+            tuning.loopPeriodNanos));
+  }
+
   public ClusterSettings withReplicationFactor(int factor) {
     return new ClusterSettings(
         nodeCount, partitionCount, factor, zoneCount, networkLatency, diskLatency, tuning);
