@@ -6,6 +6,7 @@ import io.tierflow.control.state.Groups;
 import io.tierflow.engine.WorkflowEngine;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.node.health.HealthMonitor;
+import io.tierflow.node.relay.RelayNetwork;
 import io.tierflow.partition.PartitionObserver;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
@@ -53,6 +54,7 @@ public final class NodeCore implements Network.Listener {
           Envelope.BodyCase.CONTROL, Envelope.BodyCase.REQUESTS, Envelope.BodyCase.STATUS_QUERY);
 
   private final LoopContext context;
+  private final RelayNetwork relay;
   private final ReplicaLoops replicaLoops;
   private final ControlPlane control;
   private final GatewayCore gateway;
@@ -76,7 +78,8 @@ public final class NodeCore implements Network.Listener {
       NodeDisk disk,
       ProcessCache processes,
       PartitionObserver observer) {
-    context = contexts.getFirst();
+    relay = new RelayNetwork(contexts.getFirst(), this::dispatchEnvelope);
+    context = contexts.getFirst().withNetwork(relay);
     gateway = new GatewayCore(context, settings.gateway());
     control =
         new ControlPlane(
@@ -93,7 +96,7 @@ public final class NodeCore implements Network.Listener {
     for (LoopContext loopContext : contexts) {
       loops.add(
           new ReplicaLoop(
-              loopContext,
+              loopContext.withNetwork(relay),
               context.loop(),
               settings,
               disk,
@@ -118,6 +121,7 @@ public final class NodeCore implements Network.Listener {
   }
 
   public void start() {
+    relay.start();
     healthMonitor.start();
     control.start(() -> context.loop().schedule(METADATA_TIMEOUT_NANOS, replicaLoops::start));
   }
@@ -203,6 +207,10 @@ public final class NodeCore implements Network.Listener {
 
   @Override
   public void onMessage(int fromNodeId, Envelope envelope) {
+    relay.onMessage(fromNodeId, envelope);
+  }
+
+  private void dispatchEnvelope(int fromNodeId, Envelope envelope) {
     if (!ACCEPTED_FROM_ANY_NODE.contains(envelope.getBodyCase())
         && !control.acceptSender(fromNodeId)) {
       return;
@@ -236,7 +244,7 @@ public final class NodeCore implements Network.Listener {
               local -> answerStatusQuery(fromNodeId, envelope.getStatusQuery(), local));
       case NODE_STATUS -> onNodeStatus(envelope.getNodeStatus());
       case RELOCATE_WORKERS -> gateway.relocateWorkers(envelope.getRelocateWorkers());
-      case BODY_NOT_SET -> {}
+      case LINK_REPORT, RELAYED, PROCESS_CHECK, BODY_NOT_SET -> {}
     }
   }
 
@@ -276,6 +284,7 @@ public final class NodeCore implements Network.Listener {
 
   private void onMetadata(Metadata updated) {
     metadata = updated;
+    relay.onMetadata(updated);
     gateway.onMetadata(updated);
     replicaLoops.onMetadata(updated);
     healthMonitor.onMetadata(updated);

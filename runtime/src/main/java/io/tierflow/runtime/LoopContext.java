@@ -26,6 +26,20 @@ public record LoopContext(
     Executor compilerPool,
     Executor deploymentPool) {
 
+  public LoopContext withNetwork(Network newNetwork) {
+    return new LoopContext(
+        nodeId,
+        loop,
+        random,
+        newNetwork,
+        readPool,
+        stateWriter,
+        backgroundPool,
+        storePool,
+        compilerPool,
+        deploymentPool);
+  }
+
   /** Returns an adapter that runs work on {@code executor} and continues on this loop. */
   public BlockingExecutor bindExecutor(Executor executor) {
     return new BlockingExecutor(executor, loop);

@@ -35,6 +35,10 @@ public interface Network {
     return 0;
   }
 
+  default ProcessVerifier getProcessVerifier() {
+    return ProcessVerifier.NONE;
+  }
+
   /** Receives network events. */
   interface Listener {
     void onMessage(int fromNodeId, Envelope envelope);

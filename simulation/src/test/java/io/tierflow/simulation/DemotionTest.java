@@ -181,6 +181,7 @@ class DemotionTest {
 
   @Test
   void isolatedLeaderWithAnUncommittedDemotionFormsNoSecondGroupWithTwoWipedNodes() {
+    scenario.disableRelays();
     scenario.network.setLinkCut(nodeC.getNodeId(), nodeA.getNodeId(), true);
     SimulatedNetwork.Filter filter =
         scenario.dropMessages(envelope ->

@@ -137,6 +137,7 @@ class FailoverTest {
   @Test
   void routingRecoversAfterGatewayFalselySuspectsLeader() {
     Scenario scenario = new Scenario(1, 4, 1).startLoad(10);
+    scenario.disableRelays();
     Machine leader = scenario.getLeader(PARTITION_ID);
     long term = leader.getNode().findReplica(PARTITION_ID).term();
     Machine gateway =
@@ -193,6 +194,7 @@ class FailoverTest {
   @Test
   void leadershipMovesWhenOnlyThePartitionsTrafficIsCut() {
     Scenario scenario = new Scenario(1, 6, 1).startLoad(10);
+    scenario.disableRelays();
     Machine leader = scenario.getLeader(PARTITION_ID);
     long registerKey = scenario.createRegister();
     for (Machine follower : scenario.getFollowers(PARTITION_ID)) {

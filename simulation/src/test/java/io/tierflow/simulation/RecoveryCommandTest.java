@@ -89,6 +89,7 @@ class RecoveryCommandTest {
 
   @Test
   void continueWithoutIsRefusedWhileAnotherNodeHearsTheNamedOne() {
+    scenario.disableRelays();
     scenario.isolateMachine(nodeC);
     scenario.runForMillis(DEMOTION_MILLIS);
     scenario.network.setLinkCut(nodeA.getNodeId(), nodeB.getNodeId(), true);

@@ -120,6 +120,7 @@ class RecoveryTest {
   @ValueSource(booleans = {true, false})
   void jobStreamRegistersAgainAfterAOneWayCutAndAFastRestart(boolean leaderHearsNothing) {
     Scenario scenario = new Scenario(1, 4, 1);
+    scenario.disableRelays();
     Machine leader = scenario.getLeader(PARTITION_ID);
     Machine gateway =
         scenario.cluster.getMachines().stream()

@@ -89,6 +89,11 @@ final class Scenario {
     network.isolateNodes(List.of(machine.getNodeId()));
   }
 
+  /** Makes a cut link stop all messages between its ends, since no node learns of a relay. */
+  void disableRelays() {
+    dropMessages(Envelope::hasLinkReport);
+  }
+
   /** Returns the filter, which drops the messages that satisfy {@code condition}. */
   SimulatedNetwork.Filter dropMessages(Predicate<Envelope> condition) {
     SimulatedNetwork.Filter filter =

@@ -33,7 +33,7 @@ final class TrafficMeter implements ClusterObserver {
   public void onMessageSent(int fromNodeId, int toNodeId, Envelope envelope) {
     Purpose purpose =
         switch (envelope.getBodyCase()) {
-          case RAFT, HEARTBEAT, HEALTH_PROBE -> Purpose.RAFT;
+          case RAFT, HEARTBEAT, HEALTH_PROBE, LINK_REPORT -> Purpose.RAFT;
           case CONTROL -> Purpose.CONTROL;
           case LEADER -> Purpose.LEADER_HINT;
           default -> Purpose.GATEWAY;

@@ -179,8 +179,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     peerIdentity = identity;
     Peer candidate = network.getPeer(handshake.nodeId());
     if (dial != null) {
-      if (candidate.process.acceptAnswer(dial, identity.incarnation())
-          && dial.purpose() != Dial.Purpose.VERIFICATION) {
+      boolean isAccepted = candidate.process.acceptAnswer(dial, identity.incarnation());
+      if (isAccepted) {
+        dial.onAccepted().accept(identity);
+      }
+      if (isAccepted && dial.purpose() != Dial.Purpose.VERIFICATION) {
         establishConnection(candidate, identity);
       } else {
         closeChannel();

@@ -60,9 +60,23 @@ final class Incarnations {
     return process != null && process.incarnation() == incarnation;
   }
 
+  long getLocalIncarnation() {
+    return localIncarnation;
+  }
+
+  boolean isSaved(int nodeId) {
+    return Objects.equals(savedProcessesByNodeId.get(nodeId), processesByNodeId.get(nodeId));
+  }
+
+  void requestSave(int nodeId) {
+    if (!isSaved(nodeId)) {
+      reportChange();
+    }
+  }
+
   /** Runs {@code action} once no crash can make this node forget the last process of the node. */
   void runWhenSaved(int nodeId, Runnable action) {
-    if (Objects.equals(savedProcessesByNodeId.get(nodeId), processesByNodeId.get(nodeId))) {
+    if (isSaved(nodeId)) {
       action.run();
     } else {
       waiters.add(new Waiter(nodeId, action));

@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.FileDescriptors;
 import io.tierflow.runtime.IdentityConflictException;
 import io.tierflow.runtime.Network;
+import io.tierflow.runtime.ProcessVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -175,6 +176,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return getPeer(nodeId).samplePacketLoss();
   }
 
+  @Override
+  public ProcessVerifier getProcessVerifier() {
+    return new DialVerifier(this);
+  }
+
   /** Sends what the sockets accept at once, and closes them. The listener is not called again. */
   @Override
   public void close() {
@@ -283,7 +289,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Runs {@code onClosed} on the loop when the attempt has failed or its connection has ended. */
   void openConnection(int nodeId, PeerAddress address, Dial.Purpose purpose, Runnable onClosed) {
-    Dial dial = new Dial(nodeId, address, purpose, getPeer(nodeId).process.getVerificationCount());
+    long verificationCount = getPeer(nodeId).process.getVerificationCount();
+    openConnection(new Dial(nodeId, address, purpose, verificationCount, _ -> {}), onClosed);
+  }
+
+  void openConnection(Dial dial, Runnable onClosed) {
+    PeerAddress address = dial.address();
     Runnable resolveAndConnect =
         () -> {
           InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());

@@ -50,6 +50,11 @@ final class PeerProcess {
     return answerCount;
   }
 
+  /** Returns 0 while no process is verified. */
+  long getCurrentIncarnation() {
+    return isCurrent(incarnation) ? incarnation : 0;
+  }
+
   boolean isCurrent(long candidate) {
     return candidate == incarnation && !network.incarnations.isSuperseded(candidate);
   }
@@ -81,19 +86,32 @@ final class PeerProcess {
   /** Returns whether the process that answered {@code dial} is now the node's process. */
   boolean acceptAnswer(Dial dial, long answeringIncarnation) {
     answerCount++;
+    return acceptProcess(dial.address(), dial.verificationCount(), answeringIncarnation);
+  }
+
+  /** As {@link #acceptAnswer}, for another node's dial to {@code address}. */
+  boolean acceptRelayedAnswer(
+      String address, long dialVerificationCount, long answeringIncarnation) {
+    return recordedAddress != null
+        && recordedAddress.toString().equals(address)
+        && acceptProcess(recordedAddress, dialVerificationCount, answeringIncarnation);
+  }
+
+  private boolean acceptProcess(
+      PeerAddress address, long dialVerificationCount, long answeringIncarnation) {
     if (isCurrent(answeringIncarnation)) {
       return true;
     }
     if (network.incarnations.isSuperseded(answeringIncarnation)
-        || dial.verificationCount() != verificationCount
-        || !dial.address().equals(getRequiredAddress(dial.address()))) {
+        || dialVerificationCount != verificationCount
+        || !address.equals(getRequiredAddress(address))) {
       return false;
     }
     network.incarnations.recordVerified(
         nodeId,
-        new Incarnations.VerifiedProcess(dial.address(), answeringIncarnation),
+        new Incarnations.VerifiedProcess(address, answeringIncarnation),
         hasRecordedAddress());
-    setProcess(dial.address(), answeringIncarnation);
+    setProcess(address, answeringIncarnation);
     return true;
   }
 

@@ -33,7 +33,8 @@ final class SendQueue {
 
   /** Returns false, and drops {@code envelope}, if the queue is full. */
   boolean offerEnvelope(Envelope envelope) {
-    if ((envelope.hasHeartbeat() || envelope.hasHealthProbe())
+    Envelope content = envelope.hasRelayed() ? envelope.getRelayed().getEnvelope() : envelope;
+    if ((content.hasHeartbeat() || content.hasHealthProbe() || content.hasLinkReport())
         && envelope.getSerializedSize() <= FrameType.MAX_PAYLOAD_BYTES) {
       if (heartbeats.size() == MAX_HEARTBEAT_COUNT) {
         removeFirst(heartbeats);

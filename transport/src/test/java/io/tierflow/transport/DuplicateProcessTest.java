@@ -5,8 +5,10 @@ import static io.tierflow.transport.TestNode.takeEvent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.ProcessCheck;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.IdentityConflictException;
+import io.tierflow.runtime.ProcessVerifier;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -63,6 +65,44 @@ class DuplicateProcessTest {
     assertCopyIsEnded();
     assertThat(observer.sendUntilReceived(2, original, MANY_ATTEMPTS)).isTrue();
     assertThat(copy.messages).isEmpty();
+  }
+
+  @Test
+  void dialOfAnotherNodeVerifiesAProcessUnlessItsAnswerIsStale() throws Exception {
+    TestNode relay = startNode(3);
+    try (Forwarder name = new Forwarder(original.port)) {
+      String address = name.getAddress();
+      observer.network.setPeerAddress(2, address);
+      relay.network.setPeerAddress(2, address);
+      ProcessCheck.Answer first = identifyProcess(relay);
+      name.targetPort = copy.port;
+      ProcessCheck.Answer second = identifyProcess(relay);
+      long copyId = copy.network.getProcessVerifier().getLocalProcessId();
+
+      assertThat(acceptAnswer(0, second.toBuilder().setAddress("other:1").build())).isZero();
+      assertThat(acceptAnswer(0, second)).isEqualTo(copyId);
+      assertThat(acceptAnswer(0, first)).isEqualTo(copyId);
+      assertThat(acceptAnswer(1, second.toBuilder().setProcessId(7).build())).isEqualTo(7);
+      assertThat(acceptAnswer(2, second)).as("a superseded process").isEqualTo(7);
+    }
+  }
+
+  private static ProcessCheck.Answer identifyProcess(TestNode relay) throws InterruptedException {
+    BlockingQueue<ProcessCheck.Answer> answers = new LinkedBlockingQueue<>();
+    relay.loop.execute(() -> relay.network.getProcessVerifier().identifyProcess(2, answers::add));
+    return takeEvent(answers);
+  }
+
+  /** Returns the observer's process of node 2 after the answer. */
+  private long acceptAnswer(long verificationCount, ProcessCheck.Answer answer)
+      throws InterruptedException {
+    BlockingQueue<Long> processIds = new LinkedBlockingQueue<>();
+    ProcessVerifier verifier = observer.network.getProcessVerifier();
+    observer.loop.execute(() -> {
+      verifier.acceptAnswer(2, verificationCount, answer);
+      processIds.add(verifier.getProcessId(2));
+    });
+    return takeEvent(processIds);
   }
 
   @Test

@@ -1,7 +1,10 @@
 package io.tierflow.runtime.testing;
 
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.ProcessCheck;
+import io.tierflow.protocol.schema.RelayedEnvelope;
 import io.tierflow.runtime.Network;
+import io.tierflow.runtime.ProcessVerifier;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +24,10 @@ import org.jspecify.annotations.Nullable;
  * node's messages to itself.
  */
 public final class SimulatedNetwork {
-  /** Intercepts each message between two nodes when it is sent. */
+  /**
+   * Intercepts each message between two nodes when it is sent. It sees a relayed message first
+   * unwrapped, from its source to its target, and then wrapped, from the relay to the target.
+   */
   public interface Filter {
     long DROP = -1;
     long PASS = 0;
@@ -42,6 +48,7 @@ public final class SimulatedNetwork {
   private double reorderProbability;
   private boolean addressRequired;
   private long messageCount;
+  private long processCount;
 
   public SimulatedNetwork(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -140,7 +147,11 @@ public final class SimulatedNetwork {
       return;
     }
     messageCount++;
-    long extraDelayNanos = applyFilters(sender.nodeId, toNodeId, envelope);
+    RelayedEnvelope relayed = envelope.getRelayed();
+    long extraDelayNanos =
+        envelope.hasRelayed() && relayed.getSourceNodeId() == sender.nodeId
+            ? applyFilters(sender.nodeId, relayed.getTargetNodeId(), relayed.getEnvelope())
+            : applyFilters(sender.nodeId, toNodeId, envelope);
     if (extraDelayNanos == Filter.DROP || link.cut || sampleBernoulli(lossProbability)) {
       return;
     }
@@ -195,7 +206,11 @@ public final class SimulatedNetwork {
   }
 
   /** One process's attachment. It drops incoming messages until it has a listener. */
-  public final class Endpoint implements Network {
+  public final class Endpoint implements Network, ProcessVerifier {
+    /** Grows with each start, so the highest id that a node has met supersedes the others. */
+    private final long processId = ++processCount;
+
+    private final Map<Integer, Long> processIdsByNodeId = new HashMap<>();
     private final SimulatedProcess process;
     private final int nodeId;
     private final Set<Integer> connectedPeerIds = new HashSet<>();
@@ -231,6 +246,42 @@ public final class SimulatedNetwork {
       this.clusterId = clusterId;
     }
 
+    @Override
+    public ProcessVerifier getProcessVerifier() {
+      return this;
+    }
+
+    @Override
+    public long getLocalProcessId() {
+      return processId;
+    }
+
+    @Override
+    public long getProcessId(int peerId) {
+      return processIdsByNodeId.getOrDefault(peerId, 0L);
+    }
+
+    @Override
+    public long getVerificationCount(int peerId) {
+      return getProcessId(peerId);
+    }
+
+    @Override
+    public void identifyProcess(int peerId, Consumer<ProcessCheck.Answer> callback) {
+      Endpoint peer = endpoints.get(peerId);
+      if (peer != null
+          && peer.process.isAlive()
+          && !getLink(nodeId, peerId).cut
+          && !getLink(peerId, nodeId).cut) {
+        callback.accept(ProcessCheck.Answer.newBuilder().setProcessId(peer.processId).build());
+      }
+    }
+
+    @Override
+    public void acceptAnswer(int peerId, long verificationCount, ProcessCheck.Answer answer) {
+      processIdsByNodeId.merge(peerId, answer.getProcessId(), Math::max);
+    }
+
     private void receiveEnvelope(Endpoint sender, Envelope envelope) {
       boolean otherCluster =
           clusterId != 0 && sender.clusterId != 0 && clusterId != sender.clusterId;
@@ -242,6 +293,7 @@ public final class SimulatedNetwork {
         sender.connectedPeerIds.add(nodeId);
       }
       knownPeerIds.add(sender.nodeId);
+      processIdsByNodeId.merge(sender.nodeId, sender.processId, Math::max);
       notifyListener(target -> target.onMessage(sender.nodeId, envelope));
     }
 

@@ -1,0 +1,108 @@
+package io.tierflow.node.relay;
+
+import io.tierflow.protocol.schema.LinkReport;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which direct links work, according to the peers' reports. A link counts only if it works in both
+ * directions. Time is counted in this node's ticks, so its own pause cuts no link.
+ */
+final class LinkTable {
+  private static final int TIMEOUT_TICKS = 5;
+
+  /** Below the timeout, so that no node offers a route to a dead peer once another needs one. */
+  private static final int OFFER_TICKS = 3;
+
+  private static final class Link {
+    long silentTickCount;
+
+    /** Counts the ticks since the peer last reported that it hears this node. */
+    long unconfirmedTickCount;
+
+    boolean isHeard;
+
+    /** The nodes to which the peer offers to relay. */
+    List<Integer> linkedNodeIds = List.of();
+
+    boolean isOffered() {
+      return isHeard && unconfirmedTickCount < OFFER_TICKS;
+    }
+
+    boolean isCut() {
+      return unconfirmedTickCount >= TIMEOUT_TICKS;
+    }
+  }
+
+  private final NavigableMap<Integer, Link> linksByNodeId = new TreeMap<>();
+
+  void setPeerIds(Collection<Integer> peerIds) {
+    linksByNodeId.keySet().retainAll(peerIds);
+    peerIds.forEach(nodeId -> linksByNodeId.computeIfAbsent(nodeId, _ -> new Link()));
+  }
+
+  Set<Integer> getPeerIds() {
+    return linksByNodeId.keySet();
+  }
+
+  void advanceTick() {
+    for (Link link : linksByNodeId.values()) {
+      link.isHeard &= ++link.silentTickCount < TIMEOUT_TICKS;
+      link.unconfirmedTickCount++;
+    }
+  }
+
+  /** Returns whether the peer was not heard before this report. */
+  boolean mergeReport(int nodeId, LinkReport report) {
+    Link link = linksByNodeId.get(nodeId);
+    if (link == null) {
+      return false;
+    }
+    boolean wasHeard = link.isHeard;
+    link.isHeard = true;
+    link.silentTickCount = 0;
+    link.linkedNodeIds = report.getLinkedNodeIdsList();
+    if (report.getHearsReceiver()) {
+      link.unconfirmedTickCount = 0;
+    }
+    return !wasHeard;
+  }
+
+  /** Returns a report without the field that depends on its receiver. */
+  LinkReport.Builder createReport() {
+    LinkReport.Builder report = LinkReport.newBuilder();
+    linksByNodeId.forEach((nodeId, link) -> {
+      if (link.isOffered()) {
+        report.addLinkedNodeIds(nodeId);
+      }
+    });
+    return report;
+  }
+
+  boolean isHeard(int nodeId) {
+    Link link = linksByNodeId.get(nodeId);
+    return link != null && link.isHeard;
+  }
+
+  boolean isCut(int nodeId) {
+    Link link = linksByNodeId.get(nodeId);
+    return link != null && link.isCut();
+  }
+
+  /** Starts the search after {@code targetId}, so that the routes of a node use several relays. */
+  @Nullable Integer findRelayId(int targetId) {
+    return Stream.of(linksByNodeId.tailMap(targetId, false), linksByNodeId.headMap(targetId))
+        .flatMap(links -> links.entrySet().stream())
+        .filter(
+            entry -> !entry.getValue().isCut() && entry.getValue().linkedNodeIds.contains(targetId))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+}
