@@ -14,13 +14,13 @@ record HealthTimeline(List<StatusSample> samples) {
   }
 
   /**
-   * Returns the longest part of the period for which some node saw a healthy majority for every
-   * partition. A node that is cut off sees none, which must not excuse the others.
+   * Returns the longest part of the period for which some node saw a healthy majority for the
+   * partitions of {@code slot}. A node that is cut off sees none, which must not excuse the others.
    */
-  long findLongestMajorityMicros(long fromMicros, long toMicros) {
+  long findLongestMajorityMicros(int slot, long fromMicros, long toMicros) {
     return findLongestRunMicros(
         getSamples(fromMicros, toMicros).stream()
-            .filter(sample -> sample.status().hasHealthyMajorities())
+            .filter(sample -> sample.status().hasHealthyMajorities(slot))
             .toList());
   }
 

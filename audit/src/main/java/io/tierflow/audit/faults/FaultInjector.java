@@ -19,8 +19,11 @@ import java.util.stream.IntStream;
 public final class FaultInjector {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
-  /** The target is 10 s. The rest is for a cold JVM on a machine that it shares. */
-  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(30);
+  /** Counts from the start of the process. */
+  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Covers the 10 s between two deployments, and the same time for the deployment itself. */
+  private static final Duration CUT_PROGRESS_TIMEOUT = Duration.ofSeconds(20);
 
   /** Exceeds the 10 s after which a group stops waiting for a silent voter. */
   private static final long LONG_OUTAGE_MILLIS = 20_000;
@@ -88,7 +91,7 @@ public final class FaultInjector {
       }
       description = "the last resize";
       cluster.getLinks().healLinks();
-      waitUntil(status -> status.isHealthy() && status.operations().isEmpty());
+      waitUntilSettled();
     } catch (IOException exception) {
       addRecoveryFailure("after " + description + ": " + exception.getMessage());
     }
@@ -133,6 +136,8 @@ public final class FaultInjector {
           impairLinks(
               victimId, random.nextBoolean() ? random.nextInt(20, 60) : random.nextInt(60, 400));
       case CUT_LINKS -> impairLinks(victimId, LinkProxy.CUT);
+      case CUT_LINK_ONE_WAY, CUT_LINK_BOTH_WAYS ->
+          cutLink(victimId, otherId, fault == Fault.CUT_LINK_BOTH_WAYS);
       case SLOW_NODE -> slowNode(victimId);
       case STEP_CLOCKS -> stepClocks(victimId);
       case DUPLICATE, DUPLICATE_AT_OTHER_ADDRESS ->
@@ -155,6 +160,33 @@ public final class FaultInjector {
           .setDelay(isInbound ? peerId : victimId, isInbound ? victimId : peerId, delayMillis);
     }
     sleepBetween(8000, 25_000);
+    cluster.getLinks().healLinks();
+  }
+
+  /** Keeps the link cut until elections, a resize, messages and a deployment have finished. */
+  private void cutLink(int victimId, int otherId, boolean isBothWays)
+      throws IOException, InterruptedException {
+    boolean isOutbound = random.nextBoolean();
+    System.err.printf(
+        "  %s node %d%n", isBothWays ? "to and from" : isOutbound ? "to" : "from", otherId);
+    if (isBothWays || isOutbound) {
+      cluster.getLinks().setDelay(victimId, otherId, LinkProxy.CUT);
+    }
+    if (isBothWays || !isOutbound) {
+      cluster.getLinks().setDelay(otherId, victimId, LinkProxy.CUT);
+    }
+    sleepBetween(3000, 6000);
+    // Its partitions elect other leaders, and their leaderships later return behind the cut.
+    cluster.signalNodes("KILL", List.of(otherId));
+    cluster.startNode(otherId);
+    changePartitionCount(waitUntilSettled());
+    waitUntilSettled();
+    if (!recorder.awaitProgress(CUT_PROGRESS_TIMEOUT)
+        || !recorder.awaitDeployment(CUT_PROGRESS_TIMEOUT)) {
+      addRecoveryFailure(
+          "a probe or a deployment took over %s while the link between nodes %d and %d was cut"
+              .formatted(CUT_PROGRESS_TIMEOUT, victimId, otherId));
+    }
     cluster.getLinks().healLinks();
   }
 
@@ -256,6 +288,10 @@ public final class FaultInjector {
 
   private ClusterStatus waitUntilHealthy() throws IOException, InterruptedException {
     return waitUntil(ClusterStatus::isHealthy);
+  }
+
+  private ClusterStatus waitUntilSettled() throws IOException, InterruptedException {
+    return waitUntil(status -> status.isHealthy() && status.operations().isEmpty());
   }
 
   /** Waits until the status of every node in turn meets the condition. */

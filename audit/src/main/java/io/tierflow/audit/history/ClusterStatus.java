@@ -1,7 +1,9 @@
 package io.tierflow.audit.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of {@code GET /status} that the audit uses. */
@@ -10,7 +12,23 @@ public record ClusterStatus(
     List<Node> nodes,
     List<Partition> partitions,
     List<JsonNode> operations,
-    List<JsonNode> problems) {
+    List<JsonNode> problems,
+    @Nullable List<SlotOwner> slotMap,
+    @Nullable List<SlotMove> slotMoves) {
+
+  public ClusterStatus(
+      @Nullable Control control,
+      List<Node> nodes,
+      List<Partition> partitions,
+      List<JsonNode> operations,
+      List<JsonNode> problems) {
+    this(control, nodes, partitions, operations, problems, null, null);
+  }
+
+  /** The range excludes {@code end}. */
+  public record SlotOwner(int start, int end, int partition) {}
+
+  public record SlotMove(int start, int end, int source, int target) {}
 
   /**
    * The leader is absent or negative while none is known. The replicas are absent until the
@@ -52,9 +70,29 @@ public record ClusterStatus(
     return !nodes.isEmpty() && nodes.stream().allMatch(node -> node.state().equals("UP"));
   }
 
-  /** Returns whether the status lists partitions, and each has a majority that is able to vote. */
-  public boolean hasHealthyMajorities() {
-    return !partitions.isEmpty() && partitions.stream().allMatch(this::hasHealthyMajority);
+  /**
+   * Returns whether the owner of {@code slot}, and both ends of its move, have a majority that is
+   * able to vote. Without a known owner, that is required of all partitions.
+   */
+  public boolean hasHealthyMajorities(int slot) {
+    Set<Integer> partitionIds = findPartitionIds(slot);
+    return !partitions.isEmpty()
+        && partitions.stream()
+            .filter(partition -> partitionIds.isEmpty() || partitionIds.contains(partition.id()))
+            .allMatch(this::hasHealthyMajority);
+  }
+
+  private Set<Integer> findPartitionIds(int slot) {
+    Set<Integer> partitionIds = new HashSet<>();
+    if (slotMap != null && slotMoves != null) {
+      slotMap.stream()
+          .filter(owner -> owner.start() <= slot && slot < owner.end())
+          .forEach(owner -> partitionIds.add(owner.partition()));
+      slotMoves.stream()
+          .filter(move -> move.start() <= slot && slot < move.end())
+          .forEach(move -> partitionIds.addAll(List.of(move.source(), move.target())));
+    }
+    return partitionIds;
   }
 
   /** A replica may await admission only while another one is down. */

@@ -33,7 +33,9 @@ record DeploymentDriver(Session session, Caller caller) {
 
   void runCase() {
     for (int revision = 1; !session.isDraining; revision++) {
+      long sentMicros = session.getMicros();
       if (deployRevision(revision).getOutcome() == Outcome.OK) {
+        session.deploymentMicros = sentMicros;
         for (int index = 0; index < CREATIONS_PER_VERSION; index++) {
           session.startTask(this::createLatest);
         }

@@ -42,7 +42,7 @@ final class ProgressProbes {
     Operation probe =
         caller.createOperation(
             Event.newBuilder().setKind(Kind.PROBE).setCaseId(caseId),
-            (stub, _) -> stub.publishMessage(request));
+            (stub, attempt) -> attempt.setKey(stub.publishMessage(request).getKey()));
     Session.sleepMillis(PERIOD_MILLIS * keyIndex / KEY_COUNT);
     for (int count = keyIndex; !session.isStopped; count++) {
       Event attempt =
@@ -56,14 +56,8 @@ final class ProgressProbes {
   }
 
   boolean awaitProgress(Duration timeout) {
-    long startMicros = session.getMicros();
-    while (IntStream.range(0, KEY_COUNT)
-        .anyMatch(keyIndex -> successMicros.get(keyIndex) < startMicros)) {
-      if (session.getMicros() - startMicros > timeout.toNanos() / 1000) {
-        return false;
-      }
-      Session.sleepMillis(100);
-    }
-    return true;
+    return session.awaitSuccess(
+        () -> IntStream.range(0, KEY_COUNT).mapToLong(successMicros::get).min().orElseThrow(),
+        timeout);
   }
 }

@@ -110,6 +110,11 @@ public final class Recorder {
     return probes.awaitProgress(timeout);
   }
 
+  /** Returns whether a new deployment is acknowledged within {@code timeout}. */
+  public boolean awaitDeployment(Duration timeout) {
+    return session.awaitSuccess(() -> session.deploymentMicros, timeout);
+  }
+
   private void startRaceCases() {
     RestCalls restCalls = new RestCalls(session, queries);
     for (int caseId = FIRST_RACE_CASE_ID; !session.isDraining; caseId++) {

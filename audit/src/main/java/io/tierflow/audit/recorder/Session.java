@@ -3,6 +3,7 @@ package io.tierflow.audit.recorder;
 import io.tierflow.audit.history.Event;
 import io.tierflow.audit.history.EventOrBuilder;
 import io.tierflow.audit.history.HistoryWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, identifiers, threads and phase that all clients of one recording share. */
@@ -28,6 +30,9 @@ final class Session {
 
   /** The first exception of any client. It fails the check. */
   volatile @Nullable String failure;
+
+  /** When the latest acknowledged deployment of a new version was sent. */
+  volatile long deploymentMicros;
 
   /** Cases send only what they need to end. */
   volatile boolean isDraining;
@@ -60,6 +65,18 @@ final class Session {
     Event event = attempt.setEndMicros(getMicros()).build();
     history.appendEvent(event);
     return event;
+  }
+
+  /** Returns whether a call that is sent from now on makes {@code sentMicros} advance in time. */
+  boolean awaitSuccess(LongSupplier sentMicros, Duration timeout) {
+    long startMicros = getMicros();
+    while (sentMicros.getAsLong() < startMicros) {
+      if (getMicros() - startMicros > timeout.toNanos() / 1000) {
+        return false;
+      }
+      sleepMillis(100);
+    }
+    return true;
   }
 
   void startTask(Runnable task) {

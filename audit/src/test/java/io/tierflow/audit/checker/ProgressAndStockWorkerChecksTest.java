@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants histories whose verdict depends on the status samples. */
 class ProgressAndStockWorkerChecksTest {
@@ -35,6 +37,10 @@ class ProgressAndStockWorkerChecksTest {
             List.of(new ClusterStatus.Partition(1, 0, 1, List.of(), List.of(0, 1, 2))),
             List.of(),
             Stream.of(problems).<JsonNode>map(TextNode::new).toList());
+    addSamples(status);
+  }
+
+  private void addSamples(ClusterStatus status) {
     for (long second = 0; second < 60; second++) {
       samples.add(new StatusSample(second * SECOND_MICROS, second * SECOND_MICROS + 1, 0, status));
     }
@@ -88,6 +94,26 @@ class ProgressAndStockWorkerChecksTest {
     assertThat(countViolations(Promise.PROGRESS)).isZero();
     addSamples(2);
     assertThat(countViolations(Promise.PROGRESS)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "15, 0", "25, 0"})
+  void excusesOnlyKeysThatDependOnAPartitionWithoutAMajority(long slot, long expectedCount) {
+    var status =
+        new ClusterStatus(
+            null,
+            List.of(new ClusterStatus.Node(0, "UP"), new ClusterStatus.Node(1, "DOWN")),
+            List.of(
+                new ClusterStatus.Partition(1, 0, 1, List.of(), List.of(0)),
+                new ClusterStatus.Partition(2, 1, 1, List.of(), List.of(1))),
+            List.of(),
+            List.of(),
+            List.of(new ClusterStatus.SlotOwner(0, 20, 1), new ClusterStatus.SlotOwner(20, 30, 2)),
+            List.of(new ClusterStatus.SlotMove(10, 20, 1, 2)));
+    addSamples(status);
+    addOutage(20);
+    events.set(0, events.getFirst().toBuilder().setKey(slot << 49 | 1).build());
+    assertThat(countViolations(Promise.PROGRESS)).isEqualTo(expectedCount);
   }
 
   @Test
