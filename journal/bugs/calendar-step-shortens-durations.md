@@ -29,6 +29,9 @@ One rule in `PartitionClock`: only the start of a term counts a step as downtime
 Wrong guess: that a rolling restart always changes the majority within a term. With kills, the simulator had the second node return before the election had ended.
 A voter whose clock shows an ordinary failover since the stored time now limits the downtime.
 
+An independent model tester of clocks then found that one machine which resumes from its last saved time removed a whole outage from all durations. Vote responses now say
+whether the process has known a leader, and only such a clock can limit the downtime. Its uptime would not do: a wrong clock misplaces the start.
+
 ## Cost
 
 A duration that began before an outage that the clocks could not confirm lasts longer by that outage. A clock that is a few seconds behind can lengthen running
@@ -44,4 +47,4 @@ Letting slot time go back would make every lease from the error late by its size
 
 `ClockErrorTest`: `outageBesideOneWrongClockDoesNotShortenLaterDurations`, `outageBesideOneClockThatIsAheadLeavesTheCalendarRight`, `newLeaderDoesNotCountTheLagOfItsPredecessorAsDowntime`,
 `correctionOfClocksThatWereBehindAfterAnOutageDoesNotRepeatTheOutage` and `rollingRestartThatFollowsAForwardStepShortensNoDuration` failed before the fix.
-`messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive` is expected to fail.
+So did `fullOutageCountsAlthoughOneClockResumesFromItsStop` before its fix. `messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive` is expected to fail.

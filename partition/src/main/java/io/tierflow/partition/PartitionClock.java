@@ -196,8 +196,9 @@ final class PartitionClock {
   }
 
   /**
-   * A clock that shows an ordinary failover since the stored time contradicts a long downtime. The
-   * majority may instead have followed a step between the terms, as in a rolling restart.
+   * A clock that has run since the previous leader and shows an ordinary failover contradicts a
+   * long downtime. The majority may instead have followed a step between the terms, as in a rolling
+   * restart.
    */
   private long findEndOfDowntime(long agreedMillis) {
     long earliestMillis =

@@ -168,6 +168,22 @@ class ClockErrorTest {
     assertElement(dates, "report");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void fullOutageCountsAlthoughOneClockResumesFromItsStop(int nodeId) {
+    scenario = new Scenario(1, 3, 1);
+    List<Long> timers = createTimers(Duration.ofSeconds(40), Duration.ofDays(1));
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(60_000);
+
+    scenario.cluster.getMachine(nodeId).getClock().setSkewMillis(-60_000);
+    scenario.cluster.getMachines().forEach(Machine::start);
+    scenario.waitForConvergence();
+    scenario.runForMillis(2_000);
+
+    assertElement(timers, "due");
+  }
+
   @Test
   void outageBesideOneClockThatIsAheadLeavesTheCalendarRight() {
     scenario = new Scenario(1, 3, 1);

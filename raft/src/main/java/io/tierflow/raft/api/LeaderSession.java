@@ -49,7 +49,10 @@ public interface LeaderSession {
   /** Returns the latest time that a majority of the voters' wall clocks has reached, or 0. */
   long getWallClockLowerBoundMillis();
 
-  /** Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. */
+  /**
+   * Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. It omits
+   * the voters that are known to have restarted since the previous leader.
+   */
   OptionalLong findEarliestWallClockMillis(long minMillis);
 
   /** Receives the events of one session. */

@@ -45,6 +45,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private final ReplayReader replayReader;
   private final SnapshotReceiver snapshotReceiver;
   private final Map<Long, SnapshotSender> snapshotSendersByTransferId = new TreeMap<>();
+  private final RestartedVoters restartedVoters;
   private @Nullable TermSession session;
   private EventLoop.@Nullable Timer timer;
   private boolean flushScheduled;
@@ -62,6 +63,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     this.host = host;
     this.groupId = groupId;
     this.groupLog = groupLog;
+    restartedVoters = new RestartedVoters(host.context.nodeId());
     log = new ReplicaLog(groupLog, applied);
     core =
         new RaftCore(
@@ -126,6 +128,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     if (message.hasVoteResponse()) {
       host.peerClocks.recordSample(
           message.getSender().getNodeId(), message.getVoteResponse().getWallClockMillis());
+      restartedVoters.recordResponse(message.getSender().getNodeId(), message.getVoteResponse());
     }
     core.onMessage(message);
     executeEffects();
@@ -202,7 +205,12 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
 
   private void executeEffect(Effect effect) {
     switch (effect) {
-      case Effect.SendMessage(RaftMessage.Builder message) -> host.sendMessage(message);
+      case Effect.SendMessage(RaftMessage.Builder message) -> {
+        if (message.hasVoteResponse()) {
+          message.getVoteResponseBuilder().setIsRestarted(!restartedVoters.hasKnownLeader());
+        }
+        host.sendMessage(message);
+      }
       case Effect.Signal signal -> executeSignal(signal);
       case Effect.QueueHeartbeat(RaftMessage.Builder message) ->
           host.heartbeatOutbox.addMessage(message);
@@ -219,13 +227,23 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       }
       case Effect.CancelSnapshot(long transferId) ->
           requireNonNull(snapshotSendersByTransferId.remove(transferId)).close();
-      case Effect.ReportLeader(long term, int nodeId) ->
-          host.observer.onLeaderLearned(
-              LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
+      case Effect.ReportLeader(long term, int nodeId) -> {
+        restartedVoters.recordLeader(term);
+        host.observer.onLeaderLearned(
+            LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
+      }
       case Effect.StartSession(Leadership leadership) -> {
+        restartedVoters.recordLeader(core.getTerm());
         session =
             new TermSession(
-                groupId, leadership, core, log, applier.getStore(), host, this::scheduleFlush);
+                groupId,
+                leadership,
+                core,
+                log,
+                applier.getStore(),
+                host,
+                restartedVoters,
+                this::scheduleFlush);
         session.beginSession();
       }
       case Effect.EndSession(String reason) -> {

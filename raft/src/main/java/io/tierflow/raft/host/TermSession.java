@@ -24,6 +24,7 @@ final class TermSession implements LeaderSession {
   private final RaftCore core;
   private final ReplicaLog log;
   private final HostServices host;
+  private final RestartedVoters restartedVoters;
   private final Runnable requestFlush;
   private final KeyValueStore store;
 
@@ -46,6 +47,7 @@ final class TermSession implements LeaderSession {
       ReplicaLog log,
       KeyValueStore store,
       HostServices host,
+      RestartedVoters restartedVoters,
       Runnable requestFlush) {
     this.groupId = groupId;
     this.leader = leader;
@@ -53,6 +55,7 @@ final class TermSession implements LeaderSession {
     this.log = log;
     this.store = store;
     this.host = host;
+    this.restartedVoters = restartedVoters;
     this.requestFlush = requestFlush;
   }
 
@@ -146,7 +149,11 @@ final class TermSession implements LeaderSession {
 
   @Override
   public OptionalLong findEarliestWallClockMillis(long minMillis) {
-    return host.peerClocks.findEarliestMillis(getClockNodeIds(), minMillis);
+    return host.peerClocks.findEarliestMillis(
+        getClockNodeIds().stream()
+            .filter(nodeId -> !restartedVoters.isRestarted(nodeId, getTerm()))
+            .toList(),
+        minMillis);
   }
 
   private List<Integer> getClockNodeIds() {
