@@ -39,7 +39,7 @@ class HealthTest {
             List.of(leaderlessGroupId),
             List.of(),
             Map.of(),
-            new GatewayStats(0, 0, 0, 0, 0, 0, 0, 0),
+            new GatewayStats(0, 0, 0, 0, 0, 0, 0, 0, 0),
             Set.of(),
             true,
             true,
