@@ -132,11 +132,15 @@ class ConsoleTest {
       waitForText("#problems", "has no quorum");
       waitForText("#operations", "resize from 1 to 32 partitions: waiting for the control group");
       TestCluster.waitUntil("no node leads control", () -> !getText("#nodes").contains("control"));
-      browser.executeScript(
-          "setInterval(() => fetch('v2/messages/publication', {method: 'POST', headers: {'content-type': 'application/json'}, body: '{\"name\":\"m\"}'}), 200)");
-      TestCluster.waitUntil(
-          "refusals are plotted",
-          () -> getText("#throughput-legend").matches("(?s).*refused [1-9].*"));
+      try (CamundaClient client = cluster.openClient(consoleNodeId)) {
+        TestCluster.waitUntil(
+            "refusals are plotted",
+            () -> {
+              var _ =
+                  client.newPublishMessageCommand().messageName("m").correlationKey("key").send();
+              return getText("#throughput-legend").matches("(?s).*refused [1-9].*");
+            });
+      }
       saveScreenshot("outage");
     }
   }
