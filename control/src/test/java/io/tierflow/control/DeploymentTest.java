@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,20 @@ class DeploymentTest {
     assertThat(cluster.submitRequest(deploy).getDeployment().getSequence()).isEqualTo(4);
     assertThat(cluster.submitRequest(deletion).getStatus())
         .isEqualTo(ControlResponse.Status.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the stored contents")
+  void aDeletedDefinitionWithoutInstancesLeavesTheDisk() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    cluster.expectOk(TestCluster.createDeploy("a", SECOND));
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    cluster.expectOk(ControlRequest.newBuilder().setDeleteDefinitionKey(4).build());
+    cluster.runSeconds(60);
+
+    Deployment stored = cluster.nodes.getFirst().control.getDeploymentReader().readDeployment(2);
+    assertThat(stored.getResources(0).getContent()).as("the stored contents").isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,16 @@ class DeploymentRegistryTest {
               }
             })
         .hasMessageContaining("the limit is " + DeploymentQuota.MAX_SUMMARY_BYTES);
+  }
+
+  @Test
+  @ExpectedFailure(message = "all versions ever deployed")
+  void deletedVersionsCountAgainstNoLimitOnIds() throws RefusalException {
+    String processId = "p".repeat(1_000);
+    for (int index = 0; index < 30_000; index++) {
+      ProcessDefinition definition = deployProcess(processId, "content" + index);
+      assertThat(registry.deleteDefinition(definition.getDefinitionKey())).isTrue();
+    }
   }
 
   @Test
