@@ -16,3 +16,24 @@
 the error. If the evaluation fails, the timer waits for its calendar time.
 
 **Tests.** `StoredInstanceTest`, on a state that release 0.1.0 wrote.
+
+## Large results in the request index
+
+A model that read the code noticed that 0.1.0 stored whole results in the request index, whose scans were limited only by count: 256 results of 4 MiB would exhaust the heap
+12 minutes after the upgrade. Those scans now end after 1 MiB. `StoredInstanceTest.largeResultsOfRequestsAreDeletedInSmallScans` shows it.
+
+## What stays open
+
+| Subject | Reason |
+| --- | --- |
+| A message with a TTL under 2 minutes is counted late, so the tester's script, which waits 40 s, still fails. `messagesWithAShortTimeToLiveAreCountedInTime` is expected to fail | Its channel's only task is due when its request record expires. An earlier count needs a pass over all due tasks and a write per channel at the first start, which was not built |
+| Messages that 0.1.0 lost or reordered before the stop | The state no longer has them |
+| A stored message with TTL 0 can be revived | Its record does not say whether an acknowledged wait was still on its way. Dropping it would lose messages |
+| A start lock without a holder | Nothing leads from the lock to a holder that is not embedded, short of reading all instances of the slot. Not attempted |
+| A joint configuration without an announcement | The announcement must precede the entry. The upgrade steps wait for the change to end |
+| The quota does not count the start events of 0.1.0's resources | Counting needs the control group to compile them. Only the limit is looser. Not attempted |
+
+## On real processes
+
+A script upgraded three nodes with 136 instances in 17 kinds of wait, start timers, start locks, buffered messages and idempotency keys, and then resized.
+All continued from both releases, and each refused the converted directory.

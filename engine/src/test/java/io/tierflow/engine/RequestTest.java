@@ -61,6 +61,41 @@ class RequestTest extends EngineFixture {
   }
 
   @Test
+  void clientSuppliedIdThatIsReusedAtItsExpiryHoldsForAnotherRetention() {
+    client.deployResource(createProcess(PROCESS, connectItems(START, createTask("work"), END)));
+    Request.Builder request = client.createInstanceRequest(PROCESS, "k", "");
+    request.getRequestIdBuilder().setClientSupplied(true);
+    long firstKey = client.sendAndExpectOk(request).getKey();
+    cluster.advanceTime(Limits.IDEMPOTENCY_RETENTION_MILLIS);
+    long secondKey = client.sendAndExpectOk(request.setIssuedAtMillis(cluster.nowMillis)).getKey();
+    cluster.advanceTime(Limits.IDEMPOTENCY_RETENTION_MILLIS / 2);
+    cluster.runFor(1_000);
+
+    assertThat(client.sendAndExpectOk(request.setIssuedAtMillis(cluster.nowMillis)).getKey())
+        .isEqualTo(secondKey)
+        .isNotEqualTo(firstKey);
+  }
+
+  @Test
+  void clientSuppliedIdsOfOneSlotExpireWithFewScans() {
+    client.deployResource(createProcess(PROCESS, connectItems(START, END)));
+    for (int index = 0; index < 100; index++) {
+      Request.Builder request = client.createInstanceRequest(PROCESS, "k", "");
+      request.getRequestIdBuilder().setClientSupplied(true);
+      client.sendAndExpectOk(request);
+      cluster.advanceTime(1_000);
+    }
+    cluster.advanceTime(Limits.IDEMPOTENCY_RETENTION_MILLIS - 101_000);
+    cluster.statistics.resetCounters();
+    for (int second = 0; second < 240; second++) {
+      cluster.advanceTime(1_000);
+    }
+
+    assertThat(cluster.countRecords()).isEmpty();
+    assertThat(cluster.statistics.scannedRangeCount).isLessThan(10);
+  }
+
+  @Test
   void rejectedRetryKeepsTheDelayedFirstAttemptFromSucceeding() {
     Request.Builder request = client.createInstanceRequest(PROCESS, "k", "");
     assertThat(client.sendRequest(request.setIsRetry(true)).getErrorMessage())

@@ -2,7 +2,10 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +86,34 @@ class StoredInstanceTest {
     }
 
     assertThat(cluster.expiredCountsByName).isEqualTo(Map.of("scan", 2L, "stop", 100L));
+  }
+
+  @Test
+  @ExpectedFailure(message = "the count 20 s after the expiry")
+  void messagesWithAShortTimeToLiveAreCountedInTime() {
+    cluster.advanceTime(MINUTE_MILLIS);
+    cluster.runFor(200);
+
+    assertThat(cluster.expiredCountsByName)
+        .as("the count 20 s after the expiry")
+        .containsEntry("scan", 2L);
+  }
+
+  @Test
+  void largeResultsOfRequestsAreDeletedInSmallScans() {
+    ByteString value = ByteString.copyFrom(new byte[300_000]);
+    for (int index = 0; index < 200; index++) {
+      ByteString key =
+          RecordKind.REQUEST.startKey(index % 10).addLong(cluster.nowMillis + index).build();
+      cluster.store.put(key, value);
+      cluster.values.put(key, value);
+    }
+    cluster.restartPartition(0);
+    cluster.advanceTime(20 * MINUTE_MILLIS);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.REQUEST);
+    assertThat(cluster.maxScanBytes).isLessThan(2 << 20);
   }
 
   private void runUntilCalendarTime(long calendarMillis) {

@@ -61,8 +61,14 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
    * How an index is processed.
    *
    * @param delayMillis how long a slot's first entry is overdue before the slot is scanned
+   * @param maxScanBytes a scan of several slots ends once its entries have this size
    */
-  public record Settings(RecordKind kind, long delayMillis, int entriesPerTask) {}
+  public record Settings(RecordKind kind, long delayMillis, int entriesPerTask, int maxScanBytes) {
+    /** For an index whose entries are all small. */
+    public Settings(RecordKind kind, long delayMillis, int entriesPerTask) {
+      this(kind, delayMillis, entriesPerTask, Integer.MAX_VALUE);
+    }
+  }
 
   private final EngineHost host;
   private final Settings settings;
@@ -346,11 +352,17 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     host.scanRanges(
         scans.stream().map(scan -> scan.range).toList(),
         pageSize,
+        settings.maxScanBytes(),
         pages -> {
           isScanning = false;
-          for (int index = 0; index < scans.size(); index++) {
-            scans.get(index).processPage(pages.get(index), pageSize);
+          long byteCount = 0;
+          for (int index = 0; index < pages.size(); index++) {
+            List<KeyValue> page = pages.get(index);
+            byteCount += KeyValue.sumSizeBytes(page);
+            boolean isCut = byteCount >= settings.maxScanBytes();
+            scans.get(index).processPage(page, isCut ? page.size() : pageSize);
           }
+          scans.subList(pages.size(), scans.size()).forEach(SlotScan::cancelScan);
           if (scans.size() == MAX_SLOTS_PER_SCAN) {
             scanDueSlots();
           }
@@ -361,6 +373,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   private final class SlotScan {
     private final SlotCursor cursor;
     private final long nowMillis;
+    private final long startMillis;
     private final KeyRange range;
     private final boolean endsAtGap;
     private boolean isPageFull;
@@ -368,6 +381,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     SlotScan(SlotCursor cursor, long nowMillis) {
       this.cursor = cursor;
       this.nowMillis = nowMillis;
+      this.startMillis = cursor.nextDueMillis;
       this.endsAtGap = Math.max(nowMillis, cursor.gapStartMillis) < cursor.gapEndMillis;
       long endMillis = endsAtGap ? Math.max(cursor.gapStartMillis, cursor.nextDueMillis) : NEVER;
       KeyRange whole =
@@ -383,6 +397,15 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       cursor.isBusy = true;
       cursor.nextDueMillis = NEVER;
       cursor.resumeKey = null;
+    }
+
+    /** The slot was not read, and is still due. */
+    void cancelScan() {
+      if (!isReleased()) {
+        cursor.nextDueMillis = Math.min(cursor.nextDueMillis, startMillis);
+        cursor.gapEndMillis = cursor.gapStartMillis;
+        makeIdle(cursor);
+      }
     }
 
     void processPage(List<KeyValue> page, int pageSize) {

@@ -3,7 +3,6 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.background.DueIndex;
@@ -18,6 +17,7 @@ import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.RecordExpiry;
 import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.function.Consumer;
@@ -78,11 +78,19 @@ public final class DueTasks {
     return dueMillis + Math.floorMod(phaseMillis - dueMillis, DELETION_PERIOD_MILLIS);
   }
 
-  /** Writes a record that is deleted after {@code retentionMillis}. */
-  public void putExpiring(ByteString key, MessageLite value, long retentionMillis) {
-    execution.getTransaction().put(key, value.toByteString());
-    long dueMillis = execution.getTimeMillis() + retentionMillis;
-    scheduleTask(dueMillis, DueTask.newBuilder().setRecordExpiry(key));
+  /** Deletes a record at the slot's first time for deletions after {@code retentionMillis}. */
+  RecordExpiry scheduleDeletion(ByteString recordKey, long retentionMillis) {
+    RecordExpiry expiry =
+        RecordExpiry.newBuilder()
+            .setTimeMillis(execution.getTimeMillis() + retentionMillis)
+            .setTaskId(execution.getTransaction().generateKey())
+            .build();
+    putTask(createKey(expiry), DueTask.newBuilder().setRecordExpiry(recordKey));
+    return expiry;
+  }
+
+  void cancelDeletion(RecordExpiry expiry) {
+    execution.getTransaction().delete(createKey(expiry));
   }
 
   /** Runs the entry that a scan found, unless it has been deleted since. */
@@ -289,6 +297,10 @@ public final class DueTasks {
 
   private void putTask(ByteString key, DueTask.Builder task) {
     execution.getServices().dueTasks().putEntry(execution.getTransaction(), key, task.build());
+  }
+
+  private ByteString createKey(RecordExpiry expiry) {
+    return createKey(alignDeletion(expiry.getTimeMillis()), expiry.getTaskId(), UNOWNED);
   }
 
   private ByteString createKey(TimerId timer) {

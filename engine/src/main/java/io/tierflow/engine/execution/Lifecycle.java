@@ -76,7 +76,9 @@ public final class Lifecycle {
         instance.getAttributes().getHasIdempotentResult()
             ? Limits.IDEMPOTENCY_RETENTION_MILLIS
             : Limits.REQUEST_RETENTION_MILLIS;
-    execution.getDueTasks().putExpiring(RecordKind.RESULT.createKey(key), result, retentionMillis);
+    ByteString resultKey = RecordKind.RESULT.createKey(key);
+    execution.getTransaction().put(resultKey, result.toByteString());
+    execution.getDueTasks().scheduleDeletion(resultKey, retentionMillis);
     ResultWaiters waiters = execution.getServices().resultWaiters();
     execution.getTransaction().runAfterSuccess(() -> waiters.answerWaiters(key, result));
   }

@@ -11,6 +11,7 @@ import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.schema.RecordExpiry;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Response;
@@ -38,8 +39,10 @@ public final class RequestRecords {
   private final DueIndex index;
 
   public RequestRecords(EngineHost host) {
+    // Release 0.1.0 stored results of any size in this index.
     DueIndex.Settings settings =
-        new DueIndex.Settings(RecordKind.REQUEST, DELETION_DELAY_MILLIS, Integer.MAX_VALUE);
+        new DueIndex.Settings(
+            RecordKind.REQUEST, DELETION_DELAY_MILLIS, Integer.MAX_VALUE, Limits.BATCH_BYTES);
     this.index = new DueIndex(host, settings, RequestRecords::deleteExpired);
   }
 
@@ -60,17 +63,27 @@ public final class RequestRecords {
   public @Nullable Response findResponse(Transaction transaction, Request request) {
     ByteString key = createKey(transaction, request);
     if (getOperationSuffix(request).length == 0) {
-      return Records.readRecord(transaction, key, Response.parser());
+      return readUnexpired(transaction, key);
     }
     // Formats 1 and 2 stored all operations of a command under the key without a suffix.
     ByteString sharedKey = startKey(transaction, request).build();
     transaction.prefetchKey(sharedKey);
-    Response response = Records.readRecord(transaction, key, Response.parser());
+    Response response = readUnexpired(transaction, key);
     if (response != null) {
       return response;
     }
-    Response shared = Records.readRecord(transaction, sharedKey, Response.parser());
+    Response shared = readUnexpired(transaction, sharedKey);
     return shared == null || isOfOtherOperation(shared, request) ? null : shared;
+  }
+
+  private static @Nullable Response readUnexpired(Transaction transaction, ByteString key) {
+    Response stored = Records.readRecord(transaction, key, Response.parser());
+    if (stored == null || !stored.hasExpiry()) {
+      return stored;
+    }
+    return stored.getExpiry().getTimeMillis() <= transaction.getTimeMillis()
+        ? null
+        : stored.toBuilder().clearExpiry().build();
   }
 
   /** The responses of job updates are all equal, so each counts as that of {@code request}. */
@@ -84,7 +97,15 @@ public final class RequestRecords {
   public void putResponse(Execution execution, Request request, Response response) {
     ByteString key = createKey(execution.getTransaction(), request);
     if (request.getRequestId().getClientSupplied()) {
-      execution.getDueTasks().putExpiring(key, response, Limits.IDEMPOTENCY_RETENTION_MILLIS);
+      DueTasks tasks = execution.getDueTasks();
+      Response replaced = Records.readRecord(execution.getTransaction(), key, Response.parser());
+      if (replaced != null && replaced.hasExpiry()) {
+        tasks.cancelDeletion(replaced.getExpiry());
+      }
+      RecordExpiry expiry = tasks.scheduleDeletion(key, Limits.IDEMPOTENCY_RETENTION_MILLIS);
+      execution
+          .getTransaction()
+          .put(key, response.toBuilder().setExpiry(expiry).build().toByteString());
     } else {
       index.putEntry(execution.getTransaction(), key, omitLargeResult(response));
     }
