@@ -11,6 +11,9 @@ message that a later one received.
 The new start is written to the message's page, which is now small. Only a restart of more than 128 pages, or of old pages, needs a range, and no range is dropped before its messages.
 Whether a message is live could not serve as that position, because it moves back while a start is undecided.
 
+An independent model tester of client histories then found the same for a message whose answer waits for the instances that it started. Its TTL now starts again when the last
+has settled. Holding the channel's position for it was rejected: later messages, which are answered already, would outlive their TTLs.
+
 **Cost.** One put per page whose messages were held for 500 ms or returned.
 
-**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl`.
+**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl` and `ttlOfAStartMessageCountsFromItsAnswer`.

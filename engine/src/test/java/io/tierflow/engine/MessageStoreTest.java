@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +127,34 @@ class MessageStoreTest extends EngineFixture {
     }
 
     assertThat(messages.listMessages("k")).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", ""})
+  void ttlOfAStartMessageCountsFromItsAnswer(String key) {
+    client.deployResource(
+        createProcess(
+            "started",
+            connectItems(
+                createNode("startEvent", "start", createMessage("scan")),
+                createCatch("wait", createMessage("stop")))));
+    Supplier<Request.Builder> publication =
+        () -> {
+          Request.Builder request =
+              client.createPublishRequest("scan", key, 4_000, "{'key':'blocked'}");
+          request.getPublishMessageBuilder().setMessageId("id");
+          return request;
+        };
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("blocked"));
+    long callId = client.submitHeldRequest(publication.get());
+    cluster.advanceTime(6_000);
+    cluster.blockedSlots.clear();
+    client.waitForResponse(callId);
+
+    assertThat(client.sendRequest(publication.get()).getStatus())
+        .isEqualTo(Response.Status.ALREADY_EXISTS);
+    cluster.advanceTime(4_100);
+    client.sendAndExpectOk(publication.get());
   }
 
   @ParameterizedTest

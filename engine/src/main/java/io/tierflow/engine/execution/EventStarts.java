@@ -61,7 +61,11 @@ final class EventStarts {
    */
   void startOrDefer(
       StartSubscription start, Channel channel, BufferedMessage message, boolean isDistributed) {
-    if (message.getKey() == execution.getCorrelator().getPublishedKey()) {
+    boolean isNew = message.getKey() == execution.getCorrelator().getPublishedKey();
+    if (isNew || channel.getLog().isHeld(message)) {
+      execution.getPendingStarts().recordUnanswered(message);
+    }
+    if (isNew) {
       if (startedCount == STARTS_PER_PAGE
           || (startedCount > 0 && !execution.getState().getBudget().allowsDelivery())) {
         deferStart(start, channel, message, isDistributed);

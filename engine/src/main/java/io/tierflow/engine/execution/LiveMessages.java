@@ -54,10 +54,7 @@ public final class LiveMessages {
     }
   }
 
-  /**
-   * Starts the TTLs of the held messages that are no longer live. After a delay shorter than an
-   * outage they count from the publication, which saves rewriting pages. Must follow all matching.
-   */
+  /** Starts the TTLs of the held messages that are no longer live. Must follow all matching. */
   static void releaseHeldMessages(Execution execution, Channel channel) {
     long heldPosition = channel.getAttributes().getFirstHeldPosition();
     if (heldPosition == 0) {
@@ -68,13 +65,21 @@ public final class LiveMessages {
     if (livePosition <= heldPosition) {
       return;
     }
-    BufferedMessage first = log.findMessage(heldPosition);
-    long nowMillis = execution.getTimeMillis();
-    if (first != null && nowMillis - first.getPublishTimeMillis() >= Outages.MIN_DELAY_MILLIS) {
-      log.restartTimeToLive(heldPosition, livePosition, nowMillis);
-    }
+    startTimeToLive(execution, log, heldPosition, livePosition);
     boolean isAnyLive = log.findMessage(livePosition) != null;
     channel.getAttributes().setFirstHeldPosition(isAnyLive ? livePosition : 0);
+  }
+
+  /**
+   * Starts the TTLs from position {@code start} to {@code end} exclusive. After a delay shorter
+   * than an outage they count from the publication, which saves rewriting pages.
+   */
+  static void startTimeToLive(Execution execution, MessageLog log, long start, long end) {
+    BufferedMessage first = log.findMessage(start);
+    long nowMillis = execution.getTimeMillis();
+    if (first != null && nowMillis - first.getPublishTimeMillis() >= Outages.MIN_DELAY_MILLIS) {
+      log.restartTimeToLive(start, end, nowMillis);
+    }
   }
 
   /** Returns a value above every key if no message is live. */

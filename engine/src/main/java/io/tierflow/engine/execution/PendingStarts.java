@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.PendingStartRecord;
+import io.tierflow.engine.state.BufferedMessage;
+import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.RecordKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class PendingStarts {
   private final Execution execution;
   private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
+
+  private final Map<Long, Long> unansweredPositionByKey = new HashMap<>(0);
 
   /** Until this transaction writes a record, the message that it published has none. */
   private boolean hasWrittenRecord;
@@ -34,6 +40,13 @@ public final class PendingStarts {
     return findRecord(messageKey) != null;
   }
 
+  /** Notes that the TTL of {@code message} must not start before its instances have settled. */
+  void recordUnanswered(BufferedMessage message) {
+    if (message.getTimeToLiveMillis() > 0) {
+      unansweredPositionByKey.put(message.getKey(), message.getPosition());
+    }
+  }
+
   void addLocalStart(ChannelRef channel, long messageKey, Instance instance) {
     uncountedStarts.add(new LocalStart(channel, messageKey, instance));
   }
@@ -41,11 +54,13 @@ public final class PendingStarts {
   /** Counts an instance, or all deferred starts, until {@link #removeStart}. */
   void addStart(ChannelRef channel, long messageKey) {
     PendingStartRecord stored = findRecord(messageKey);
-    putRecord(
-        messageKey,
-        PendingStartRecord.newBuilder()
-            .setChannel(channel)
-            .setInstanceCount(stored == null ? 1 : stored.getInstanceCount() + 1));
+    PendingStartRecord.Builder record =
+        stored == null ? PendingStartRecord.newBuilder().setChannel(channel) : stored.toBuilder();
+    Long position = unansweredPositionByKey.get(messageKey);
+    if (position != null) {
+      record.setUnansweredPosition(position);
+    }
+    putRecord(messageKey, record.setInstanceCount(record.getInstanceCount() + 1));
   }
 
   void removeStart(long messageKey) {
@@ -56,7 +71,11 @@ public final class PendingStarts {
     }
     execution.getTransaction().delete(RecordKind.PENDING_START.createKey(messageKey));
     // The end of the transaction answers the pending correlations and signals of a loaded channel.
-    execution.getState().getChannel(stored.getChannel());
+    Channel channel = execution.getState().getChannel(stored.getChannel());
+    if (stored.hasUnansweredPosition()) {
+      long position = stored.getUnansweredPosition();
+      LiveMessages.startTimeToLive(execution, channel.getLog(), position, position + 1);
+    }
     HeldAnswers answers = execution.getServices().holds().getAnswers();
     execution
         .getTransaction()
