@@ -21,7 +21,8 @@ A slot's offset compensated only steps back. Every step forward beyond that offs
 One rule in `PartitionClock`: only the start of a term counts a step as downtime. Every later step goes into the offsets, which may be negative.
 
 - Without agreement, a new leader starts from the latest time that a majority of clocks has reached. Beside a clock that is ahead, that is the right time.
-- The header records whether a majority has confirmed its time. Otherwise the next leader would take its predecessor's lag for downtime.
+- The header records whether a majority has confirmed its time. Otherwise the next leader would take its predecessor's lag for downtime. The first version
+  checked that only if the clocks agreed, which an independent model tester of clocks found.
 - A negative offset would make date timers late by the whole error, which is why an earlier design had rejected it. `DateTimerReview` now reads each affected slot's
   timers once, and the offset itself records which slots remain. A second index in calendar time would have needed a migration of all stored timers.
 - The gateway's lease ledger assumed that no slot's time is behind the calendar.

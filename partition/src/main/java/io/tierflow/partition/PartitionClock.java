@@ -93,7 +93,12 @@ final class PartitionClock {
           && waitedMillis < MAX_START_DELAY_MILLIS) {
         return false;
       }
-      addDowntime(session.getWallClockLowerBoundMillis());
+      long reachedMillis = session.getWallClockLowerBoundMillis();
+      if (counters.isTimeUnconfirmed) {
+        moveCalendarForward(reachedMillis, reachedMillis - counters.timeMillis);
+      } else {
+        addDowntime(reachedMillis);
+      }
     } else if (!counters.isTimeUnconfirmed) {
       addDowntime(findEndOfDowntime(agreed.getAsLong()));
     }

@@ -218,6 +218,28 @@ class ClockErrorTest {
         Duration.ofSeconds(40));
   }
 
+  @Test
+  void newLeaderWithoutAgreementDoesNotCountThatLagEither() {
+    scenario = new Scenario(1, 3, 1);
+    List<Machine> followers = scenario.getFollowers(1);
+    scenario.getLeader(1).stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    followers.forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(60_000);
+    followers.getFirst().getClock().setSkewMillis(-3_600_000);
+    followers.forEach(Machine::start);
+    scenario.runForMillis(5_000);
+
+    verifyDurationsAcross(
+        () -> {
+          followers.getFirst().stop(Termination.KILL);
+          scenario.runForMillis(2_000);
+          followers.getFirst().getClock().setSkewMillis(5_000);
+          followers.getFirst().start();
+        },
+        Duration.ofSeconds(40));
+  }
+
   @ParameterizedTest
   @CsvSource({"PT2H,2", "-PT2H,1"})
   void twoWrongClocksOfFiveDoNotSetTheTime(Duration error, int stoppedCount) {
