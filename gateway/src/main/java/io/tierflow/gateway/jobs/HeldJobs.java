@@ -64,6 +64,11 @@ final class HeldJobs {
     return jobs.size() >= getJobsPerResponse();
   }
 
+  /** Unlike {@link #isResponseFull}, this does not assume that the next job is large too. */
+  boolean hasFreeResponseBytes() {
+    return totalBytes < MAX_RESPONSE_BYTES;
+  }
+
   /** Requires a job. */
   long getOldestHoldNanos() {
     return host.getNanos() - jobs.getFirst().receivedNanos();

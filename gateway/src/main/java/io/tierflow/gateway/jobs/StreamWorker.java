@@ -1,10 +1,15 @@
 package io.tierflow.gateway.jobs;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;
 
 /** A job stream, whose unfinished jobs are limited by its window. */
 final class StreamWorker extends Worker {
+  /** A relocating stream gets no job, and may be the only worker of its type. */
+  private static final long RELOCATION_TIMEOUT_NANOS = SECONDS.toNanos(5);
+
   final StreamWindow window;
   final long openedNanos;
 
@@ -14,6 +19,7 @@ final class StreamWorker extends Worker {
   private final JobHost host;
   private int unfinishedCount;
   private boolean isRelocating;
+  private long relocationStartNanos;
 
   StreamWorker(JobHost host, int maxJobs, Subscription subscription, JobReceiver receiver) {
     super(subscription, receiver, true);
@@ -71,11 +77,25 @@ final class StreamWorker extends Worker {
   /** Ends the stream after its last job, because its successor starts with an empty window. */
   @Override
   void relocate() {
-    isRelocating = true;
+    if (!isRelocating) {
+      isRelocating = true;
+      relocationStartNanos = host.getNanos();
+      subscription.relocatingStreams.add(this);
+    }
     subscription.updateCapacity(this);
     if (unfinishedCount == 0 && !isClosed()) {
       shutDown();
     }
+  }
+
+  /** Returns true, and takes jobs again, if the last job has outlasted the relocation's timeout. */
+  boolean tryEndRelocation() {
+    if (host.getNanos() - relocationStartNanos < RELOCATION_TIMEOUT_NANOS) {
+      return false;
+    }
+    isRelocating = false;
+    subscription.updateCapacity(this);
+    return true;
   }
 
   @Override

@@ -33,6 +33,8 @@ final class Subscription {
   /** The first demand that includes this subscription. */
   final long firstSequence;
 
+  final Set<StreamWorker> relocatingStreams = new LinkedHashSet<>();
+
   private final JobHost host;
   private final JobSubscription description;
   private final JobHost.EarliestTimer deadlineTimer;
@@ -148,6 +150,7 @@ final class Subscription {
       }
     } else if (worker instanceof StreamWorker stream) {
       streams.remove(stream);
+      relocatingStreams.remove(stream);
       newStreams.remove(stream);
       streamsAwaitingBacklog.remove(stream);
     }
@@ -169,6 +172,7 @@ final class Subscription {
   /** Applies what changes with time alone. */
   void runTick() {
     stopAwaitingPolls(host.getNanos() - StreamWindow.FIRST_POLL_NANOS);
+    relocatingStreams.removeIf(StreamWorker::tryEndRelocation);
     updateLocalMix();
   }
 
@@ -264,9 +268,10 @@ final class Subscription {
    * only as the only worker.
    */
   boolean canGatherJobs(PollWorker poll) {
-    return (poll.request.isImmediate() || pool.getWorkerCount() == 1)
-        && heldJobs.getCount() < poll.getFreeCapacity()
-        && !heldJobs.isResponseFull();
+    return heldJobs.getCount() < poll.getFreeCapacity()
+        && (poll.request.isImmediate()
+            ? heldJobs.hasFreeResponseBytes()
+            : pool.getWorkerCount() == 1 && !heldJobs.isResponseFull());
   }
 
   /** Call when a long poll has ended without a job. Its worker will poll again at once. */
@@ -295,8 +300,12 @@ final class Subscription {
       excessUntilNanos = Math.min(excessUntilNanos, nowNanos + LINGER_NANOS);
     }
     boolean mayKeepExcess = nowNanos < excessUntilNanos;
-    long capacity =
-        Math.min(pool.getTotalCapacity(), pool.getWorkerCount() * heldJobs.getJobsPerResponse());
+    long fittingCount = pool.getWorkerCount() * heldJobs.getJobsPerResponse();
+    if (!shortPolls.isEmpty() && heldJobs.hasFreeResponseBytes()) {
+      // The estimate may stem from one large job, and must not stop a poll that is gathering.
+      fittingCount = Math.max(fittingCount, heldJobs.getCount() + 1L);
+    }
+    long capacity = Math.min(pool.getTotalCapacity(), fittingCount);
     long totalCredit = Math.clamp(capacity - heldJobs.getCount(), 0, heldJobs.getMaxCredit());
     if (!CreditAllocator.allocateCredit(credits, totalCredit, mayKeepExcess)) {
       excessUntilNanos = NO_EXCESS;

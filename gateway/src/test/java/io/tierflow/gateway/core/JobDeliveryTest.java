@@ -10,6 +10,7 @@ import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.WorkerCounts;
 import io.tierflow.runtime.testing.Latency;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -368,6 +369,36 @@ class JobDeliveryTest {
     fixture.runMillis(100);
     assertThat(delivered).hasSize(23);
     assertThat(jobs.getUnusedCredit()).isGreaterThan(150);
+  }
+
+  @Test
+  void anImmediatePollGetsTheSmallJobsBesideALargeOne() {
+    startCluster(1, 3);
+    jobs.createJob(0, "x".repeat(1 << 20));
+    core.pollJobs(SELECTION, 1, -1, delivered::addAll);
+    fixture.runMillis(20);
+    IntStream.rangeClosed(1, 3).forEach(partitionId -> createJobs(partitionId, 40));
+
+    core.pollJobs(SELECTION, 200, -1, delivered::addAll);
+    fixture.runMillis(300);
+
+    assertThat(delivered).hasSize(121);
+  }
+
+  @Test
+  void aStreamWhoseJobOutlastsItsRelocationGetsJobsAgain() {
+    startCluster(1, 1);
+    openStream(core, job -> {});
+    createJobs(1, 1);
+    fixture.runMillis(4_000);
+
+    core.relocateWorkers(WorkerCounts.newBuilder().setStreamCount(1).build());
+    createJobs(1, 1);
+    fixture.runMillis(1_000);
+    assertThat(delivered).hasSize(1);
+
+    fixture.runMillis(5_000);
+    assertThat(delivered).hasSize(2);
   }
 
   private final class StalledStream implements JobReceiver {
