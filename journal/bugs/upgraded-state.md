@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A query omitted variables of 2 KB beside ones of 3 MB, and took over 9 s for 3,900 variables of 1 KB | A large variable's size | Another thread measures all such records in one pass, and keeps only the sizes. The usual selection and prefetch follow |
 | Timers fired 58 minutes early after 0.1.0 had once run with a clock that was ahead | A timer's wait, and whether it names dates | Both are derived from the timer's definition, if its slot time comes before its calendar time. The review of date timers derives the latter too |
-| Buffered messages expired without being counted | A channel's first unconsumed position | It is the highest cursor of the channel's groups |
+| Buffered messages expired without being counted | A channel's first unconsumed position | It is the highest cursor of the channel's groups. With that alone the tester's script still failed, because the channel's only task was due when its request record expired, after 130 s. The first term therefore rewrites the channels whose cleanup is that near |
 
 **Rejected.** Prefetching variables in small batches: each may have 4 MiB, so 3,900 of them would still restart the transaction 650 times.
 
@@ -26,7 +26,6 @@ A model that read the code noticed that 0.1.0 stored whole results in the reques
 
 | Subject | Reason |
 | --- | --- |
-| A message with a TTL under 2 minutes is counted late, so the tester's script, which waits 40 s, still fails. `messagesWithAShortTimeToLiveAreCountedInTime` is expected to fail | Its channel's only task is due when its request record expires. An earlier count needs a pass over all due tasks and a write per channel at the first start, which was not built |
 | Messages that 0.1.0 lost or reordered before the stop | The state no longer has them |
 | A stored message with TTL 0 can be revived | Its record does not say whether an acknowledged wait was still on its way. Dropping it would lose messages |
 | A start lock without a holder | Nothing leads from the lock to a holder that is not embedded, short of reading all instances of the slot. Not attempted |

@@ -32,6 +32,11 @@ public interface EngineHost {
     return 0;
   }
 
+  /** Returns whether release 0.1.0 wrote the partition's last entry before this term. */
+  default boolean isFirstTermAfterLevel1() {
+    return false;
+  }
+
   /** Returns whether the offset of {@code slot} has shrunk since its date timers were scheduled. */
   default boolean needsDateReview(int slot) {
     return false;

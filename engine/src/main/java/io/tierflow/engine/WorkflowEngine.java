@@ -10,6 +10,7 @@ import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.background.SlotProbe;
 import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
+import io.tierflow.engine.execution.CleanupReview;
 import io.tierflow.engine.execution.DateTimerReview;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
@@ -56,6 +57,7 @@ public final class WorkflowEngine implements Engine {
   private final SlotProbe slotProbe;
   private final StartTimerTasks startTimerTasks;
   private final DateTimerReview dateTimerReview;
+  private final CleanupReview cleanupReview;
   private final InstallationPlanner installations;
   private final FailedGatewayLeases failedGatewayLeases;
 
@@ -112,6 +114,7 @@ public final class WorkflowEngine implements Engine {
             new RequestRecords(host));
     this.startTimerTasks = new StartTimerTasks(services);
     this.dateTimerReview = new DateTimerReview(services);
+    this.cleanupReview = new CleanupReview(services);
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
@@ -184,6 +187,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
+    cleanupReview.acquireSlots(slots);
     dateTimerReview.restartReview();
     scanStartTimers(RecordKind.TIMER_START.startDefinitionKey().buildRange(), slots);
   }
@@ -198,6 +202,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
+    cleanupReview.releaseSlots(slots);
     dateTimerReview.restartReview();
   }
 
@@ -222,6 +227,7 @@ public final class WorkflowEngine implements Engine {
     services.holds().onTick();
     startTimerTasks.onTick();
     dateTimerReview.onTick();
+    cleanupReview.onTick();
   }
 
   @Override

@@ -92,6 +92,7 @@ final class MemoryCluster {
   /** Applies from a partition's next term. */
   long failedGatewayLeaseMillis;
 
+  boolean isFirstTermAfterLevel1;
   long maxScanBytes;
   long maxUnreservedPageBytes;
   BiConsumer<GatewayId, JobEvent> jobEventListener = (_, _) -> {};
@@ -334,6 +335,11 @@ final class MemoryCluster {
     @Override
     public int getFeatureLevel() {
       return FeatureLevels.SUPPORTED.getMax();
+    }
+
+    @Override
+    public boolean isFirstTermAfterLevel1() {
+      return isFirstTermAfterLevel1;
     }
 
     @Override

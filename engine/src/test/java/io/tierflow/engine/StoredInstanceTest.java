@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.TimeOffset;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -89,9 +88,12 @@ class StoredInstanceTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the count 20 s after the expiry")
   void messagesWithAShortTimeToLiveAreCountedInTime() {
-    cluster.advanceTime(MINUTE_MILLIS);
+    cluster.isFirstTermAfterLevel1 = true;
+    cluster.restartPartition(0);
+    cluster.restartPartition(1);
+    cluster.runFor(3_000);
+    cluster.advanceTime(MINUTE_MILLIS - 3_000);
     cluster.runFor(200);
 
     assertThat(cluster.expiredCountsByName)

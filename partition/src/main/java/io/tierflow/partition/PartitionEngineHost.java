@@ -46,6 +46,11 @@ final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
+  public boolean isFirstTermAfterLevel1() {
+    return state.isFirstTermAfterLevel1;
+  }
+
+  @Override
   public boolean needsDateReview(int slot) {
     return state.counters.timeOffsets.getOffset(slot).getNeedsDateReview();
   }

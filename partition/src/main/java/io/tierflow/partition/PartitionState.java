@@ -15,6 +15,7 @@ final class PartitionState {
   final LeaderSession session;
   final LeaderHint leader;
   final PartitionCounters counters;
+  final boolean isFirstTermAfterLevel1;
   final PartitionClock clock;
   final SlotDirectory directory;
 
@@ -45,6 +46,8 @@ final class PartitionState {
     counters = new PartitionCounters();
     counters.mergeHeader(header);
     counters.loadTime(header);
+    // A new partition has neither a level nor a time.
+    isFirstTermAfterLevel1 = header.getFeatureLevel() == 0 && header.getTimeMillis() != 0;
     counters.deploymentSequence = header.getDeploymentSequence();
     counters.deploymentPosition = header.getDeploymentPosition();
     clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);

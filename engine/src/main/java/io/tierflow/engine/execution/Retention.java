@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retention {
   /** Covers the usual lag of the purge watermark, so that most tasks succeed at once. */
-  private static final long TASK_DELAY_MILLIS = 10_000;
+  static final long TASK_DELAY_MILLIS = 10_000;
 
   private static final long MAX_LINGERING_KIBIBYTES = 32;
 
