@@ -6,7 +6,7 @@
 
 | Case | Fix | Why it is safe |
 | --- | --- | --- |
-| C fails, and B is restarted with SIGTERM within 9 s | B announces its stop. The leader demotes C after one election timeout, and B waits for that | A demotion is safe at any time |
+| C fails, and B is restarted with SIGTERM within 9 s | B announces its stop. The leader demotes C after one election timeout, and B waits for that. [Changed later](pause-during-planned-stop.md) | A demotion is safe at any time |
 | C is demoted, B is wiped and A restarts, in a partition | A counts the answer for the absent B once a control quorum has confirmed the record, and C and every replica of a later target have answered | The record shows that B was a replica when it lost its disk, so by the limit of damaged disks A is intact |
 
 The first design demoted any silent voter at a stop. Stopping a cluster node by node then left two voters, and one damaged disk needed an operator

@@ -5,6 +5,7 @@ import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.admin.RunningLeaders;
 import io.tierflow.node.warmup.TrainingRun;
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -174,9 +175,15 @@ final class NodeCommand {
           boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
     try (AdminClient client = connection.openClient()) {
+      AdminClient.Answer<ClusterView> answer =
+          client.queryAnyNode(
+              AdminService.GET_CLUSTER_VIEW, ClusterViewRequest.getDefaultInstance());
+      Member member = requireMember(answer.response(), nodeId);
+      // The only member may have moved, which it can record only after this command.
+      boolean isOnlyMember = answer.response().getMetadata().getMembersCount() == 1;
       AdminClient.requireSuccess(
           client.callNode(
-              getRecordedAddress(requireMember(client.getClusterView(), nodeId)),
+              isOnlyMember ? answer.address() : getRecordedAddress(member),
               AdminService.CONFIRM_DISK,
               ConfirmDiskRequest.newBuilder()
                   .setNodeId(nodeId)

@@ -27,6 +27,33 @@ class NodeIdentityTest {
   }
 
   @Test
+  void copyOfTheOnlyNodeIsConfirmedAtItsNewAddress(@TempDir Path directory) throws Exception {
+    LocalCluster moved =
+        LocalCluster.create(
+            directory.resolve("moved"), 1, TestCluster.findFreeBasePort(), SETTINGS);
+    LocalNode copy = moved.getNode(0);
+    try (TestCluster original = new TestCluster(directory.resolve("original"), 1, SETTINGS)) {
+      original.cluster.stop();
+      Directories.copyTree(original.cluster.getNode(0).getDataDirectory(), copy.getDataDirectory());
+    }
+    processes.add(moved.startNode(copy));
+    String address = "--address=" + copy.getGrpcAddress();
+    waitUntil(
+        "the copy awaits the command",
+        () -> TestCluster.runCommand("status", address).output().contains("node confirm-disk"));
+
+    assertThat(TestCluster.runCommand("node", "confirm-disk", "--id=0", address).errorOutput())
+        .isEmpty();
+
+    waitUntil(
+        "the status has no problem",
+        () -> {
+          TestCluster.CommandResult status = TestCluster.runCommand("status", address);
+          return status.exitCode() == 0 && !status.output().contains("Problem:");
+        });
+  }
+
+  @Test
   void copiesNeverActAndAMovedNodeDoes(@TempDir Path directory) throws Exception {
     try (TestCluster live = new TestCluster(directory.resolve("live"), 3, SETTINGS);
         CamundaClient client = live.openClient(0)) {

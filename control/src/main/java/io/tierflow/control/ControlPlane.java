@@ -16,6 +16,7 @@ import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.LoopContext;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,11 @@ public final class ControlPlane {
   /** Returns whether the Raft messages, hints and commands of {@code nodeId} may take effect. */
   public boolean acceptSender(int nodeId) {
     return historyFilter.acceptSender(nodeId);
+  }
+
+  /** Returns the nodes whose last message belonged to another history of the cluster. */
+  public List<Integer> getDivergedNodeIds() {
+    return historyFilter.getDivergedNodeIds();
   }
 
   /** Asks all members for a newer copy of the metadata. */

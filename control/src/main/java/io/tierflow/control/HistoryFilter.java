@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.IdentityConflictException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ final class HistoryFilter {
     this.channel = channel;
     this.copy = copy;
     this.bootstrap = bootstrap;
+  }
+
+  List<Integer> getDivergedNodeIds() {
+    return divergedNodeIds.stream().sorted().toList();
   }
 
   /** A node without metadata has no history to protect. */

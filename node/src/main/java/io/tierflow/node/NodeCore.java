@@ -334,6 +334,7 @@ public final class NodeCore implements Network.Listener {
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
             .setDiskId(diskId)
             .setDiskOutdated(control.isDiskOutdated())
+            .addAllDivergedNodeIds(control.getDivergedNodeIds())
             .setTraffic(trafficSource.get());
     lastProbeNanosByNode.forEach((nodeId, nanos) -> {
       if (context.loop().getMonotonicNanos() - nanos < HEARD_TIMEOUT_NANOS) {

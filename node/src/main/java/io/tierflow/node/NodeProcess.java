@@ -14,6 +14,7 @@ import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
+import io.tierflow.raft.host.ReplicaHost;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.storage.DataDirectory;
@@ -46,6 +47,7 @@ public final class NodeProcess {
   private final WarmUp warmUp;
   private final ClientServer clientServer;
   private final Duration shutdownGrace;
+  private final long handoverTimeoutMillis;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
   private NodeProcess(NodeSettings settings, NodeThreads threads, DataDirectory directory)
@@ -53,6 +55,7 @@ public final class NodeProcess {
     this.threads = threads;
     this.directory = directory;
     shutdownGrace = settings.shutdownGrace();
+    handoverTimeoutMillis = ReplicaHost.getMaxHandoverMillis(settings.core().raft()) + 1_000;
     NodeSecurity security = settings.security();
     network =
         new NettyNetwork(
@@ -167,7 +170,7 @@ public final class NodeProcess {
     CompletableFuture<Boolean> handedOver = new CompletableFuture<>();
     threads.loop.execute(
         () -> core.getReplicaLoops().handOverLeadership(() -> handedOver.complete(true)));
-    handedOver.completeOnTimeout(false, 5, TimeUnit.SECONDS).join();
+    handedOver.completeOnTimeout(false, handoverTimeoutMillis, TimeUnit.MILLISECONDS).join();
     clientServer.shutdown(CLIENT_DRAIN_TIMEOUT_MILLIS);
     network.close();
     threads.stop();

@@ -1,6 +1,7 @@
 package io.tierflow.node;
 
 import io.tierflow.control.ControlPlane;
+import io.tierflow.node.admin.DivergedNodes;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
@@ -10,6 +11,7 @@ import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.host.ReplicaHost;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -59,7 +61,11 @@ public final class RecoveryCommands {
         callback,
         view -> {
           NodeStatus local = findLocalStatus(view);
-          Set<Integer> lostGroupIds = findLostGroupIds(view, local.getDiskId());
+          Optional<String> conflict = DivergedNodes.describeConflict(view, local);
+          if (!acceptsDataLoss && conflict.isPresent()) {
+            return createRefusal(conflict.get());
+          }
+          Set<Integer> lostGroupIds = findLostGroupIds(view, local);
           Set<Integer> damagedGroupIds = new TreeSet<>(lostGroupIds);
           local.getReplicasList().stream()
               .filter(NodeStatus.Replica::getHasLostEntries)
@@ -120,14 +126,21 @@ public final class RecoveryCommands {
   }
 
   /** A group that has moved to another node without a report is not lost. */
-  private Set<Integer> findLostGroupIds(ClusterView view, long diskId) {
+  private Set<Integer> findLostGroupIds(ClusterView view, NodeStatus local) {
     return view.getMetadata().getGroupsList().stream()
-        .filter(group -> ReplicaHost.hasLostOnlyReplica(group, nodeId, diskId))
+        .filter(group ->
+            ReplicaHost.hasLostOnlyReplica(group, nodeId, local.getDiskId())
+                || hasLostEntries(local, group.getGroupId()))
         .map(Group::getGroupId)
         .filter(groupId ->
             streamReplicas(view, groupId)
                 .allMatch(replica -> replica.getRole().equals(Role.LEARNER.name())))
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static boolean hasLostEntries(NodeStatus status, int groupId) {
+    return status.getReplicasList().stream()
+        .anyMatch(replica -> replica.getGroupId() == groupId && replica.getHasLostEntries());
   }
 
   private NodeStatus findLocalStatus(ClusterView view) {

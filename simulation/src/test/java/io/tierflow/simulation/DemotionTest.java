@@ -163,6 +163,29 @@ class DemotionTest {
   }
 
   @Test
+  void oldDiskAWipedFormerPartnerAndTheDemotedReplicaFormNoSecondGroup() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    MachineDisk backup = nodeA.getDisk().createCopy();
+    List<Machine> later = List.of(scenario.addNewNode(), scenario.addNewNode());
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(nodeB.getNodeId()));
+    scenario.cluster.waitUntil(
+        "the drain", () -> nodeB.getNode().getReplicas().isEmpty(), Scenario.TIMEOUT);
+    scenario.writeRegister(nodeA, registerKey, 1);
+
+    scenario.network.isolateNodes(later.stream().map(Machine::getNodeId).toList());
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    nodeA.getDisk().restoreFrom(backup);
+    nodeB.getDisk().wipe();
+    Stream.of(nodeA, nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(10_000);
+
+    assertThat(getReplica(nodeA).admitted()).isFalse();
+    scenario.network.healLinks();
+    assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+  }
+
+  @Test
   void isolatedVoterInItsPromotionFormsNoSecondGroupWithTwoWipedNodes() {
     nodeC.stop(Termination.KILL);
     scenario.runForMillis(15_000);
@@ -320,6 +343,26 @@ class DemotionTest {
     assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
     nodeA.start();
     scenario.finishAndVerify();
+  }
+
+  /** The command cannot ask C, so only C's earlier answer to B's admission query stops B. */
+  @Test
+  void excludedVoterRemembersTheNewerConfigurationOfANodeThatIsCutOff() {
+    continueWithSoleVoterA();
+    nodeC.start();
+    scenario.runForMillis(15_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeA.stop(Termination.KILL);
+    nodeB.start();
+    scenario.runForMillis(5_000);
+    scenario.isolateMachine(nodeC);
+
+    nodeB.getNode().confirmDisk(true);
+    scenario.runForMillis(2_000);
+    nodeB.getNode().continueWithout(nodeA.getNodeId());
+    scenario.runForMillis(5_000);
+
+    assertThat(nodeB.getNode().getEngineStatuses()).isEmpty();
   }
 
   private void continueWithSoleVoterA() {

@@ -12,6 +12,7 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -143,6 +144,20 @@ class RecoveryCommandTest {
     scenario.runForMillis(3_000);
     assertThat(restarted.getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
     scenario.writeRegister(restarted, registerKey, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,0", "1,2"})
+  void shortPauseDuringAPlannedStopLeavesAQuorum(int pausedIndex, int stoppedIndex) {
+    List<Machine> machines = List.of(nodeA, nodeB, nodeC);
+    RunningNode paused = machines.get(pausedIndex).getNode();
+    paused.process().setPaused(true);
+    scenario.scheduler.schedule(Duration.ofSeconds(3), () -> paused.process().setPaused(false));
+    scenario.runForMillis(1_000);
+    stopGracefully(machines.get(stoppedIndex));
+    scenario.runForMillis(5_000);
+
+    scenario.writeRegister(machines.get(pausedIndex), registerKey, 1);
   }
 
   /** With a demotion, the loss of one of the two other disks would need an operator. */

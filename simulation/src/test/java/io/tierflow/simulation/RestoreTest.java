@@ -15,6 +15,7 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +164,91 @@ class RestoreTest {
     scenario.runForMillis(5_000);
     scenario.waitForConvergence();
     scenario.writeRegister(machine, scenario.createRegister(machine), 1);
+  }
+
+  @Test
+  void partitionThatARestoredDiskHadNotYetReceivedStartsAgainOnCommand() {
+    Scenario scenario = createScenario(4, 1, 1);
+    List<MachineDisk> backups =
+        scenario.cluster.getMachines().stream()
+            .map(machine -> machine.getDisk().createCopy())
+            .toList();
+    drainNode(scenario, scenario.getLeader(PARTITION_ID));
+    Machine target = scenario.getLeader(PARTITION_ID);
+    restoreDisk(target, backups.get(target.getNodeId()));
+    target.start();
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.getStatusProblems(target)).contains("--accept-data-loss");
+    assertThat(scenario.waitForResult(target.getNode().confirmDisk()).getErrorMessage())
+        .contains("has lost entries of groups [1]");
+
+    scenario.cluster.forgetHistory();
+    target.getNode().confirmDisk(true);
+    assertThat(deployProcess(scenario, "later").getStatus()).isEqualTo(ControlResponse.Status.OK);
+    scenario.waitForConvergence();
+    scenario.writeRegister(target, scenario.createRegister(target), 1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "leader beside the abandoned disk")
+  void clusterRestartsWithOneDiskOfAnAbandonedHistory() {
+    Scenario scenario = createScenario(3, 1, 3);
+    restartWithAbandonedDisk(scenario, scenario.createRegister());
+
+    assertThat(scenario.cluster.findLeader(PARTITION_ID))
+        .as("leader beside the abandoned disk")
+        .isNotNull();
+  }
+
+  @Test
+  void statusNamesTheDiskOfAnAbandonedHistoryAndItsRemedy() {
+    Scenario scenario = createScenario(3, 1, 3);
+    long registerKey = scenario.createRegister();
+    Machine abandoned = restartWithAbandonedDisk(scenario, registerKey);
+
+    for (Machine machine : scenario.cluster.getMachines()) {
+      assertThat(scenario.getStatusProblems(machine)).contains("another history");
+    }
+    assertThat(scenario.waitForResult(abandoned.getNode().confirmDisk()).getErrorMessage())
+        .contains("node 2 belongs to another history of the cluster than those of nodes [0, 1]");
+
+    abandoned.stop(Termination.KILL);
+    abandoned.getDisk().wipe();
+    abandoned.start();
+    scenario.runForMillis(10_000);
+    assertThat(scenario.readRegister(abandoned, registerKey)).isEqualTo(2);
+    assertThat(scenario.getStatusProblems(abandoned)).doesNotContain("another history");
+  }
+
+  /** The register has the value 1 in the abandoned history, and 2 in the current one. */
+  private static Machine restartWithAbandonedDisk(Scenario scenario, long registerKey) {
+    List<Machine> machines = scenario.cluster.getMachines();
+    Machine abandoned = machines.getLast();
+    machines.forEach(machine -> machine.stop(Termination.KILL));
+    List<MachineDisk> backups =
+        machines.stream().map(machine -> machine.getDisk().createCopy()).toList();
+    List<MachineDisk> laterBackups = new ArrayList<>();
+    for (int value = 1; value <= 2; value++) {
+      machines.forEach(machine -> restoreDisk(machine, backups.get(machine.getNodeId())));
+      scenario.runForMillis(1_000);
+      scenario.cluster.forgetHistory();
+      machines.forEach(Machine::start);
+      scenario.runForMillis(5_000);
+      scenario.writeRegister(abandoned, registerKey, value);
+      machines.forEach(machine -> machine.stop(Termination.KILL));
+      laterBackups.add(abandoned.getDisk().createCopy());
+    }
+    restoreDisk(abandoned, laterBackups.getFirst());
+    scenario.cluster.forgetHistory();
+    scenario.cluster.ignoreMetadataOf(abandoned);
+    // It replays its own log first, which the invariants must not compare with the others.
+    abandoned.start();
+    scenario.runForMillis(1_000);
+    scenario.cluster.forgetHistory();
+    machines.subList(0, 2).forEach(Machine::start);
+    scenario.runForMillis(15_000);
+    return abandoned;
   }
 
   @Test

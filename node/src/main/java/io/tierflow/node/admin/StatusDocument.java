@@ -3,6 +3,7 @@ package io.tierflow.node.admin;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ControlOperation;
@@ -55,6 +56,8 @@ public final class StatusDocument {
       problems.add(
           "The control group did not answer; deployments and topology changes wait, and this node's copy of the record may be outdated");
     }
+    view.getNodesList()
+        .forEach(node -> DivergedNodes.describeConflict(view, node).ifPresent(problems::add));
     metadata.getMembersList().forEach(member -> renderMember(member, nodes.addObject()));
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() == 0) {
@@ -300,7 +303,13 @@ public final class StatusDocument {
     String subject = "%s: the replica on node %d".formatted(formatGroup(group), nodeId);
     NodeStatus status = statusByNodeId.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
     boolean isWaiting = replica.getAwaitedNodeIdsCount() > 0 || replica.getAwaitsRecord();
-    if (isWaiting && (replica.getHasLostEntries() || status.getDiskOutdated())) {
+    if (replica.getHasLostEntries()
+        && !isWaiting
+        && Groups.getNodeIds(group.getCommitted()).equals(List.of(nodeId))) {
+      problems.add(
+          "%s is the only one, and its disk is a copy from before it moved there. Restore a later copy or, to start it again empty, run 'tierflow node confirm-disk --id %d --accept-data-loss'"
+              .formatted(subject, nodeId));
+    } else if (isWaiting && (replica.getHasLostEntries() || status.getDiskOutdated())) {
       problems.add(
           "%s awaits admission by %s, and its disk is old or empty. Start the nodes that are down or, if they cannot return, run 'tierflow node confirm-disk --id %d --accept-data-loss'"
               .formatted(

@@ -7,7 +7,6 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,25 +77,21 @@ final class MembershipChange {
   boolean isDemotionPending() {
     Configuration committed = replica.log.getCommittedConfiguration();
     return (permitsDemotion(committed) || Configurations.isJoint(committed))
-        && Configurations.getAllVoters(committed).stream()
-            .anyMatch(voter -> hasFailed(voter, PeerHealth::isSuspected));
+        && Configurations.getAllVoters(committed).stream().anyMatch(this::hasFailed);
   }
 
-  /** A voter that has announced its stop is expected back, and keeps the usual delay. */
-  private boolean hasFailed(ReplicaId voter, Predicate<PeerHealth> isSilent) {
+  /** A voter that has announced its stop is expected back, so no other stop waits for it. */
+  private boolean hasFailed(ReplicaId voter) {
     PeerReplicator peer = peers.findPeer(voter);
-    return peer != null && isSilent.test(peer.health) && !replica.stoppingReplicas.contains(voter);
+    return peer != null && peer.health.isSuspected() && !replica.stoppingReplicas.contains(voter);
   }
 
   private Optional<Configuration.Builder> findDemotion(Configuration current) {
     if (!permitsDemotion(current)) {
       return Optional.empty();
     }
-    boolean isUrgent = replica.stoppingReplicas.stream().anyMatch(this::isPresent);
     return current.getVotersList().stream()
-        .filter(voter ->
-            isPresumedDead(voter)
-                || (isUrgent && hasFailed(voter, PeerHealth::hasResponseTimedOut)))
+        .filter(this::isPresumedDead)
         .findFirst()
         .flatMap(voter ->
             beginChange(createStep(current, current.getVotersList(), List.of(voter)), List.of()));

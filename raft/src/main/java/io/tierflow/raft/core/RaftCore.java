@@ -130,6 +130,16 @@ public final class RaftCore {
     };
   }
 
+  /**
+   * Whether the record has this replica as the only one, but its log ends before its promotion. The
+   * disk is then a copy from before the replica moved here, and no leader will contact it.
+   */
+  public boolean isLostOnlyReplica() {
+    return replica.record.getCommitted().getReplicasList().equals(List.of(replica.id))
+        && !replica.isVoter()
+        && getConfiguration().getEpoch() < replica.id.getEpoch();
+  }
+
   /** Whether this replica is the preferred leader, follows another one, and could take over. */
   public boolean isAwaitingPreferredLeadership() {
     return roles.getRole() instanceof Follower follower
@@ -179,7 +189,7 @@ public final class RaftCore {
         recovery.isAdmitted(),
         recovery.getAwaitedNodeIds(),
         recovery.awaitsRecord(),
-        recovery.hasLostEntries(),
+        recovery.hasLostEntries() || isLostOnlyReplica(),
         election.getElectionCount(),
         new CatchUpStatus(isCaughtUp, catchUp.getLagMillis(), snapshot));
   }
@@ -241,9 +251,7 @@ public final class RaftCore {
     }
   }
 
-  /**
-   * Tells the other members of a planned stop, for which a leader demotes a failed voter at once.
-   */
+  /** Tells the other members of a planned stop, so that they do not take it for a failure. */
   public void announceStop() {
     replica.stoppingReplicas.add(replica.id);
     for (ReplicaId member : Configurations.getAllMembers(getConfiguration())) {
@@ -253,8 +261,11 @@ public final class RaftCore {
     }
   }
 
-  /** Whether the stop should wait, because the group may be about to demote a failed voter. */
-  public boolean isAwaitingDemotion() {
+  /**
+   * Whether the stop should wait, because the group may be about to demote a failed voter. A group
+   * without a leader counts only if {@code expectsElection}.
+   */
+  public boolean isAwaitingDemotion(boolean expectsElection) {
     if (!recovery.isAdmitted()
         || !replica.isVoter()
         || !replica.stoppingReplicas.stream().allMatch(replica.id::equals)) {
@@ -263,7 +274,7 @@ public final class RaftCore {
     boolean isLeaderInformed = roles.getLeaderId() != null && replica.tickCount >= suspicionEndTick;
     return isLeaderInformed
         ? replica.demotionPending
-        : MembershipChange.permitsDemotion(log.getCommittedConfiguration());
+        : expectsElection && MembershipChange.permitsDemotion(log.getCommittedConfiguration());
   }
 
   /** Starts the transfer of the leadership without waiting for a tick. */

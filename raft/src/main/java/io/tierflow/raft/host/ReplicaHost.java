@@ -33,7 +33,10 @@ import java.util.function.IntPredicate;
 public final class ReplicaHost {
   private static final long HANDOVER_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int HANDOVER_ELECTION_TIMEOUTS = 3;
-  private static final int DEMOTION_ELECTION_TIMEOUTS = 6;
+  private static final int NEW_LEADER_ELECTION_TIMEOUTS = 6;
+
+  /** An election, and the silence after which its winner demotes a voter. */
+  private static final int DEMOTION_ELECTION_TIMEOUTS = NEW_LEADER_ELECTION_TIMEOUTS + 20;
 
   private final HostServices host;
   private final LogStorage logStorage;
@@ -117,7 +120,7 @@ public final class ReplicaHost {
     }
   }
 
-  /** Gives up the data of each of {@code groupIds} that {@link #hasLostOnlyReplica}. */
+  /** Gives up the data of each of {@code groupIds} whose only replica this node has lost. */
   public void discardLostReplicas(Set<Integer> groupIds) {
     groupIds.stream()
         .map(lifecyclesByGroupId::get)
@@ -189,11 +192,21 @@ public final class ReplicaHost {
    * but never campaign. {@code onDone} runs when all those groups have a new leader, or three
    * election timeouts later.
    *
-   * <p>Before that, groups get up to six election timeouts to demote a voter that has just failed.
-   * Otherwise this node's next process would wait for that voter.
+   * <p>Before that, it waits until each voter that has just failed has returned or is demoted.
+   * Otherwise this node's next process would wait for that voter. An earlier demotion would leave a
+   * voter that was only paused unable to form a quorum without this node.
    */
   public void handOverLeadership(Runnable onDone) {
-    waitForDemotions(computeDeadlineNanos(DEMOTION_ELECTION_TIMEOUTS), onDone);
+    waitForDemotions(
+        computeDeadlineNanos(NEW_LEADER_ELECTION_TIMEOUTS),
+        computeDeadlineNanos(DEMOTION_ELECTION_TIMEOUTS),
+        onDone);
+  }
+
+  /** Returns how long {@link #handOverLeadership} takes at most, if the event loop runs. */
+  public static long getMaxHandoverMillis(RaftSettings settings) {
+    return (DEMOTION_ELECTION_TIMEOUTS + HANDOVER_ELECTION_TIMEOUTS)
+        * settings.electionTimeoutMillis();
   }
 
   private long computeDeadlineNanos(int electionTimeoutCount) {
@@ -202,16 +215,18 @@ public final class ReplicaHost {
             electionTimeoutCount * host.settings.electionTimeoutMillis());
   }
 
-  private void waitForDemotions(long deadlineNanos, Runnable onDone) {
+  private void waitForDemotions(long electionDeadlineNanos, long deadlineNanos, Runnable onDone) {
     EventLoop loop = host.context.loop();
     // The notice is repeated, because it may be lost.
     loop.execute(
         () -> getReplicas().forEach(replica -> replica.deliverInput(RaftCore::announceStop)));
+    boolean expectsElection = loop.getMonotonicNanos() < electionDeadlineNanos;
     if (loop.getMonotonicNanos() < deadlineNanos
-        && getReplicas().stream().anyMatch(replica -> replica.getCore().isAwaitingDemotion())) {
+        && getReplicas().stream()
+            .anyMatch(replica -> replica.getCore().isAwaitingDemotion(expectsElection))) {
       loop.schedule(
           TimeUnit.MILLISECONDS.toNanos(host.settings.heartbeatIntervalMillis()),
-          () -> waitForDemotions(deadlineNanos, onDone));
+          () -> waitForDemotions(electionDeadlineNanos, deadlineNanos, onDone));
     } else {
       transferLeaderships(onDone);
     }

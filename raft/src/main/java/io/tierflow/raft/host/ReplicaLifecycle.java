@@ -99,14 +99,11 @@ final class ReplicaLifecycle {
 
   /**
    * Starts the group again with an empty log, if its only replica was on an earlier disk of this
-   * node. The new epoch excludes that replica and every learner.
+   * node, or on a later state of this disk. The new epoch excludes that replica and every learner.
    */
   void discardLostReplica() {
     Group current = group;
-    if (busy
-        || current == null
-        || !ReplicaHost.hasLostOnlyReplica(current, host.context.nodeId(), host.diskId)
-        || (replica != null && replica.getStatus().role() != Role.LEARNER)) {
+    if (busy || current == null || !hasLostOnlyReplica(current)) {
       return;
     }
     LOG.warn(
@@ -123,6 +120,13 @@ final class ReplicaLifecycle {
     closeLearner(
         "the group starts again",
         () -> createReplica(id, Assignment.newBuilder().setEpoch(epoch).addReplicas(id).build()));
+  }
+
+  private boolean hasLostOnlyReplica(Group current) {
+    if (ReplicaHost.hasLostOnlyReplica(current, host.context.nodeId(), host.diskId)) {
+      return replica == null || replica.getStatus().role() == Role.LEARNER;
+    }
+    return replica != null && replica.getCore().isLostOnlyReplica();
   }
 
   void confirmDisk() {
