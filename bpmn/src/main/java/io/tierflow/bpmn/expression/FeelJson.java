@@ -217,7 +217,9 @@ final class FeelJson {
       }
       case ValTime time -> generator.writeString(time.value().formatToIso());
       case ValDayTimeDuration duration -> generator.writeString(duration.value().toString());
-      case ValYearMonthDuration duration -> generator.writeString(duration.value().toString());
+      // Java writes a zero period as P0D, which FEEL reads as a duration of days and time.
+      case ValYearMonthDuration duration ->
+          generator.writeString(duration.value().isZero() ? "P0M" : duration.value().toString());
       case ValNull$ _, ValFunction _, ValError _, ValFatalError _ -> generator.writeNull();
       default -> generator.writeString(value.toString());
     }

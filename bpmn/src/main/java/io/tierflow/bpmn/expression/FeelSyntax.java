@@ -15,6 +15,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.camunda.feel.impl.parser.FeelParser$;
 import org.camunda.feel.syntaxtree.Exp;
+import org.camunda.feel.syntaxtree.FunctionInvocation;
 import org.camunda.feel.syntaxtree.JavaFunctionInvocation;
 import org.camunda.feel.syntaxtree.Ref;
 import scala.Function1;
@@ -27,8 +28,9 @@ import scala.collection.IterableOnce;
  * @param variableNames the first name of every reference, sorted. It includes names that the
  *     expression binds itself, because feel-engine's exact analysis misses the variable in {@code
  *     {a: a}}.
+ * @param callsString whether it calls {@code string()}, which shows a number's trailing zeros
  */
-record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
+record FeelSyntax(Exp root, List<String> variableNames, int nodeCount, boolean callsString) {
   static final int MAX_LENGTH = 65_536;
   static final int MAX_TREE_DEPTH = 200;
   private static final int MAX_NODE_COUNT = 50_000;
@@ -55,7 +57,8 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
       if (parsed instanceof Parsed.Success<Exp> success) {
         TreeScan scan = new TreeScan();
         scan.visitNode(success.value(), 0);
-        return new FeelSyntax(success.value(), List.copyOf(scan.variableNames), scan.nodeCount);
+        return new FeelSyntax(
+            success.value(), List.copyOf(scan.variableNames), scan.nodeCount, scan.callsString);
       }
       throw new InvalidExpressionException(
           "syntax error at or after character " + (getFailureIndex(parsed) + 1));
@@ -117,6 +120,7 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
   private static final class TreeScan {
     private final SortedSet<String> variableNames = new TreeSet<>();
     private int nodeCount;
+    private boolean callsString;
 
     void visitNode(Object node, int parentDepth) {
       int depth = parentDepth;
@@ -128,6 +132,7 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
           throw new LimitExceededException("it has more than " + MAX_NODE_COUNT + " operations");
         }
       }
+      callsString |= node instanceof FunctionInvocation call && call.function().equals("string");
       switch (node) {
         case Ref reference -> variableNames.add(reference.names().head());
         case JavaFunctionInvocation _ ->

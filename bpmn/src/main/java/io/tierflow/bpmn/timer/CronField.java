@@ -52,7 +52,9 @@ enum CronField {
     int first = range.group("first") == null ? minValue : parseValue(range.group("first"));
     int last = range.group("first") == null || hasStep ? getMaxLiteral() : first;
     if (range.group("last") != null) {
-      last = parseLiteral(range.group("last"));
+      // As a start, Sunday's 7 is 0, and 7-7 must not become the whole week.
+      int literal = parseLiteral(range.group("last"));
+      last = range.group("last").equals(range.group("first")) ? first : literal;
     }
     int valueCount = maxValue - minValue + 1;
     BitSet values = new BitSet();
