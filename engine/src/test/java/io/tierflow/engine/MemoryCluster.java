@@ -103,7 +103,7 @@ final class MemoryCluster {
   /** Runs the release of each job event. By default, a commit takes no time. */
   Executor jobEventCommits = Runnable::run;
 
-  /** By default, the failure of a background task fails the test. */
+  /** By default, the failure of a background task or slot command fails the test. */
   Consumer<RuntimeException> taskFailureListener =
       failure -> {
         throw failure;
@@ -482,10 +482,16 @@ final class MemoryCluster {
         // A duplicate may arrive long after the commands that followed the original.
         scheduleAction(
             minDelayMillis + random.nextInt(maxDelayMillis * (1 + 20 * copy) + 1),
-            () ->
-                executeTransaction(
-                    slot,
-                    transaction -> getOwner(slot).engine.executeSlotCommand(payload, transaction)));
+            () -> executeSlotCommand(slot, payload));
+      }
+    }
+
+    private void executeSlotCommand(int slot, ByteString payload) {
+      try {
+        executeTransaction(
+            slot, transaction -> getOwner(slot).engine.executeSlotCommand(payload, transaction));
+      } catch (IllegalStateException failure) {
+        taskFailureListener.accept(failure);
       }
     }
 

@@ -12,6 +12,9 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +39,28 @@ class StuckWorkTest extends EngineFixture {
     cluster.lossProbability = 0;
     cluster.runFor(5_000);
     assertThat(getLongestOutboxWaitMillis()).isZero();
+  }
+
+  @Test
+  void repeatsAFailedOpenAndLosesNoMessage() {
+    client.publishMessage("scan", "remote", TestClient.TTL_MILLIS, "{'value':1}");
+    long key = createInstanceWhoseOpenFails();
+    assertThat(failures).hasSizeGreaterThan(4);
+    assertThat(getLongestOutboxWaitMillis()).isEqualTo(60_000);
+
+    cluster.writeInterceptor = _ -> {};
+
+    assertThat(client.awaitResult(key)).containsEntry("value", "1");
+  }
+
+  @Test
+  @ExpectedFailure(message = "incidents of the failing open")
+  void openThatKeepsFailingRaisesAnIncident() {
+    createInstanceWhoseOpenFails();
+
+    assertThat(cluster.countRecords())
+        .as("incidents of the failing open")
+        .containsKey(RecordKind.INCIDENT);
   }
 
   @Test
@@ -79,6 +104,22 @@ class StuckWorkTest extends EngineFixture {
 
     cluster.runFor(25_000);
     assertThat(client.activateJobs("late")).hasSize(1);
+  }
+
+  private long createInstanceWhoseOpenFails() {
+    client.deployResource(
+        createProcess(
+            PROCESS, connectItems(START, createCatch("receive", createMessage("scan")), END)));
+    cluster.taskFailureListener = failures::add;
+    cluster.writeInterceptor =
+        key -> {
+          if (StorageKeys.getSlotOrNamespace(key) == Slots.getSlotOfCorrelationKey("remote")) {
+            throw new IllegalStateException("planted defect");
+          }
+        };
+    long key = client.createHeldInstance(PROCESS, "k", "{'key':'remote'}");
+    cluster.runFor(60_000);
+    return key;
   }
 
   private static String createTimerPath(String jobType, String cycle) {
