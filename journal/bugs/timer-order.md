@@ -24,3 +24,7 @@ In a larger instance, it waits only for the timers that the index has found.
 **Test.** `TimerOrderTest`, and `BudgetIndependenceTest`, which compares random models on warm and on cold engines.
 
 **Wrong guess.** The comparison first hung: the generator can produce event sub-processes that start each other without end. It now skips those models.
+
+**A first version delayed inputs.** An instance whose timer left steps for a second transaction took no input until the index had worked through the whole burst,
+and a read ended at its deadline. Steps for which an input waits now have a queue of their own. Such a queue for all continuations overflowed in a burst
+(`TimerOrderTest.inputDoesNotWaitForTheTimersOfOtherInstances`).

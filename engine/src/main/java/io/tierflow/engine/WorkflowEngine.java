@@ -16,6 +16,7 @@ import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.LeaseShortening;
 import io.tierflow.engine.execution.RequestRecords;
+import io.tierflow.engine.execution.Signals;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.StartTimerTasks;
 import io.tierflow.engine.execution.StartTimers;
@@ -25,6 +26,7 @@ import io.tierflow.engine.job.FailedGatewayLeases;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.DefinitionCache;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
@@ -97,7 +99,7 @@ public final class WorkflowEngine implements Engine {
                 executeAction(
                     transaction,
                     execution -> LeaseShortening.shortenLease(execution, entry, timeoutMillis)));
-    Outbox outbox = new Outbox(host, RecordKind.OUTBOX);
+    Outbox outbox = new Outbox(host, RecordKind.OUTBOX, this::sendOrHoldSignal);
     this.services =
         new EngineServices(
             host,
@@ -106,7 +108,7 @@ public final class WorkflowEngine implements Engine {
             dueTasks,
             leases,
             outbox,
-            new Outbox(host, RecordKind.THROWN_SIGNAL),
+            new Outbox(host, RecordKind.THROWN_SIGNAL, this::sendOrHoldSignal),
             new SignalBarrier(host, outbox),
             jobDispatcher,
             new ResultWaiters(host),
@@ -264,6 +266,11 @@ public final class WorkflowEngine implements Engine {
 
   private void expireLease(Execution execution, KeyValue entry) {
     LeaseShortening.expireLease(execution, entry, failedGatewayLeases.getRemainingMillis(entry));
+  }
+
+  private void sendOrHoldSignal(
+      Transaction transaction, ThrownSignal signal, Runnable send, EngineHost.Task retry) {
+    executeAction(transaction, execution -> new Signals(execution).sendOrHold(signal, send, retry));
   }
 
   private void executeAction(Transaction transaction, Consumer<Execution> action) {

@@ -13,6 +13,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -85,6 +86,34 @@ class HeldEffectTest extends EngineFixture {
     cluster.lossProbability = 0;
 
     assertThat(client.getActiveElementIds(key)).containsExactly("won");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thrownSignalWaitsForTheWaitsOfItsStep(boolean hasNewTerm) {
+    client.deployResource(
+        createProcess(
+            "listener",
+            connectItems(createNode("startEvent", "start", Models.SIGNAL), createTask("reply"))));
+    deployProcess(
+        connectItems(
+            START,
+            createNode("parallelGateway", "fork"),
+            createNode("intermediateThrowEvent", "ask", Models.SIGNAL)),
+        connectItems("fork", RECEIVE));
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    long key = client.createHeldInstance(PROCESS, "k", REMOTE);
+    if (hasNewTerm) {
+      restartPartitions();
+    }
+    cluster.runFor(5_000);
+    assertThat(client.activateJobs("reply")).isEmpty();
+
+    cluster.blockedSlots.clear();
+    cluster.waitUntil(() -> !client.activateJobs("reply").isEmpty());
+    client.publishMessage("scan", "remote", 0, "{'value':1}");
+
+    assertThat(client.awaitResult(key)).containsEntry("value", "1");
   }
 
   @Test

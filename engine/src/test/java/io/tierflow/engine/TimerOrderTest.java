@@ -16,6 +16,7 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.TimeOffset;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,30 @@ class TimerOrderTest extends EngineFixture {
   }
 
   @Test
+  void inputDoesNotWaitForTheTimersOfOtherInstances() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, createTask("work")),
+            createTimerPath("early", "timeDuration", "PT10S")));
+    List<Long> keys =
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> client.createInstance(PROCESS, "k" + index, "{}"))
+            .toList();
+    cluster.workLimit = 1;
+    cluster.missProbability = 0;
+    cluster.pauseTasks();
+    cluster.advanceTime(20_000);
+
+    long callId = client.submitHeldRequest(client.createCompleteRequest(keys.getLast() + 1, "{}"));
+    for (int round = 0; round < 50; round++) {
+      cluster.runPausedTasksOnce();
+    }
+
+    assertThat(cluster.responses).containsKey(callId);
+  }
+
+  @Test
   void earliestOfThePastDatesWins() {
     long key =
         deployAndStart(
@@ -163,6 +188,24 @@ class TimerOrderTest extends EngineFixture {
 
     assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
     cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void calendarStepShortensNoIntervalOfACycle() {
+    deployAndStart(
+        "{}",
+        connectItems(START, createTask("work")),
+        connectItems(
+            createBoundary("every", "work", false, createTimer("timeCycle", "R/PT60S")),
+            createTask("remind")));
+    cluster.timeOffset = TimeOffset.newBuilder().setMillis(-55_000).build();
+
+    for (int count = 0; count < 3; count++) {
+      cluster.runFor(60_000 - MemoryCluster.TICK_MILLIS);
+      assertThat(client.activateJobs("remind")).isEmpty();
+      cluster.runFor(MemoryCluster.TICK_MILLIS);
+      client.completeJob("remind", "{}");
+    }
   }
 
   private static String createTimerPath(String id, String kind, String value) {

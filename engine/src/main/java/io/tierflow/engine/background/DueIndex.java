@@ -74,6 +74,10 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   private final Settings settings;
   private final Handler handler;
   private final TaskQueue tasks;
+
+  /** Work for which an input waits, and which must not queue behind a burst of due entries. */
+  private final TaskQueue awaitedTasks;
+
   private final @Nullable SlotCursor[] cursors = new SlotCursor[Slots.COUNT];
 
   /** The acquired slots that have not been probed. A cursor of such a slot is busy. */
@@ -148,6 +152,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     this.settings = settings;
     this.handler = handler;
     this.tasks = new TaskQueue(host);
+    this.awaitedTasks = new TaskQueue(host);
   }
 
   /** Starts the key of an entry. The caller adds what makes it unique. */
@@ -176,6 +181,13 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         tasks.addTask(slot, next -> handler.handleEntries(next, List.of(entry)));
       }
     });
+  }
+
+  /** Like {@link #runSoon}, however many tasks are waiting. The held inputs bound these calls. */
+  public void runAwaited(Transaction transaction, KeyValue entry) {
+    int slot = transaction.getSlot();
+    transaction.runAfterSuccess(
+        () -> awaitedTasks.addTask(slot, next -> handler.handleEntries(next, List.of(entry))));
   }
 
   /** Scans again, after the retry interval, for a due entry that its handler has left in place. */
@@ -243,6 +255,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   public void releaseSlots(SlotRange slots) {
     unprobedSlots.clear(slots.getStart(), slots.getEnd());
     tasks.releaseSlots(slots);
+    awaitedTasks.releaseSlots(slots);
     for (int slot = slots.getStart(); slot < slots.getEnd(); slot++) {
       SlotCursor cursor = cursors[slot];
       if (cursor != null) {

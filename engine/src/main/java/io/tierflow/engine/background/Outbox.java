@@ -5,6 +5,7 @@ import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
@@ -57,6 +58,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private final EngineHost host;
   private final RecordKind kind;
+  private final SignalGate signalGate;
 
   private final ResendTimeouts timeouts = new ResendTimeouts();
   private final Map<ByteString, TrackedEntry> trackedEntries = new LinkedHashMap<>();
@@ -89,6 +91,14 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private long resentBytesInTick;
   private boolean isBoundStale;
   private boolean isScanning;
+
+  /** Decides when a signal that an instance has thrown may leave. */
+  @FunctionalInterface
+  public interface SignalGate {
+    /** Runs {@code send} after {@code transaction}, or else may run {@code retry} later. */
+    void sendOrHold(
+        Transaction transaction, ThrownSignal signal, Runnable send, EngineHost.Task retry);
+  }
 
   /** An open is answered only after deliveries and closes, so those must not queue behind it. */
   private record Target(int partitionId, boolean isOpen) {}
@@ -140,9 +150,10 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     }
   }
 
-  public Outbox(EngineHost host, RecordKind kind) {
+  public Outbox(EngineHost host, RecordKind kind, SignalGate signalGate) {
     this.host = host;
     this.kind = kind;
+    this.signalGate = signalGate;
   }
 
   public @Nullable OutboxRecord findEntry(Transaction transaction, long id) {
@@ -279,7 +290,10 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     }
     decreasePurgeBound(getSlot(key), getPurgeBoundMillis(record));
     Window window = enqueueEntry(entry, false);
-    if (window.sentCount < WINDOW_SIZE && window.waitingEntries.size() == 1) {
+    if (hasThrower(record)) {
+      // The gate needs a transaction.
+      sendWaitingEntries(window, 1);
+    } else if (window.sentCount < WINDOW_SIZE && window.waitingEntries.size() == 1) {
       startTimeout(window, window.waitingEntries.removeFirst());
       sendEntry(key, record);
     }
@@ -400,14 +414,18 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   private void resendEntry(Transaction transaction, TrackedEntry entry) {
     ByteString key = entry.key;
     OutboxRecord record = readEntry(transaction, key);
-    transaction.runAfterSuccess(() -> {
-      entry.isResending = false;
-      if (record == null) {
-        untrackEntry(key);
-      } else {
-        sendEntry(key, record);
-      }
-    });
+    transaction.runAfterSuccess(() -> entry.isResending = false);
+    if (record == null) {
+      transaction.runAfterSuccess(() -> untrackEntry(key));
+    } else if (hasThrower(record)) {
+      signalGate.sendOrHold(
+          transaction,
+          record.getCommand().getSignal(),
+          () -> sendEntry(key, record),
+          next -> resendEntry(next, entry));
+    } else {
+      transaction.runAfterSuccess(() -> sendEntry(key, record));
+    }
   }
 
   /** With little capacity, only ticks scan, for the entries that fit into a reserve. */
@@ -485,6 +503,10 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private static long getPurgeBoundMillis(OutboxRecord record) {
     return record.hasPurgeBoundMillis() ? record.getPurgeBoundMillis() : NO_BOUND;
+  }
+
+  private static boolean hasThrower(OutboxRecord record) {
+    return record.getCommand().getSignal().hasThrower();
   }
 
   private static boolean isSignalOpen(OutboxRecord record) {

@@ -153,8 +153,20 @@ public final class DueTasks {
   void scheduleAgendaTask(Instance instance, long dueMillis, boolean isUrgent) {
     ByteString key = createKey(dueMillis, instance.getKey(), AGENDA);
     putTask(key, DueTask.newBuilder().setAgenda(instance.getRef()));
-    if (isUrgent) {
+    if (isUrgent && isAwaited(instance)) {
+      runAwaited(key);
+    } else if (isUrgent) {
       runSoon(key);
+    }
+  }
+
+  /** Continues the stored steps of {@code instance} at once for its first held input. */
+  void expediteAgenda(Instance instance) {
+    long dueMillis = instance.getAttributes().getAgenda().getTaskDueMillis();
+    if (Agenda.hasStoredSteps(instance)
+        && dueMillis <= execution.getTimeMillis()
+        && !isAwaited(instance)) {
+      runAwaited(createKey(dueMillis, instance.getKey(), AGENDA));
     }
   }
 
@@ -275,6 +287,15 @@ public final class DueTasks {
   private void runSoon(ByteString key) {
     DueIndex index = execution.getServices().dueTasks();
     index.runSoon(execution.getTransaction(), new KeyValue(key, ByteString.EMPTY));
+  }
+
+  private boolean isAwaited(Instance instance) {
+    return execution.getServices().holds().getInputs().hasEarlierInput(instance.getKey(), null);
+  }
+
+  private void runAwaited(ByteString key) {
+    DueIndex index = execution.getServices().dueTasks();
+    index.runAwaited(execution.getTransaction(), new KeyValue(key, ByteString.EMPTY));
   }
 
   private void runOnElement(ElementRef ref, Consumer<Element> action) {

@@ -71,6 +71,7 @@ public final class Settlement {
 
   /** Runs {@code input} after the instance has settled. Returns false if too much is held. */
   public boolean tryHoldInput(Instance instance, HeldInputs.Input input) {
+    execution.getDueTasks().expediteAgenda(instance);
     return tryHoldInput(instance.getKey(), input, listEarlierTimers(instance, input.source()));
   }
 

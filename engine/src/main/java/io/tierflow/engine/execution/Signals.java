@@ -25,6 +25,9 @@ import io.tierflow.protocol.Slots;
 public final class Signals {
   private final Execution execution;
 
+  /** The source of a held input that sends a thrown signal. */
+  private record UnsentSignal(long outboxId) {}
+
   public Signals(Execution execution) {
     this.execution = execution;
   }
@@ -38,6 +41,21 @@ public final class Signals {
     sendSignal(
         ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
         variables);
+  }
+
+  /**
+   * A thrown signal shows its instance's step, so it leaves only while that instance is settled. If
+   * it cannot be held, its resend repeats this call.
+   */
+  public void sendOrHold(ThrownSignal signal, Runnable send, EngineHost.Task retry) {
+    Instance instance = execution.getState().findInstance(signal.getThrower().getInstance());
+    Settlement settlement = execution.getSettlement();
+    if (instance == null || settlement.isSettled(instance)) {
+      execution.getTransaction().runAfterSuccess(send);
+    } else {
+      settlement.tryHoldInput(
+          instance, new HeldInputs.Input(new UnsentSignal(signal.getOutboxId()), 0, retry));
+    }
   }
 
   /**

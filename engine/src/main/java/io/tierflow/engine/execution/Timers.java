@@ -89,8 +89,11 @@ final class Timers {
     if (cycle == null) {
       return next.setDueMillis(TimerSchedule.NEVER).build();
     }
-    // A due time in the future was computed during a clock error, and slot time has replaced it.
-    long previousMillis = Math.min(getCalendarDueMillis(timer), calendarMillis);
+    // A cycle without dates is a series of durations, so it continues in slot time.
+    long dueMillis =
+        cycle.hasDates() ? getCalendarDueMillis(timer) : timer.getDueMillis() - offset.getMillis();
+    // A due time in the future was computed during a clock error.
+    long previousMillis = Math.min(dueMillis, calendarMillis);
     return startWait(
         next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
   }
