@@ -30,6 +30,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -260,6 +262,28 @@ class SecurityTest {
     }
     Files.writeString(files.resolve("client.token"), "short");
     assertStartFails("client.token", "--security-dir=" + files);
+  }
+
+  @Test
+  void nodeNamesAnUnsupportedKeyType() throws Exception {
+    Path files = getNodeDirectory(generateCertificates("key-types"));
+    KeyPairGenerator curveGenerator = KeyPairGenerator.getInstance("EC");
+    curveGenerator.initialize(521);
+    Map<String, KeyPairGenerator> generatorsByType =
+        Map.of("P-521", curveGenerator, "EdDSA", KeyPairGenerator.getInstance("Ed25519"));
+    for (var entry : generatorsByType.entrySet()) {
+      byte[] certificate =
+          CertificateAuthority.generateAuthority()
+              .issueNodeCertificate(
+                  entry.getValue().generateKeyPair().getPublic(),
+                  List.of("127.0.0.1"),
+                  Duration.ofDays(1))
+              .getEncoded();
+      Files.writeString(
+          files.resolve("tls.crt"), CertificateAuthority.encodePem("CERTIFICATE", certificate));
+
+      assertStartFails("a key of type " + entry.getKey(), "--security-dir=" + files);
+    }
   }
 
   private static void assertStartFails(String expectedText, String... flags) {

@@ -4,11 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.runtime.EventLoop;
 import java.io.IOException;
+import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One socket. It is established once the peer's handshake is accepted and its process verified. */
@@ -179,7 +182,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     peerIdentity = identity;
     Peer candidate = network.getPeer(handshake.nodeId());
     if (dial != null) {
-      boolean isAccepted = candidate.process.acceptAnswer(dial, identity.incarnation());
+      boolean isAccepted =
+          candidate.process.acceptAnswer(dial, identity.incarnation(), findPeerCertificate());
       if (isAccepted) {
         dial.onAccepted().accept(identity);
       }
@@ -198,7 +202,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Establishes an accepted connection if its process is the one at the node's address. */
   private void verifyProcess(Peer candidate, PeerAddress claimed, ProcessIdentity identity) {
-    if (candidate.process.isCurrent(identity.incarnation())) {
+    Certificate certificate = findPeerCertificate();
+    if (candidate.process.isCurrentCaller(identity.incarnation(), certificate)) {
       establishConnection(candidate, identity);
       return;
     }
@@ -210,7 +215,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         required,
         Dial.Purpose.VERIFICATION,
         () -> {
-          if (channel.isActive() && candidate.process.isCurrent(identity.incarnation())) {
+          if (channel.isActive()
+              && candidate.process.isCurrentCaller(identity.incarnation(), certificate)) {
             establishConnection(candidate, identity);
           } else if (channel.isActive()) {
             refuseProcess(
@@ -220,6 +226,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 candidate.process.getAnswerCount() > answerCount);
           }
         });
+  }
+
+  /** Returns null without TLS. */
+  private @Nullable Certificate findPeerCertificate() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls == null ? null : tls.engine().getSession().getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException("The TLS contexts must require the peer's certificate", e);
+    }
   }
 
   private void refuseProcess(

@@ -17,7 +17,9 @@ import io.tierflow.runtime.Network;
 import io.tierflow.runtime.ProcessVerifier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,6 +47,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private static final int MAX_WARNING_LENGTH = 600;
   private static final long WARNING_INTERVAL_NANOS = 1_000_000_000;
 
+  /** Blocks. */
+  interface HostResolver {
+    InetAddress[] resolveHost(String host) throws UnknownHostException;
+  }
+
+  volatile HostResolver resolver = InetAddress::getAllByName;
   final Incarnations incarnations = new Incarnations();
   private final int maxUnverifiedCount = FileDescriptors.getMaxUnverifiedConnectionCount();
   private final NettyEventLoop loop;
@@ -297,8 +305,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
     PeerAddress address = dial.address();
     Runnable resolveAndConnect =
         () -> {
-          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
-          loop.execute(() -> connectChannel(dial, resolved, onClosed));
+          try {
+            List<InetAddress> resolved = List.of(resolver.resolveHost(address.host()));
+            loop.execute(() -> connectChannel(dial, resolved, onClosed));
+          } catch (UnknownHostException e) {
+            loop.execute(() -> {
+              logWarning("Cannot resolve the address " + address + " of node " + dial.nodeId());
+              onClosed.run();
+            });
+          }
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       resolveAndConnect.run();
@@ -308,12 +323,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
   }
 
-  private void connectChannel(Dial dial, InetSocketAddress resolved, Runnable onClosed) {
+  /** Uses the first of {@code resolved} that accepts a connection. */
+  private void connectChannel(Dial dial, List<InetAddress> resolved, Runnable onClosed) {
     if (listener == null) {
       return;
     }
-    if (resolved.isUnresolved()) {
-      logWarning("Cannot resolve the address " + dial.address() + " of node " + dial.nodeId());
+    if (resolved.isEmpty()) {
       onClosed.run();
       return;
     }
@@ -323,12 +338,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
             .channel(NettyEventLoop.getChannelType())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(createInitializer(dial))
-            .connect(resolved);
+            .connect(resolved.getFirst(), dial.address().port());
     connecting.addListener(_ -> {
       if (connecting.isSuccess()) {
         connecting.channel().closeFuture().addListener(_ -> loop.runTask(onClosed));
       } else {
-        loop.execute(onClosed);
+        loop.execute(() -> connectChannel(dial, resolved.subList(1, resolved.size()), onClosed));
       }
     });
   }

@@ -1,5 +1,7 @@
 package io.tierflow.transport;
 
+import java.security.cert.Certificate;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ final class PeerProcess {
   private long verificationCount;
 
   private long answerCount;
+
+  /** What the verified process presented to an own dial. Null without TLS or such a dial. */
+  private @Nullable Certificate certificate;
 
   PeerProcess(NettyNetwork network, int nodeId) {
     this.nodeId = nodeId;
@@ -59,6 +64,14 @@ final class PeerProcess {
     return candidate == incarnation && !network.incarnations.isSuperseded(candidate);
   }
 
+  /**
+   * Every holder of a certificate of the CA can learn an incarnation, so one that dials in must
+   * also present the certificate that this node has seen at the node's address.
+   */
+  boolean isCurrentCaller(long candidate, @Nullable Certificate presented) {
+    return isCurrent(candidate) && Objects.equals(certificate, presented);
+  }
+
   void setRecordedAddress(PeerAddress address, boolean isFromMetadata) {
     recordedAddress = address;
     isAddressFromMetadata = isFromMetadata;
@@ -84,9 +97,14 @@ final class PeerProcess {
   }
 
   /** Returns whether the process that answered {@code dial} is now the node's process. */
-  boolean acceptAnswer(Dial dial, long answeringIncarnation) {
+  boolean acceptAnswer(Dial dial, long answeringIncarnation, @Nullable Certificate presented) {
     answerCount++;
-    return acceptProcess(dial.address(), dial.verificationCount(), answeringIncarnation);
+    boolean isAccepted =
+        acceptProcess(dial.address(), dial.verificationCount(), answeringIncarnation);
+    if (isAccepted && dial.address().equals(verifiedAddress)) {
+      certificate = presented;
+    }
+    return isAccepted;
   }
 
   /** As {@link #acceptAnswer}, for another node's dial to {@code address}. */
@@ -118,6 +136,7 @@ final class PeerProcess {
   private void setProcess(@Nullable PeerAddress address, long newIncarnation) {
     verifiedAddress = address;
     incarnation = newIncarnation;
+    certificate = null;
     verificationCount++;
     network.closeStaleConnections();
   }

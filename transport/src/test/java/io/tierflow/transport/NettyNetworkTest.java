@@ -3,6 +3,7 @@ package io.tierflow.transport;
 import static io.tierflow.transport.Envelopes.HEARTBEAT;
 import static io.tierflow.transport.Envelopes.createEnvelope;
 import static io.tierflow.transport.TestNode.takeEvent;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,13 +13,16 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.transport.TestNode.Received;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -165,6 +169,59 @@ class NettyNetworkTest {
     assertThat(takeEvent(server.messages).equals(new Received(5, envelope))).isTrue();
   }
 
+  @Test
+  void otherCertificateOfTheAuthorityCannotActAsAMember() throws Exception {
+    X509Bundle authority = createAuthority();
+    TlsContexts memberTls = createTls(authority, authority);
+    TestNode server = startNode(3, 0, createTls(authority, authority));
+    TestNode member = startNode(4, 0, memberTls);
+    server.addPeer(member);
+    server.network.setClusterId(1);
+
+    try (Socket socket = connectWithTls(createTls(authority, authority), member, server)) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .contains("another process answers");
+    }
+    assertThat(server.messages).isEmpty();
+    try (Socket _ = connectWithTls(memberTls, member, server)) {
+      assertThat(takeEvent(server.messages)).isEqualTo(new Received(4, HEARTBEAT));
+    }
+  }
+
+  @Test
+  void nameReachesTheOnlyOneOfItsAddressesThatListens() throws Exception {
+    TestNode server = startNode(3, 0, null);
+    server.network.resolver =
+        _ ->
+            new InetAddress[] {
+              InetAddress.ofLiteral("127.0.0.2"), InetAddress.ofLiteral("127.0.0.1")
+            };
+    first.network.resolver = server.network.resolver;
+    first.network.setPeerAddress(3, "server:" + server.port);
+
+    first.network.send(3, HEARTBEAT);
+
+    assertThat(takeEvent(server.messages)).isEqualTo(new Received(first.nodeId, HEARTBEAT));
+  }
+
+  /** Sends the handshake and identity of {@code member}, and a heartbeat. */
+  private static Socket connectWithTls(TlsContexts tls, TestNode member, TestNode target)
+      throws IOException {
+    ByteBuf frames = Unpooled.buffer();
+    member.network.createHandshake(target.nodeId).writeFrame(frames);
+    member.network.incarnations.createIdentity(false).writeFrame(frames);
+    FrameType.ENVELOPE.writeHeader(frames, HEARTBEAT.getSerializedSize());
+    frames.writeBytes(HEARTBEAT.toByteArray());
+    Socket socket =
+        ((JdkSslContext) tls.client())
+            .context()
+            .getSocketFactory()
+            .createSocket("127.0.0.1", target.port);
+    socket.setSoTimeout(20_000);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+    return socket;
+  }
+
   private static X509Bundle createAuthority() throws Exception {
     return new CertificateBuilder()
         .subject("CN=authority")
@@ -184,6 +241,7 @@ class NettyNetworkTest {
             .clientAuth(ClientAuth.REQUIRE)
             .build(),
         SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
             .keyManager(node.toKeyManagerFactory())
             .trustManager(trusted.getCertificate())
             .build());

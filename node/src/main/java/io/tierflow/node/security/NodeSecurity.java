@@ -20,9 +20,11 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +126,7 @@ public record NodeSecurity(
     File chain = directory.resolve(CERTIFICATE_FILE_NAME).toFile();
     File key = directory.resolve(KEY_FILE_NAME).toFile();
     X509Certificate certificate = readCertificate(chain.toPath());
+    checkKeyType(certificate.getPublicKey());
     return new NodeSecurity(
         new TlsContexts(
             SslContextBuilder.forServer(chain, key)
@@ -141,6 +144,19 @@ public record NodeSecurity(
         SslContextBuilder.forServer(chain, key).build(),
         new AccessControl(new Tokens(directory)),
         certificate.getNotAfter().toInstant());
+  }
+
+  /** The TLS library of the nodes, and of most gRPC clients, accepts no other signatures. */
+  private static void checkKeyType(PublicKey key) {
+    String type =
+        key instanceof ECKey curveKey
+            ? "P-" + curveKey.getParams().getCurve().getField().getFieldSize()
+            : key.getAlgorithm();
+    if (!List.of("RSA", "P-256", "P-384").contains(type)) {
+      throw new IllegalArgumentException(
+          "%s has a key of type %s, but must have one of type RSA, P-256 or P-384"
+              .formatted(CERTIFICATE_FILE_NAME, type));
+    }
   }
 
   @SuppressWarnings("AddressSelection") // The listeners bind to the first address too.
