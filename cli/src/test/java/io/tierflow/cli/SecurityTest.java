@@ -304,8 +304,8 @@ class SecurityTest {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
       output.writeInt((1 << 24) | (28 + address.length()));
       output.writeBytes("TFLW");
-      output.writeInt(2);
-      output.writeInt(2);
+      output.writeInt(3);
+      output.writeInt(3);
       output.writeInt(9);
       output.writeInt(0);
       output.writeLong(0);
