@@ -28,3 +28,7 @@ In a larger instance, it waits only for the timers that the index has found.
 **A first version delayed inputs.** An instance whose timer left steps for a second transaction took no input until the index had worked through the whole burst,
 and a read ended at its deadline. Steps for which an input waits now have a queue of their own. Such a queue for all continuations overflowed in a burst
 (`TimerOrderTest.inputDoesNotWaitForTheTimersOfOtherInstances`).
+
+**What remains.** `BudgetIndependenceTest` fails on release 0.2.0 at seed 4. With the fix, seeds 1 to 936 pass. Seed 937 differs: a signal is published while a timer is overdue,
+and so misses the wait that this timer begins. A message without a TTL can do the same. Both are matched in the slot of their key, which knows only the
+waits that exist. To prevent it, every publication would have to wait for the overdue timers of all partitions.

@@ -120,7 +120,7 @@ final class MemoryCluster {
   private final CostlyWorkSchedule costlyWork = new CostlyWorkSchedule();
   private long eventCount;
   private long termCount;
-  private long watermarkMillis;
+  long watermarkMillis;
 
   private record Event(long timeMillis, long number, Runnable action) {}
 

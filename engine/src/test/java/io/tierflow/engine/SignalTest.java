@@ -38,6 +38,35 @@ class SignalTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("second");
   }
 
+  /** The watermark is that far ahead until all partitions have followed a step backward. */
+  @Test
+  void signalAndStartBelowTheWatermarkAreResentAndNotAcknowledged() {
+    client.deployResource(
+        createProcess(
+            "listener",
+            connectItems(
+                createNode("startEvent", "start", SIGNAL), Models.createTask("signalled"))));
+    client.deployResource(
+        createProcess(
+            "ordered",
+            connectItems(
+                createNode("startEvent", "start", Models.createMessage("order")),
+                Models.createTask("started"))));
+    cluster.watermarkMillis = cluster.nowMillis + 600_000;
+    long key = deployAndStart("", connectItems(START, THROW, END));
+    long callId =
+        client.submitRequest(
+            client.createPublishRequest("order", "", TestClient.TTL_MILLIS, ""), 0);
+    cluster.runFor(5_000);
+
+    cluster.watermarkMillis = 0;
+    client.waitForResponse(callId);
+    client.awaitResult(key);
+
+    assertThat(client.activateJobs("signalled")).hasSize(1);
+    assertThat(client.activateJobs("started")).hasSize(1);
+  }
+
   @Test
   void consecutiveBroadcastsAdvanceConsecutiveWaitsDespiteLossAndDuplication() {
     client.deployResource(createProcess(PROCESS, TWO_CATCHES));

@@ -115,7 +115,12 @@ public final class Signals {
   void receiveSignal(ThrownSignal signal, boolean hasPassedBarrier) {
     if (isPublished(signal)) {
       acknowledgeUnlessPending(signal);
-    } else if (signal.hasStart()) {
+      return;
+    }
+    if (mayBePurged(signal)) {
+      return;
+    }
+    if (signal.hasStart()) {
       long definitionKey = signal.getStart().getDefinitionKey();
       if (execution.getState().getDefinitions().findByKey(definitionKey) != null) {
         long key = publishThrown(signal, ByteString.EMPTY);
@@ -195,14 +200,17 @@ public final class Signals {
   }
 
   /**
-   * The signal's log entry is its dedup record. The sender's outbox holds the watermark at the
-   * throw time until it is acknowledged, so a signal far below the watermark is a late duplicate.
+   * The sender's outbox holds the watermark at the throw time until it is acknowledged. A signal
+   * far below the watermark is a late duplicate, which needs no answer, or comes from a partition
+   * whose clock was corrected first. That one is resent until the watermark has followed.
    */
+  private boolean mayBePurged(ThrownSignal signal) {
+    return getRetainedUntilMillis(signal)
+        < execution.toSlotTime(execution.getServices().host().getPurgeWatermarkMillis());
+  }
+
+  /** The signal's log entry is its dedup record. */
   private boolean isPublished(ThrownSignal signal) {
-    if (getRetainedUntilMillis(signal)
-        < execution.toSlotTime(execution.getServices().host().getPurgeWatermarkMillis())) {
-      return true;
-    }
     BufferedMessage record = createLogEntry(signal, ByteString.EMPTY);
     return getChannel(signal.getName()).getLog().findDuplicateCandidates(record).stream()
         .anyMatch(candidate -> candidate.getRequestId().equals(record.getRequestId()));
