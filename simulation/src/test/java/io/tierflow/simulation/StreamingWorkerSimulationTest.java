@@ -54,6 +54,24 @@ class StreamingWorkerSimulationTest {
   }
 
   @Test
+  void streamContinuesAfterTheResultOfACancelledJobWhoseSlotHasMoved() {
+    StockWorkerModel worker = startWorker(32, DEFAULT_TIMEOUT, 20_000);
+    scenario.runForMillis(200_000);
+    scenario.cluster.waitUntil("a poll", () -> worker.pausedSinceNanos == 0, Duration.ofMinutes(2));
+    waitForLongPause(worker);
+    long pausedSinceNanos = worker.pausedSinceNanos;
+    scenario.callGateway(getMachine(2), Commands.cancelInstance(createInstances(1).getFirst()));
+    scenario.startResize(32);
+    scenario.runForMillis(21_000);
+
+    createInstances(1);
+    scenario.runForMillis(500);
+
+    assertThat(worker.pausedSinceNanos).isEqualTo(pausedSinceNanos);
+    assertThat(worker.receivedJobKeys).hasSize(2);
+  }
+
+  @Test
   void longBacklogDoesNotWidenTheStream() {
     StockWorkerModel worker = startWorker(32, Duration.ofSeconds(150), 1_000);
     scenario.runForMillis(4_000);

@@ -116,6 +116,21 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     transaction.runAfterSuccess(() -> pushedJobs.endLease(jobKey));
   }
 
+  /**
+   * Like {@link #endLease}, for the result of a job that no longer exists. If an earlier leader or
+   * owner pushed it, its gateway is unknown.
+   */
+  public void reportLateResult(Transaction transaction, long jobKey) {
+    transaction.runAfterSuccess(() -> {
+      if (!pushedJobs.endLease(jobKey)) {
+        registrations.values().stream()
+            .filter(registration -> !registration.isExpired)
+            .forEach(registration ->
+                registration.sendEvent(JobEvent.newBuilder().setLateResultJobKey(jobKey)));
+      }
+    });
+  }
+
   /** Like {@link #endLease}, for a job that is removed. */
   public void cancelLease(Transaction transaction, long jobKey) {
     transaction.runAfterSuccess(() -> pushedJobs.cancelLease(jobKey));

@@ -40,11 +40,16 @@ final class PushedJobs {
     }
   }
 
-  /** Tells the gateway of the lease, whose worker may have answered through another gateway. */
-  void endLease(long jobKey) {
+  /**
+   * Tells the gateway of the lease, whose worker may have answered through another gateway. Returns
+   * false if that gateway is unknown.
+   */
+  boolean endLease(long jobKey) {
     PushedJob job = jobsByKey.remove(jobKey);
     if (job != null && !job.registration().isExpired) {
       job.registration().sendEvent(JobEvent.newBuilder().setEnded(job.lease()));
+      return true;
     }
+    return false;
   }
 }

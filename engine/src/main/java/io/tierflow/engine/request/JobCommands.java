@@ -108,7 +108,7 @@ final class JobCommands {
     try {
       return getJob(intent, jobKey);
     } catch (Rejection notFound) {
-      execution.getJobs().releaseWorker(jobKey);
+      execution.getServices().jobDispatcher().reportLateResult(execution.getTransaction(), jobKey);
       throw notFound;
     }
   }
