@@ -4,7 +4,7 @@
 
 **Cause.** Each key had a task at its exact expiry. A slot's keys expire seconds apart, so each cost a scan, which seeks in every sorted run.
 
-**Fix.** Keys and results are deleted at the slot's next time for deletions, with which one scan serves 2 minutes of them. That alone would have made a key last up to 62 minutes.
+**Fix.** Keys and their results are deleted at the slot's next time for deletions, with which one scan serves 2 minutes of them. That alone would have made a key last up to 62 minutes.
 The record therefore holds its expiry, after which it counts as absent, and the id of its task, which a reuse of the key cancels.
 
 **Measured** with the retention set to 60 s and only the alignment, on two saturated nodes with 650 creations/s, one run each. From 160 to 200 s, the pool that scans took 22% of a core without

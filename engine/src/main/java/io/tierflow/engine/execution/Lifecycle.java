@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.engine.background.ResultWaiters;
+import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
@@ -72,13 +73,15 @@ public final class Lifecycle {
     }
     long key = root.getKey();
     Response result = isCompleted ? createResult(root) : createCancellation(key);
-    long retentionMillis =
-        instance.getAttributes().getHasIdempotentResult()
-            ? Limits.IDEMPOTENCY_RETENTION_MILLIS
-            : Limits.REQUEST_RETENTION_MILLIS;
     ByteString resultKey = RecordKind.RESULT.createKey(key);
     execution.getTransaction().put(resultKey, result.toByteString());
-    execution.getDueTasks().scheduleDeletion(resultKey, retentionMillis);
+    DueTasks tasks = execution.getDueTasks();
+    if (instance.getAttributes().getHasIdempotentResult()) {
+      tasks.scheduleDeletion(resultKey, Limits.IDEMPOTENCY_RETENTION_MILLIS);
+    } else {
+      long dueMillis = execution.getTimeMillis() + Limits.REQUEST_RETENTION_MILLIS;
+      tasks.scheduleTask(dueMillis, DueTask.newBuilder().setRecordExpiry(resultKey));
+    }
     ResultWaiters waiters = execution.getServices().resultWaiters();
     execution.getTransaction().runAfterSuccess(() -> waiters.answerWaiters(key, result));
   }
