@@ -61,9 +61,9 @@ final class HandoffSource {
         .setEpoch(move.getEpoch())
         .setStep(getStep(move))
         .setCopiedBytes(
-            handoff == null
-                ? copiedBytesByEpoch.getOrDefault(move.getEpoch(), 0L)
-                : handoff.getCopiedBytes())
+            Math.max(
+                copiedBytesByEpoch.getOrDefault(move.getEpoch(), 0L),
+                handoff == null ? 0 : handoff.getCopiedBytes()))
         .build();
   }
 
@@ -111,7 +111,7 @@ final class HandoffSource {
 
   private void advanceHandoff(SlotMove move) {
     OutgoingHandoff handoff = handoffByEpoch.get(move.getEpoch());
-    if (handoff == null || handoff.hasOverflowed()) {
+    if (handoff == null || handoff.needsNewAttempt()) {
       closeHandoff(move.getEpoch());
       handoff = new OutgoingHandoff(state, move, ++attemptCount, () -> releaseSlots(move));
       handoffByEpoch.put(move.getEpoch(), handoff);

@@ -40,13 +40,13 @@ final class HandoffTarget {
       stageChunk(chunk);
     }
     SlotDirectoryRecord.Incoming incoming = state.directory.getIncoming(attempt.getMoveEpoch());
+    long nextSequence =
+        incoming != null && incoming.getAttempt().equals(attempt) ? incoming.getNextSequence() : 0;
     HandoffAck ack =
         HandoffAck.newBuilder()
             .setAttempt(attempt)
-            .setNextSequence(
-                incoming != null && incoming.getAttempt().equals(attempt)
-                    ? incoming.getNextSequence()
-                    : 0)
+            .setNextSequence(nextSequence)
+            .setHasLostChunks(nextSequence < chunk.getAcknowledgedSequence())
             .setFinished(isMoveClosed(chunk.getSlots(), attempt.getMoveEpoch()))
             .setDeploymentSequence(state.counters.deploymentSequence)
             .setTimeMillis(state.counters.timeMillis)

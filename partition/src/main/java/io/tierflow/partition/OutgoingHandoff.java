@@ -21,6 +21,9 @@ final class OutgoingHandoff {
   private static final int MAX_UNACKNOWLEDGED_CHUNKS = 8;
   private static final long RESEND_TIMEOUT_MILLIS = 250;
 
+  /** If a finished move is not recorded in this time, its target may have lost it since. */
+  private static final long RECORD_TIMEOUT_MILLIS = 5_000;
+
   /** Slots that are written faster than they are copied are released after this many chunks. */
   private static final int MAX_CATCH_UP_CHUNKS = 64;
 
@@ -42,6 +45,8 @@ final class OutgoingHandoff {
   private final ArrayDeque<HandoffChunk> unacknowledgedChunks = new ArrayDeque<>();
   private Stage stage;
   private long nextSequence;
+  private long acknowledgedSequence;
+  private boolean hasTargetLostChunks;
   private long copiedBytes;
   private int catchUpChunkCount;
   private long maxBytesPerSecond;
@@ -87,8 +92,15 @@ final class OutgoingHandoff {
     return copiedBytes;
   }
 
+  /** A target that still has the slots ends the next attempt with its first acknowledgement. */
+  boolean needsNewAttempt() {
+    return stage == Stage.FINISHED
+        ? state.environment.getMonotonicMillis() - lastAckMillis > RECORD_TIMEOUT_MILLIS
+        : hasTargetLostChunks || hasOverflowed();
+  }
+
   /** The target is too slow or unreachable, and the attempt must be replaced to bound the heap. */
-  boolean hasOverflowed() {
+  private boolean hasOverflowed() {
     return stage == Stage.COPYING && stream.getBacklogBytes() > MAX_BACKLOG_BYTES;
   }
 
@@ -102,16 +114,18 @@ final class OutgoingHandoff {
     if (!ack.getAttempt().equals(attempt) || stage == Stage.FINISHED) {
       return;
     }
+    lastAckMillis = state.environment.getMonotonicMillis();
     if (ack.getFinished()) {
       close();
       return;
     }
+    hasTargetLostChunks |= ack.getHasLostChunks();
+    acknowledgedSequence = Math.max(acknowledgedSequence, ack.getNextSequence());
     if (ack.getIsCongested()) {
       state.environment.copyThrottle.recordCongestedTarget();
     }
     lastAck = ack;
     resendTimeoutMillis = RESEND_TIMEOUT_MILLIS;
-    lastAckMillis = state.environment.getMonotonicMillis();
     while (!unacknowledgedChunks.isEmpty()
         && unacknowledgedChunks.getFirst().getSequence() < ack.getNextSequence()) {
       unacknowledgedChunks.removeFirst();
@@ -148,6 +162,7 @@ final class OutgoingHandoff {
 
   private boolean isReadyForRelease() {
     if (lastAck == null
+        || hasTargetLostChunks
         || !stream.isSnapshotConsumed()
         || lastAck.getDeploymentSequence() < state.counters.deploymentSequence
         || state.environment.getMonotonicMillis() - lastAckMillis > RESEND_TIMEOUT_MILLIS) {
@@ -235,7 +250,10 @@ final class OutgoingHandoff {
     state.environment.sendToLeader(
         targetId,
         Envelope.newBuilder()
-            .setHandoff(HandoffMessage.newBuilder().setToPartitionId(targetId).setChunk(chunk))
+            .setHandoff(
+                HandoffMessage.newBuilder()
+                    .setToPartitionId(targetId)
+                    .setChunk(chunk.toBuilder().setAcknowledgedSequence(acknowledgedSequence)))
             .build());
   }
 }

@@ -97,6 +97,27 @@ class DemotionTest {
   }
 
   @Test
+  void voterWithAStalledDiskIsDemotedUntilItWritesAgain() {
+    nodeC.getNode().process().setDiskStalled(true);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.runForMillis(12_000);
+    for (int second = 0; second < 5; second++) {
+      assertThat(nodeA.getNode().getReplicas()).allMatch(replica -> replica.voters().size() == 2);
+      scenario.runForMillis(1_000);
+    }
+
+    // The transport connects no new process to a node that cannot store its identity.
+    scenario.isolateMachine(nodeC);
+    nodeB.stop(Termination.KILL);
+    nodeB.start();
+    scenario.writeRegister(nodeA, registerKey, 2);
+
+    nodeC.getNode().process().setDiskStalled(false);
+    scenario.network.healLinks();
+    scenario.finishAndVerify();
+  }
+
+  @Test
   void secondSilentVoterIsNotDemoted() {
     nodeC.stop(Termination.KILL);
     waitForVoterCount(2);

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.within;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.HandoffAck;
+import io.tierflow.protocol.schema.MoveReport;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
@@ -188,6 +191,46 @@ class RestoreTest {
     assertThat(deployProcess(scenario, "later").getStatus()).isEqualTo(ControlResponse.Status.OK);
     scenario.waitForConvergence();
     scenario.writeRegister(target, scenario.createRegister(target), 1);
+  }
+
+  /** The target loses the first chunks of a move, or all of them before it reports the move. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveStartsAgainAfterItsTargetIsRestored(boolean hasAcquiredSlots) {
+    Scenario scenario = createScenario(3, 2, 1);
+    Machine source = scenario.getLeader(2);
+    Machine target = scenario.getLeader(PARTITION_ID);
+    long registerKey = scenario.createRegister(source, Slots.COUNT - 1);
+    scenario.writeRegister(source, registerKey, 1);
+    MachineDisk backup = target.getDisk().createCopy();
+    List<HandoffAck> acks = new ArrayList<>();
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope -> {
+          if (envelope.getHandoff().hasAck()) {
+            acks.add(envelope.getHandoff().getAck());
+          }
+          return !hasAcquiredSlots && envelope.getHandoff().getChunk().hasSourceHeader();
+        });
+    Machine control = scenario.getLeader(Scenario.CONTROL_GROUP_ID);
+    SimulatedNetwork.Filter reportFilter =
+        scenario.dropMessages(envelope ->
+            envelope.getControl().getHeartbeat().getReportsList().stream()
+                .flatMap(report -> report.getReport().getMovesList().stream())
+                .anyMatch(move -> move.getStep() == MoveReport.Step.ACQUIRED));
+    assertThat(target).isNotSameAs(control);
+    scenario.startResize(1);
+    scenario.runForMillis(1_500);
+    assertThat(acks.getLast().getFinished()).isEqualTo(hasAcquiredSlots);
+
+    restoreDisk(target, backup);
+    scenario.network.removeFilter(filter);
+    scenario.network.removeFilter(reportFilter);
+    scenario.cluster.forgetHistory();
+    target.start();
+
+    scenario.runForMillis(3_000);
+    scenario.waitForConvergence();
+    assertThat(scenario.readRegister(source, registerKey)).isEqualTo(1);
   }
 
   @Test

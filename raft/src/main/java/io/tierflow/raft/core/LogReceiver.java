@@ -119,6 +119,7 @@ final class LogReceiver {
         .setNeedsSnapshot(replica.storeHealth != StoreHealth.INTACT)
         .setDefersPreferredLeadership(!replica.conditions.acceptsPreferredLeadership())
         .setHealth(replica.conditions.getHealth())
+        .setStorageStalled(replica.conditions.isStorageStalled())
         .setBacklogged(isBacklogged());
   }
 

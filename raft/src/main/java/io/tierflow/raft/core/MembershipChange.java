@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * their announcement commits, then a joint configuration, then the final one. Each step follows
  * from the log and the target, so a new leader continues where its predecessor stopped.
  *
- * <p>It also demotes a silent voter, so that the others can restart without it, and promotes it
- * again when it responds. See journal/demotion.md.
+ * <p>It also demotes a silent or stalled voter, so that the others can restart without it, and
+ * promotes it again when it responds. See journal/demotion.md.
  */
 final class MembershipChange {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChange.class);
@@ -122,7 +122,8 @@ final class MembershipChange {
     boolean isObsolete =
         current.getAnnouncedList().stream()
             .map(peers::findPeer)
-            .anyMatch(peer -> peer == null || peer.health.hasResponseTimedOut());
+            .anyMatch(peer ->
+                peer == null || peer.health.hasResponseTimedOut() || peer.health.isPresumedDead());
     return isObsolete ? Optional.of(createAnnouncement(current, List.of())) : Optional.empty();
   }
 
@@ -211,6 +212,7 @@ final class MembershipChange {
             voter -> {
               PeerReplicator peer = peers.findPeer(voter);
               return isCaughtUp(voter)
+                  && isPresent(voter)
                   && (peer == null || peer.isAdmitted() || promotedLearners.contains(voter));
             });
     Configuration current = replica.getConfiguration();

@@ -11,6 +11,9 @@ final class PeerHealth {
   private final long electionTicks;
   private long ticksSinceResponse;
 
+  /** Ticks since the last response that reported no stalled storage. */
+  private long ticksSinceWorkingResponse;
+
   /** Ticks since the last response as an admitted replica, or since the start of the term. */
   private long ticksSinceVoterResponse;
 
@@ -30,6 +33,9 @@ final class PeerHealth {
   void onStatus(FollowerStatus newStatus) {
     status = newStatus;
     ticksSinceResponse = 0;
+    if (!status.getStorageStalled()) {
+      ticksSinceWorkingResponse = 0;
+    }
     if (status.getAdmitted()) {
       ticksSinceVoterResponse = 0;
     }
@@ -49,6 +55,7 @@ final class PeerHealth {
 
   void onTick(long commitIndex) {
     ticksSinceResponse++;
+    ticksSinceWorkingResponse++;
     ticksSinceVoterResponse++;
     roundTicks++;
     if (status.getAppliedIndex() >= Math.max(1, roundEndIndex)) {
@@ -59,17 +66,22 @@ final class PeerHealth {
     healthyTicks = isCaughtUp() && acceptsLeadership() ? healthyTicks + 1 : 0;
   }
 
+  /** A node with a stalled disk stores no entry, and cannot connect to a restarted voter. */
   boolean isPresumedDead() {
-    return ticksSinceResponse > DEAD_ELECTION_TIMEOUTS * electionTicks;
+    return ticksSinceWorkingResponse > DEAD_ELECTION_TIMEOUTS * electionTicks;
   }
 
   /** Also true from a reset, or the start of the term, until the next response. */
   boolean isSuspected() {
-    return !isResponsive() || status.equals(FollowerStatus.getDefaultInstance());
+    return !isWorking() || status.equals(FollowerStatus.getDefaultInstance());
   }
 
   boolean hasResponseTimedOut() {
     return ticksSinceResponse > electionTicks;
+  }
+
+  boolean isWorking() {
+    return isResponsive() && !status.getStorageStalled();
   }
 
   boolean isResponsive() {

@@ -87,7 +87,7 @@ final class PeerReplicator {
 
   /** Whether the peer has responded to this leader, and recently. */
   boolean isPresent() {
-    return incarnation != 0 && health.isResponsive();
+    return incarnation != 0 && health.isWorking();
   }
 
   boolean isAdmitted() {
