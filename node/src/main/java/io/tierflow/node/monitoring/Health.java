@@ -1,5 +1,7 @@
 package io.tierflow.node.monitoring;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -14,12 +16,13 @@ import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Derives liveness and readiness from the samples of the core. Thread-safe. */
 final class Health {
-  private static final Duration MAX_LOOP_STALL = Duration.ofSeconds(30);
+  static final Duration MAX_LOOP_STALL = Duration.ofSeconds(30);
 
   /** Far above the lag of a replica that counts toward the commits of an overloaded leader. */
   private static final long MAX_LAG_MILLIS = 10_000;
@@ -31,7 +34,7 @@ final class Health {
   private volatile boolean isStopping;
 
   Health() {
-    setGrpcStatus(ServingStatus.NOT_SERVING);
+    updateGrpcStatus();
   }
 
   ServerServiceDefinition getGrpcService() {
@@ -58,7 +61,10 @@ final class Health {
       reason = "The node is much slower than its peers";
     }
     failureReason = reason;
-    setGrpcStatus(reason == null ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
+    updateGrpcStatus();
+    // A stalled loop delivers no further sample, so another thread must publish the stall.
+    long remainingNanos = MAX_LOOP_STALL.toNanos() - (System.nanoTime() - sample.sampledNanos());
+    CompletableFuture.delayedExecutor(remainingNanos, NANOSECONDS).execute(this::updateGrpcStatus);
   }
 
   void reportStopping() {
@@ -68,7 +74,7 @@ final class Health {
 
   /** Returns null if the node is live. */
   @Nullable String findLivenessFailure() {
-    return System.nanoTime() - sampledNanos > MAX_LOOP_STALL.toNanos()
+    return System.nanoTime() - sampledNanos >= MAX_LOOP_STALL.toNanos()
         ? "The event loop has not run for " + MAX_LOOP_STALL.toSeconds() + " s"
         : null;
   }
@@ -82,8 +88,10 @@ final class Health {
     return reason == null ? findLivenessFailure() : reason;
   }
 
-  private void setGrpcStatus(ServingStatus status) {
+  private synchronized void updateGrpcStatus() {
     if (!isStopping) {
+      ServingStatus status =
+          findReadinessFailure() == null ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
       grpcHealth.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
       grpcHealth.setStatus(GatewayGrpc.SERVICE_NAME, status);
     }
