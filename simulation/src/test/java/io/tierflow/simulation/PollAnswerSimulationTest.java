@@ -93,6 +93,26 @@ class PollAnswerSimulationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {NO_WAIT, 100, 2_000})
+  void pollWhoseLeasesExpireInTransitIsNotToldThatNoJobExists(long timeoutMillis) {
+    Machine gateway = scenario.getFollowers(1).getFirst();
+    startInstances(1);
+    delayLinks(gateway, 2);
+
+    for (long jobTimeoutMillis = 1; jobTimeoutMillis <= 20; jobTimeoutMillis++) {
+      JobSelection selection = new JobSelection("work", jobTimeoutMillis, List.of());
+      Recorder poll = new Recorder();
+      StockWorkerModel.callGateway(
+          gateway, core -> core.pollJobs(selection, MAX_JOBS, timeoutMillis, poll));
+
+      assertThat(scenario.waitForResult(poll.answers))
+          .as("job timeout of %d ms", jobTimeoutMillis)
+          .isNotEqualTo(Answer.NO_JOBS);
+      scenario.runForMillis(1_000);
+    }
+  }
+
   @Test
   void retryOfARefusedPollIsNotToldThatNoJobExists() {
     Machine leader = scenario.getLeader(1);

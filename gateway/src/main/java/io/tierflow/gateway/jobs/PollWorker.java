@@ -25,6 +25,9 @@ final class PollWorker extends Worker {
   private EventLoop.Timer timer;
   private boolean isInFinalCheck;
 
+  /** A job was leased for this poll, but returned because its lease had expired on arrival. */
+  private boolean hasMissedJob;
+
   PollWorker(JobHost host, Subscription subscription, JobReceiver receiver, PollRequest request) {
     super(subscription, receiver, false);
     this.host = host;
@@ -87,10 +90,12 @@ final class PollWorker extends Worker {
     if (!subscription.canGatherJobs(this)) {
       return 0;
     }
-    if (!request.isImmediate()) {
-      return subscription.broker.mayHaveBacklog(subscription, requiredSequence) ? GATHER_NANOS : 0;
-    }
     long timeoutShareMillis = subscription.selection.timeoutMillis() / 10;
+    if (!request.isImmediate()) {
+      return subscription.broker.mayHaveBacklog(subscription, requiredSequence)
+          ? Math.min(MILLISECONDS.toNanos(timeoutShareMillis), GATHER_NANOS)
+          : 0;
+    }
     return subscription.broker.isBacklogEmpty(subscription, requiredSequence)
         ? 0
         : MILLISECONDS.toNanos(Math.min(timeoutShareMillis, PollRequest.FINAL_CHECK_MILLIS));
@@ -102,10 +107,17 @@ final class PollWorker extends Worker {
         request.isImmediate()
             ? getFreeCapacity()
             : Math.min(getFreeCapacity(), subscription.getPollShare());
-    List<LeasedJob> jobs = subscription.takeHeldJobs(jobCount, this);
+    List<LeasedJob> jobs = takeHeldJobs(jobCount);
     if (!jobs.isEmpty()) {
       finishPoll(jobs);
     }
+  }
+
+  private List<LeasedJob> takeHeldJobs(int maxJobs) {
+    int heldCount = subscription.heldJobs.getCount();
+    List<LeasedJob> jobs = subscription.takeHeldJobs(maxJobs, this);
+    hasMissedJob |= subscription.heldJobs.getCount() + jobs.size() < heldCount;
+    return jobs;
   }
 
   @Override
@@ -115,7 +127,7 @@ final class PollWorker extends Worker {
 
   /** Ends the poll with the held jobs, if any. */
   void answerPoll() {
-    List<LeasedJob> jobs = subscription.takeHeldJobs(getCapacity(), this);
+    List<LeasedJob> jobs = takeHeldJobs(getCapacity());
     if (jobs.isEmpty() && !request.isShort()) {
       subscription.keepIdleCredit();
     }
@@ -129,9 +141,11 @@ final class PollWorker extends Worker {
   /** An empty answer claims that no job exists, so a poll without evidence of that is refused. */
   private void finishWithoutJobs() {
     JobBroker broker = subscription.broker;
-    if (isInFinalCheck
-        ? broker.isBacklogEmpty(subscription, requiredSequence)
-        : broker.hasServedPoll(subscription, openedSequence)) {
+    boolean hasEvidence =
+        isInFinalCheck
+            ? broker.isBacklogEmpty(subscription, requiredSequence)
+            : broker.hasServedPoll(subscription, openedSequence);
+    if (hasEvidence && !hasMissedJob) {
       finishPoll(List.of());
       return;
     }
