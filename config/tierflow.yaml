@@ -44,7 +44,7 @@
 # The off-heap memory for state: caches, indexes and write buffers. (SIZE)
 #state-memory: 1GiB
 
-# The most log that is kept for a replica that is down or behind. Otherwise 1 GiB at most is kept. (SIZE)
+# The most log that is kept for a replica that is down or behind; otherwise the retention is 1 GiB at most. Entries that the node's own stores have not flushed can exceed it. (SIZE)
 #log-retention: 10GiB
 
 # Below this free space, new instances and messages are refused. (SIZE)

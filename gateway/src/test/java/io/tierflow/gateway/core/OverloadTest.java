@@ -7,6 +7,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.FindInstances;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -153,6 +154,19 @@ class OverloadTest {
     offerLoad(10, 3_000);
     assertThat(maxRefusalMillis).isLessThan(5);
     assertThat(maxLatencyMillis).isLessThan(600);
+  }
+
+  /** The first seconds look like a stall, whose calls are queued. */
+  @Test
+  @ExpectedFailure(message = "longest wait for a refusal")
+  void aLastingLossOfCapacityIsRefusedOnArrival() {
+    fixture.serviceNanos = 1_000_000_000 / 5_000;
+    offerLoad(4, 4_000);
+    fixture.slowDown(60_000, 5);
+    offerLoad(4, 10_000);
+
+    assertThat(counts.get(Outcome.OVERLOADED)).isPositive();
+    assertThat(maxRefusalMillis).as("longest wait for a refusal").isLessThan(200);
   }
 
   @Test

@@ -31,7 +31,7 @@ public enum Setting {
   LOG_RETENTION(
       "SIZE",
       "10GiB",
-      "The most log that is kept for a replica that is down or behind. Otherwise 1 GiB at most is kept."),
+      "The most log that is kept for a replica that is down or behind; otherwise the retention is 1 GiB at most. Entries that the node's own stores have not flushed can exceed it."),
   MIN_FREE_DISK("SIZE", "1GiB", "Below this free space, new instances and messages are refused."),
   VERIFY_RATE("SIZE", "8MiB", "Bytes per second that the background check of checksums reads."),
   ELECTION_TIMEOUT("TIME", "450ms", "The silence after which followers replace their leader."),
