@@ -12,7 +12,9 @@ import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.ResizePlan;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,20 @@ class ResizeTest {
     }
 
     assertThat(cluster.getPartitions()).extracting(Group::getGroupId).containsExactly(1, 2, 5);
+  }
+
+  @Test
+  @ExpectedFailure(message = "groups in the metadata")
+  void repeatedResizesDoNotGrowTheMetadata() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    List<Integer> groupCounts = new ArrayList<>();
+    for (int partitionCount : List.of(2, 1, 2, 1)) {
+      cluster.expectOk(TestCluster.createResize(partitionCount));
+      cluster.waitUntilSettled();
+      groupCounts.add(cluster.getMetadata().getGroupsCount());
+    }
+
+    assertThat(groupCounts.get(3)).as("groups in the metadata").isEqualTo(groupCounts.get(1));
   }
 
   @Test
