@@ -76,3 +76,19 @@ In seed 6406, a restarted node won an election with an entry that only it had, a
 watches writes only, and a leader without a commit in its term writes nothing, so the partition stayed down. Such a leader now resigns.
 
 At `4e6a13c`, each of the 48 rule removals failed the simulator, most of them only in scripted scenarios. So did the two later ones at `497b11c`.
+
+## After the checks of restored disks
+
+These runs had four cores, shared with other work.
+
+| Commit | `RandomSimulationTest` | Seeds | With a resize | Failures |
+| --- | --- | --- | --- | --- |
+| `6b5e6d49` | With `RESIZE,REMOVE_NODE,ADD_NODE` | 1001 to 1300 | 245 | 0 |
+| `6b5e6d49` | Always five replicas, on five to seven nodes | 2001 to 2250 | 55 | 0 |
+| `e7f36db9`, before its last rebase | With `RESIZE,HANDOFF_FAILURE,DISK_STALL` | 1 to 150 | 121 | 0 |
+
+Each of the 60 rule removals failed the simulator, at `789383a9` or `e7f36db9` before their rebases. To save time, each ran only the likeliest test classes and stopped at
+its first failure. Four patches had to follow the code. `absent-answer` and `outdated-survivor` passed `DemotionTest` at first, because later checks also stop its scenarios;
+each now has one that only the rule stops.
+
+The third failing seed at `4e6a13c` is still unexamined. Its number and test were not recorded, and finding it takes up to 3,000 seeds at that commit.
