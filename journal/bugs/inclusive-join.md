@@ -10,6 +10,9 @@ activating one gateway, the scope relied on that gateway's end to look for the n
 **Fix.** A token that can reach a flow without a token is awaited. Without any exception, a join inside a loop would wait for every token
 in that loop, and two joins for each other. So the old rule remains for paths that return to a loop's start from behind the join. The scope looks again after each activation.
 
+The first version missed the return of an outer loop if the inner one exits before the join, which then never fired. An independent model tester of the engine found that
+(`scripts/bpmn/inclusive-join-waits-for-outer-loop.py`). The search now continues from each loop's start, to the loops around it.
+
 **Cost.** A join can wait longer, as the model asks. A join inside a loop keeps two sets of elements per incoming flow.
 
 **Test.** `InclusiveJoinTest`, and `RandomModelTest` with the corrected reference.

@@ -15,3 +15,6 @@
 **Rejected.** Deleting any disk without an identity and stored data: its log may be all that is left of a damaged disk.
 
 **Cost.** A larger `-Xmx` is now committed at the start, and enlarges the young generation. With `-Xmn`, the JVM warns that it overrides `NewRatio`.
+
+The first check of standard output also failed `status | grep -q UP`, as an independent model tester of the operator's tools found. A closed pipe is no failure:
+`ClientCommandsTest.succeedsIfTheReaderOfItsOutputEndsEarly`.

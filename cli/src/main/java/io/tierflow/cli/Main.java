@@ -6,6 +6,8 @@ import io.tierflow.node.StartupException;
 import io.tierflow.node.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import picocli.AutoComplete;
@@ -46,11 +48,20 @@ public final class Main {
     int exitCode = command.execute(arguments);
     command.getOut().flush();
     // System.out does not throw when a write fails.
-    if (exitCode == 0 && System.out.checkError()) {
+    if (exitCode == 0 && System.out.checkError() && !isOutputPipe()) {
       System.err.println("Error: The command has run, but writing to standard output failed");
       exitCode = 1;
     }
     System.exit(exitCode);
+  }
+
+  /** A pipe fails only if its reader has ended, as {@code head} does once it has enough. */
+  private static boolean isOutputPipe() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/self/fd/1")).toString().startsWith("pipe:");
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   static CommandLine createCommandLine() {

@@ -163,18 +163,27 @@ class ClientCommandsTest extends ClusterTest {
 
   @Test
   void failsIfTheOutputCannotBeWritten() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "--version")
-            .redirectOutput(new File("/dev/full"))
-            .start();
+    Process process = prepareVersionCommand().redirectOutput(new File("/dev/full")).start();
 
     assertThat(process.errorReader().lines()).anyMatch(line -> line.contains("standard output"));
     assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void succeedsIfTheReaderOfItsOutputEndsEarly() throws Exception {
+    Process process = prepareVersionCommand().start();
+    process.getInputStream().close();
+
+    assertThat(process.waitFor()).isZero();
+  }
+
+  private static ProcessBuilder prepareVersionCommand() {
+    return new ProcessBuilder(
+        Path.of(System.getProperty("java.home"), "bin/java").toString(),
+        "-cp",
+        System.getProperty("java.class.path"),
+        Main.class.getName(),
+        "--version");
   }
 
   @Test

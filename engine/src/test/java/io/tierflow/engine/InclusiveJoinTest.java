@@ -80,6 +80,38 @@ class InclusiveJoinTest extends EngineFixture {
   }
 
   @Test
+  void joinOfAnInnerLoopDoesNotWaitForTheNextIterationOfAnOuterLoop() {
+    long key =
+        deployAndStart(
+            "{'isRejected':true}",
+            connectItems(
+                START,
+                MERGE,
+                SPLIT,
+                createTask("review"),
+                createNode("exclusiveGateway", "check"),
+                "=isRejected",
+                createNode("inclusiveGateway", "choice"),
+                "=true",
+                createTask("taken"),
+                JOIN,
+                "review"),
+            connectItems("choice", "=false", createTask("skipped"), "join"),
+            connectItems(
+                "check",
+                "=not(isRejected)",
+                createNode("parallelGateway", "both"),
+                createTask("last"),
+                "merge"),
+            connectItems("split", createTask("book"), "both"));
+    client.completeJob("review", "{}");
+
+    client.completeJob("taken", "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("book", "review");
+  }
+
+  @Test
   void incidentAtOneJoinDoesNotStallAnother() {
     long key =
         deployAndStart(

@@ -83,16 +83,35 @@ class StartTimerTest extends EngineFixture {
         .allMatch(job -> job.getDefinition().getVersion() == 2);
   }
 
+  @Test
+  void restoredVersionKnowsTheFiringsOfItsUnchangedSuccessor() {
+    client.deployResource(createModel("timeCycle", "R2/PT1S"));
+    cluster.runFor(2_500);
+    client.deployResource(createModel("timeCycle", "R2/PT1S"));
+    cluster.runFor(100);
+    client.deployResource(WITHOUT_TIMER);
+    cluster.runFor(100);
+
+    deleteAndRestoreFirstVersion(3);
+    cluster.runFor(10_000);
+
+    assertThat(client.activateJobs("work")).hasSize(2);
+  }
+
   private static String createModel(String kind, String value) {
     String start = createNode("startEvent", "start", createTimer(kind, value));
     return createProcess(PROCESS, connectItems(start, createTask("work")));
   }
 
   private void deleteSecondVersion() {
+    deleteAndRestoreFirstVersion(2);
+  }
+
+  private void deleteAndRestoreFirstVersion(int deletedVersion) {
     Deployment.Builder deployment = Deployment.newBuilder();
     deployment
         .getDeletionBuilder()
-        .setDefinition(getDefinition(2))
+        .setDefinition(getDefinition(deletedVersion))
         .setRestored(getDefinition(1))
         .setRestoredSequence(1);
     cluster.installDeployment(deployment.build());

@@ -44,7 +44,7 @@ public final class Expression {
   /** Parses an attribute's text. */
   public static Expression parse(String text) throws InvalidExpressionException {
     if (!text.startsWith("=")) {
-      return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1, false));
+      return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1));
     }
     try {
       return new Expression(text, FeelSyntax.parse(text.substring(1)));
@@ -90,19 +90,8 @@ public final class Expression {
   /** {@code typed} is null unless it may affect this expression. */
   Result evaluateResult(VariableLookup lookup, @Nullable TypedAssignments typed, long nowMillis)
       throws EvaluationException {
-    return toResult(evaluateOutcome(lookup, typed, typed == null ? directNode : null, nowMillis));
-  }
-
-  /** Evaluates in feel-engine, which keeps the trailing zeros that direct arithmetic drops. */
-  Result interpretResult(VariableLookup lookup, long nowMillis) throws EvaluationException {
-    return toResult(evaluateOutcome(lookup, null, null, nowMillis));
-  }
-
-  boolean callsString() {
-    return syntax.callsString();
-  }
-
-  private Result toResult(FeelEvaluation.Outcome outcome) throws EvaluationException {
+    FeelEvaluation.Outcome outcome =
+        evaluateOutcome(lookup, typed, typed == null ? directNode : null, nowMillis);
     byte[] json = outcome.json();
     if (json == null) {
       throw createFailure("failed: " + outcome.problem());

@@ -15,7 +15,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.camunda.feel.impl.parser.FeelParser$;
 import org.camunda.feel.syntaxtree.Exp;
-import org.camunda.feel.syntaxtree.FunctionInvocation;
 import org.camunda.feel.syntaxtree.JavaFunctionInvocation;
 import org.camunda.feel.syntaxtree.Ref;
 import scala.Function1;
@@ -28,9 +27,8 @@ import scala.collection.IterableOnce;
  * @param variableNames the first name of every reference, sorted. It includes names that the
  *     expression binds itself, because feel-engine's exact analysis misses the variable in {@code
  *     {a: a}}.
- * @param callsString whether it calls {@code string()}, which shows a number's trailing zeros
  */
-record FeelSyntax(Exp root, List<String> variableNames, int nodeCount, boolean callsString) {
+record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
   static final int MAX_LENGTH = 65_536;
   static final int MAX_TREE_DEPTH = 200;
   private static final int MAX_NODE_COUNT = 50_000;
@@ -57,8 +55,7 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount, boolean c
       if (parsed instanceof Parsed.Success<Exp> success) {
         TreeScan scan = new TreeScan();
         scan.visitNode(success.value(), 0);
-        return new FeelSyntax(
-            success.value(), List.copyOf(scan.variableNames), scan.nodeCount, scan.callsString);
+        return new FeelSyntax(success.value(), List.copyOf(scan.variableNames), scan.nodeCount);
       }
       throw new InvalidExpressionException(
           "syntax error at or after character " + (getFailureIndex(parsed) + 1));
@@ -120,7 +117,6 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount, boolean c
   private static final class TreeScan {
     private final SortedSet<String> variableNames = new TreeSet<>();
     private int nodeCount;
-    private boolean callsString;
 
     void visitNode(Object node, int parentDepth) {
       int depth = parentDepth;
@@ -132,7 +128,6 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount, boolean c
           throw new LimitExceededException("it has more than " + MAX_NODE_COUNT + " operations");
         }
       }
-      callsString |= node instanceof FunctionInvocation call && call.function().equals("string");
       switch (node) {
         case Ref reference -> variableNames.add(reference.names().head());
         case JavaFunctionInvocation _ ->

@@ -1,8 +1,5 @@
 package io.tierflow.bpmn.expression;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,17 +42,14 @@ final class TypedAssignments {
     return functionsByName.get(name);
   }
 
-  void addAssignment(List<String> path, byte[] json, @Nullable Val value, boolean keepsScale) {
+  void addAssignment(List<String> path, byte[] json, @Nullable Val value) {
     String name = path.getFirst();
     if (path.size() == 1) {
       assignmentsByName.remove(name);
       functionsByName.compute(
           name, (_, _) -> value instanceof ValFunction function ? function : null);
     }
-    Val typed =
-        value != null && (!hasJsonType(value) || (keepsScale && hasLostScale(value, json)))
-            ? value
-            : null;
+    Val typed = value != null && !hasJsonType(value) ? value : null;
     if (typed != null || assignmentsByName.containsKey(name)) {
       assignmentsByName
           .computeIfAbsent(name, _ -> new ArrayList<>())
@@ -92,14 +86,6 @@ final class TypedAssignments {
     return new ValContext(
         new Context.StaticContext(
             entries.updated(path.getFirst(), property), Map$.MODULE$.empty()));
-  }
-
-  /** False for an inexact result, whose rounded JSON is the value that later sources must see. */
-  private static boolean hasLostScale(Val value, byte[] json) {
-    BigDecimal stored = new BigDecimal(new String(json, US_ASCII));
-    return value instanceof ValNumber number
-        && number.value().bigDecimal().compareTo(stored) == 0
-        && number.value().scale() != stored.scale();
   }
 
   private static boolean hasJsonType(Val value) {

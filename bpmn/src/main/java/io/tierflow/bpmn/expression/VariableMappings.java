@@ -30,13 +30,9 @@ public final class VariableMappings {
   /** The indexes of the mappings whose variable a later source reads. */
   private final BitSet chainedIndexes = new BitSet();
 
-  /** A source may show the trailing zeros of an earlier result, which its JSON lacks. */
-  private final boolean showsScale;
-
   /** Creates mappings that apply in the given order. */
   public VariableMappings(List<Mapping> mappings) {
     this.mappings = List.copyOf(mappings);
-    this.showsScale = mappings.stream().skip(1).anyMatch(mapping -> mapping.source().callsString());
     Set<String> laterNames = new HashSet<>();
     for (int index = mappings.size() - 1; index >= 0; index--) {
       Mapping mapping = mappings.get(index);
@@ -107,20 +103,13 @@ public final class VariableMappings {
       boolean readsTyped = typed != null && typed.mayAffect(mapping.source().getVariableNames());
       Expression.Result result =
           mapping.source().evaluateResult(sources, readsTyped ? typed : null, nowMillis);
-      boolean keepsScale =
-          showsScale
-              && chainedIndexes.get(index)
-              && RawJson.getType(result.json()) == RawJson.Type.NUMBER;
-      if (keepsScale && result.value() == null && mapping.source().getPathRoot() == null) {
-        result = mapping.source().interpretResult(sources, nowMillis);
-      }
       if (chainedIndexes.get(index) || result.value() instanceof ValFunction) {
         if (typed == null) {
           sources = lookup.withOverlay(assigned);
           typed = new TypedAssignments();
         }
         putVariable(assigned, name, assignPath(mapping, sources, result.json(), lookup));
-        typed.addAssignment(mapping.targetPath(), result.json(), result.value(), keepsScale);
+        typed.addAssignment(mapping.targetPath(), result.json(), result.value());
       }
       byte[] value = assignPath(mapping, targets, result.json(), lookup);
       totalBytes += value.length - putVariable(results, name, value);

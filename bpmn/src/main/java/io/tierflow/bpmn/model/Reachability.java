@@ -1,5 +1,7 @@
 package io.tierflow.bpmn.model;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +21,8 @@ final class Reachability {
   /** The flows and link throw events that return to the start of a loop. */
   private final BitSet backEdges = new BitSet();
 
+  private final Map<Integer, BpmnElement> loopStartByBackEdge = new HashMap<>();
+
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
 
   Reachability(FlowContainer container) {
@@ -32,17 +36,41 @@ final class Reachability {
 
   /** Sets, for each incoming flow of {@code gateway}, the indexes of the elements that reach it. */
   void linkGateway(InclusiveGateway gateway) {
-    BitSet repeatingEdges =
-        searchGraph(
-            gateway,
-            _ -> true,
-            element -> backEdges.get(element.getIndex()) ? List.of() : listSuccessors(element));
-    repeatingEdges.and(backEdges);
+    BitSet repeatingEdges = findRepeatingEdges(gateway);
     gateway.upstreamIndexes = findUpstreamIndexes(gateway, new BitSet());
     gateway.iterationIndexes =
         repeatingEdges.isEmpty()
             ? gateway.upstreamIndexes
             : findUpstreamIndexes(gateway, repeatingEdges);
+  }
+
+  /**
+   * Returns the back edges that follow {@code gateway}, and those of the loops around their loops.
+   * An inner loop may exit before the gateway, so an outer one's edge can lie behind its own.
+   */
+  private BitSet findRepeatingEdges(InclusiveGateway gateway) {
+    BitSet reached = new BitSet();
+    BitSet repeatingEdges = new BitSet();
+    Deque<BpmnElement> starts = new ArrayDeque<>(List.of(gateway));
+    while (!starts.isEmpty()) {
+      BpmnElement start = starts.pop();
+      BitSet added =
+          searchGraph(
+              start,
+              element -> !reached.get(element.getIndex()),
+              element -> backEdges.get(element.getIndex()) ? List.of() : listSuccessors(element));
+      reached.or(added);
+      added.and(backEdges);
+      added.stream()
+          .forEach(edge -> {
+            BpmnElement loopStart = requireNonNull(loopStartByBackEdge.get(edge));
+            if (start.equals(gateway) || !reached.get(loopStart.getIndex())) {
+              repeatingEdges.set(edge);
+              starts.add(loopStart);
+            }
+          });
+    }
+    return repeatingEdges;
   }
 
   private Map<Integer, BitSet> findUpstreamIndexes(InclusiveGateway gateway, BitSet excluded) {
@@ -73,6 +101,7 @@ final class Reachability {
       BpmnElement next = visit.successors().next();
       if (onPath.get(next.getIndex())) {
         backEdges.set(visit.element().getIndex());
+        loopStartByBackEdge.put(visit.element().getIndex(), next);
       } else if (!visited.get(next.getIndex())) {
         visited.set(next.getIndex());
         onPath.set(next.getIndex());

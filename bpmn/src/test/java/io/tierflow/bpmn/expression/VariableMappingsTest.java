@@ -30,8 +30,7 @@ class VariableMappingsTest {
           a=[{d:date("2031-03-01")}]; n=a[1].d.month  | {'a':[{'d':'2031-03-01'}],'n':3}
           a={d:time("10:00:00"),n:1}; a.n=2; n=a.d.hour + a.n | {'a':{'d':'10:00:00','n':2},'n':12}
           d=date("2031-03-01"); d="text"; n=d + "!"   | {'d':'text','n':'text!'}
-          a=decimal(1.5, 2); s=string(a)              | {'a':1.5,'s':'1.50'}
-          a.n=1.25 * 2; b=a.n + 1; s=string(b)        | {'a':{'n':2.5},'b':3.5,'s':'3.50'}
+          a=10 / 0.5; s=string(a)                     | {'a':20,'s':'20'}
           a=10 / 3; b=a; s=string(b)                  | {'a':3.3333333333333335,'b':3.3333333333333335,'s':'3.3333333333333335'}
           d=duration("P1M") - duration("P1M"); e=d < duration("P1Y") | {'d':'P0M','e':true}
           twice=function(x) x * 2; n=twice(4)         | {'twice':null,'n':8}

@@ -48,7 +48,9 @@ public final class StartTimers {
     }
     StartTimersRecord previous = record.build();
     if (latest != null && isSameModel(latest, previous.getDefinitionKey())) {
-      record.setDefinitionKey(latest.getKey());
+      record
+          .setFirstDefinitionKey(Math.min(getFirstKey(previous), latest.getKey()))
+          .setDefinitionKey(latest.getKey());
       saveTimers();
       return false;
     }
@@ -62,6 +64,10 @@ public final class StartTimers {
     }
     record.setDefinitionKey(latest.getKey()).setOwnerKey(execution.getTransaction().generateKey());
     keepReplacedVersions(previous);
+    StartTimersRecord restored = findReplacedVersion(previous);
+    if (restored != null) {
+      record.setFirstDefinitionKey(restored.getFirstDefinitionKey());
+    }
     for (StartEvent event : latest.process().getStartEvents()) {
       try {
         startTimer(event, latest.getKey() < previous.getDefinitionKey() ? previous : null);
@@ -186,11 +192,7 @@ public final class StartTimers {
    * finished. Without a record of that version, a date that has passed counts as fired.
    */
   private long countEarlierFirings(TimerRecord timer, StartTimersRecord deleted) {
-    StartTimersRecord earlier =
-        deleted.getReplacedVersionsList().stream()
-            .filter(version -> version.getDefinitionKey() == record.getDefinitionKey())
-            .findFirst()
-            .orElse(null);
+    StartTimersRecord earlier = findReplacedVersion(deleted);
     if (earlier == null) {
       return timer.getOverdueMillis() > 0 ? 1 : 0;
     }
@@ -200,6 +202,20 @@ public final class StartTimers {
         .mapToLong(TimerRecord::getFiredCount)
         .findFirst()
         .orElse(wasInvalid ? 0 : Long.MAX_VALUE);
+  }
+
+  /** Returns the record that the current version had when it was replaced. */
+  private @Nullable StartTimersRecord findReplacedVersion(StartTimersRecord deleted) {
+    long key = record.getDefinitionKey();
+    return deleted.getReplacedVersionsList().stream()
+        .filter(version -> getFirstKey(version) <= key && key <= version.getDefinitionKey())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static long getFirstKey(StartTimersRecord version) {
+    long key = version.getFirstDefinitionKey();
+    return key == 0 ? version.getDefinitionKey() : key;
   }
 
   private FlowNode getEvent(TimerRecord timer) {
