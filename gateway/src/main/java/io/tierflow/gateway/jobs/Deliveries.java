@@ -96,6 +96,14 @@ final class Deliveries {
     forgetLease(lease);
   }
 
+  /** The job no longer exists, and its worker has finished. */
+  void endJob(long jobKey) {
+    Delivery delivery = findDelivery(jobKey);
+    if (delivery != null) {
+      endLease(delivery.lease);
+    }
+  }
+
   /** The partition has removed the job of {@code lease} without its worker's result. */
   void cancelLease(Lease lease) {
     Delivery delivery = findDelivery(lease);

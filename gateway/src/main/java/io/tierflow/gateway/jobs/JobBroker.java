@@ -328,12 +328,7 @@ public final class JobBroker {
         }
         case ENDED -> deliveries.endLease(event.getEnded());
         case CANCELLED -> deliveries.cancelLease(event.getCancelled());
-        case LATE_RESULT_JOB_KEY -> {
-          Deliveries.Delivery delivery = deliveries.findDelivery(event.getLateResultJobKey());
-          if (delivery != null) {
-            deliveries.endLease(delivery.lease);
-          }
-        }
+        case LATE_RESULT_JOB_KEY -> deliveries.endJob(event.getLateResultJobKey());
         case OTHER_WORKERS -> {
           Subscription subscription =
               subscriptionsById.get(event.getOtherWorkers().getSubscriptionId());
