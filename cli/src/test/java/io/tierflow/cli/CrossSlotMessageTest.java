@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -31,17 +32,26 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Messages whose key is not their instance's main key, while the nodes' links are slower than the
  * client's. Each node listens on 127.0.0.2, behind proxies on its advertised ports.
+ *
+ * <p>With the default settings, the slow node hands over its leaderships during the tests. With
+ * fixed leaders, it keeps them, so every test meets a slow partition.
  */
+@ParameterizedClass(name = "hasFixedLeaders={0}")
+@ValueSource(booleans = {false, true})
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CrossSlotMessageTest {
   private static final int NODE_COUNT = 3;
@@ -59,8 +69,10 @@ class CrossSlotMessageTest {
   private static LocalCluster cluster;
   private static DelayingProxy slowLink;
 
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws Exception {
+  @Parameter boolean hasFixedLeaders;
+
+  @BeforeParameterizedClassInvocation
+  static void startCluster(boolean hasFixedLeaders, @TempDir Path directory) throws Exception {
     basePort = TestCluster.findFreeBasePort();
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       for (int offset = 0; offset < 3; offset++) {
@@ -69,15 +81,17 @@ class CrossSlotMessageTest {
     }
     slowLink = PROXIES.get(3 * SLOW_NODE_ID + 2);
     Map<String, String> settings =
-        Map.of(
-            "partitions", "3",
-            "host", BIND_HOST,
-            "advertised-host", "127.0.0.1",
-            "insecure", "true",
-            "warm-up", "0s",
-            "degraded-delay", "1h",
-            "state-memory", "128MiB",
-            "min-free-disk", "1MiB");
+        new TreeMap<>(
+            Map.of(
+                "partitions", "3",
+                "host", BIND_HOST,
+                "advertised-host", "127.0.0.1",
+                "insecure", "true",
+                "state-memory", "128MiB",
+                "min-free-disk", "1MiB"));
+    if (hasFixedLeaders) {
+      settings.putAll(Map.of("warm-up", "0s", "degraded-delay", "1h"));
+    }
     cluster = LocalCluster.create(directory, NODE_COUNT, basePort, settings);
     cluster.start();
     try (CamundaClient client =
@@ -105,7 +119,7 @@ class CrossSlotMessageTest {
     }
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() throws Exception {
     LocalNode.sendSignal("KILL", cluster.getNodes());
     for (LocalNode node : cluster.getNodes()) {
@@ -114,6 +128,11 @@ class CrossSlotMessageTest {
     for (DelayingProxy proxy : PROXIES) {
       proxy.close();
     }
+    PROXIES.clear();
+  }
+
+  @AfterAll
+  static void closeHttpClient() {
     HTTP.shutdownNow();
   }
 
