@@ -31,7 +31,8 @@ def deploy_files(node: Node, models_by_name: dict[str, str]) -> str:
     content_type = f"multipart/form-data; boundary={boundary}"
     response = node.call_api("POST", "/deployments", f"{parts}--{boundary}--\r\n".encode(), content_type)
     definitions = [entry["processDefinition"] for entry in response["deployments"]]
-    return next(str(entry["processDefinitionKey"]) for entry in definitions if entry["processDefinitionId"] == "billing")
+    keys_by_id = {entry["processDefinitionId"]: entry["processDefinitionKey"] for entry in definitions}
+    return str(keys_by_id["billing"])
 
 
 def count_new_instances(node: Node) -> int:
