@@ -13,6 +13,9 @@ of one instance block another that waits for other names. A succession compares 
 One command registers a set of siblings, and is acknowledged with a key of the channel's slot. Buffered deliveries carry such a key too. The instance returns a delivery that is older than
 its last set, and refuses its copies for good, so nothing is replaced and no subscription has to be enumerated.
 
+An independent model tester of the engine found that 8,000 waits for two names then took 19 s instead of 3 s: each sibling's cold read repeated the set's transaction. They are now read in one round,
+and `scripts/bpmn/sibling-waits-register-slowly.py` takes 2.4 s.
+
 **Cost.** A wait for several names in another slot takes one more outbox entry and two more commands. The number of commands is linear in the names.
 An instance remembers 64 keys for the order across steps.
 

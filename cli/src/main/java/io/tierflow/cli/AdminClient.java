@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Calls the first node of a list that answers. */
 final class AdminClient implements AutoCloseable {
@@ -41,7 +42,7 @@ final class AdminClient implements AutoCloseable {
   }
 
   ClusterView getClusterView(ClusterViewRequest request) {
-    return queryAnyNode(AdminService.GET_CLUSTER_VIEW, request).response();
+    return queryMember(request).response();
   }
 
   ClusterView getClusterView() {
@@ -49,9 +50,7 @@ final class AdminClient implements AutoCloseable {
   }
 
   ControlResponse submitOperation(ControlRequest.Builder request) {
-    String address =
-        queryAnyNode(AdminService.GET_CLUSTER_VIEW, ClusterViewRequest.getDefaultInstance())
-            .address();
+    String address = queryMember(ClusterViewRequest.getDefaultInstance()).address();
     return requireSuccess(
         callNode(
             address,
@@ -70,17 +69,39 @@ final class AdminClient implements AutoCloseable {
     };
   }
 
+  /**
+   * A node that has not joined knows nothing of the cluster, and cannot reach its control group.
+   */
+  private Answer<ClusterView> queryMember(ClusterViewRequest request) {
+    return queryAnyNode(
+        AdminService.GET_CLUSTER_VIEW, request, view -> view.getMetadata().getClusterId() != 0);
+  }
+
   /** Tries each node in turn, so {@code method} must not change anything. */
   <Q, R> Answer<R> queryAnyNode(MethodDescriptor<Q, R> method, Q request) {
+    return queryAnyNode(method, request, _ -> true);
+  }
+
+  /** Returns the first preferred answer, or else the first. */
+  private <Q, R> Answer<R> queryAnyNode(
+      MethodDescriptor<Q, R> method, Q request, Predicate<R> isPreferred) {
+    List<Answer<R>> answers = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     boolean hasAnswer = false;
     for (String address : addresses) {
       try {
-        return new Answer<>(address, sendRequest(address, method, request, VIEW_TIMEOUT_MILLIS));
+        answers.add(
+            new Answer<>(address, sendRequest(address, method, request, VIEW_TIMEOUT_MILLIS)));
+        if (isPreferred.test(answers.getLast().response())) {
+          return answers.getLast();
+        }
       } catch (StatusRuntimeException failure) {
         hasAnswer |= isAnswer(failure);
         failures.add(describeFailure(address, failure));
       }
+    }
+    if (!answers.isEmpty()) {
+      return answers.getFirst();
     }
     String causes = String.join("; ", failures);
     throw new CommandException(

@@ -44,6 +44,16 @@ class AdminClientTest {
   }
 
   @Test
+  void sendsAnOperationToAMemberInsteadOfANodeThatHasNotJoined() throws IOException {
+    int memberPort = startServer("127.0.0.1", 7);
+    String addresses = "127.0.0.1:%d,127.0.0.1:%d".formatted(startServer("127.0.0.1"), memberPort);
+
+    TestCluster.runCommand("resize", "--partitions=2", "--address=" + addresses);
+
+    assertThat(servers).extracting(Server::isShutdown).containsExactly(true, false);
+  }
+
+  @Test
   void connectsToAnIpv6Address() throws IOException {
     assumeTrue(
         NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null,
@@ -63,13 +73,19 @@ class AdminClientTest {
   }
 
   private int startServer(String host) throws IOException {
+    return startServer(host, 0);
+  }
+
+  private int startServer(String host, long clusterId) throws IOException {
+    ClusterView.Builder view = ClusterView.newBuilder();
+    view.getMetadataBuilder().setClusterId(clusterId);
     int serverIndex = servers.size();
     ServerServiceDefinition service =
         ServerServiceDefinition.builder(AdminService.SERVICE_NAME)
             .addMethod(
                 AdminService.GET_CLUSTER_VIEW,
                 ServerCalls.asyncUnaryCall((_, observer) -> {
-                  observer.onNext(ClusterView.getDefaultInstance());
+                  observer.onNext(view.build());
                   observer.onCompleted();
                 }))
             .addMethod(

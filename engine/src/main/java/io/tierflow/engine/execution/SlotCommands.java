@@ -115,6 +115,13 @@ public final class SlotCommands {
       answer.setRegisteredKey(execution.getTransaction().generateKey());
       execution.sendSlotCommand(Keys.getSlot(address.getKey()), answer);
     }
+    if (startsByAddress.size() > 1) {
+      // Each miss would repeat the registration of all earlier siblings.
+      startsByAddress
+          .keySet()
+          .forEach(
+              opened -> mailbox.getChannel(opened.getName()).prefetchSubscriber(opened.getKey()));
+    }
     startsByAddress.forEach((opened, startMillis) -> {
       // Each subscription's own open repeats its matching and its answer.
       if (opened.getKey() != address.getKey() && isRegistered(mailbox, opened)) {

@@ -148,6 +148,10 @@ public final class Channel {
     return subscribers.findEntry(key);
   }
 
+  public void prefetchSubscriber(long key) {
+    subscribers.prefetchEntry(key);
+  }
+
   public Subscriber getSubscriber(long key) {
     Subscriber subscriber = findSubscriber(key);
     if (subscriber == null) {

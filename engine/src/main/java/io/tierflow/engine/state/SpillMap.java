@@ -84,6 +84,12 @@ final class SpillMap<O, V> {
     return entry != null || spilledCount == 0 ? entry : readSpilled(id);
   }
 
+  void prefetchEntry(long id) {
+    if (spilledCount > spilledRecords.size()) {
+      state.getTransaction().prefetchKey(createKey(id));
+    }
+  }
+
   /** Adds an entry whose id is not in the map. */
   void addEntry(long id, V entry) {
     int index = entries.size();

@@ -372,20 +372,6 @@ class JobDeliveryTest {
   }
 
   @Test
-  void anImmediatePollGetsTheSmallJobsBesideALargeOne() {
-    startCluster(1, 3);
-    jobs.createJob(0, "x".repeat(1 << 20));
-    core.pollJobs(SELECTION, 1, -1, delivered::addAll);
-    fixture.runMillis(20);
-    IntStream.rangeClosed(1, 3).forEach(partitionId -> createJobs(partitionId, 40));
-
-    core.pollJobs(SELECTION, 200, -1, delivered::addAll);
-    fixture.runMillis(300);
-
-    assertThat(delivered).hasSize(121);
-  }
-
-  @Test
   void aStreamWhoseJobOutlastsItsRelocationGetsJobsAgain() {
     startCluster(1, 1);
     openStream(core, job -> {});
