@@ -222,7 +222,9 @@ abstract class ClusterTest {
   }
 
   void assertNoJob(String type) {
-    // A poll is refused if a partition has not confirmed its empty backlog within the timeout.
+    // A poll is refused if a partition has not confirmed its empty backlog within the timeout. The
+    // documented bound for that is 3 s after a node's failure; the rest is for a loaded machine.
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
     while (true) {
       try {
         assertThat(
@@ -234,6 +236,7 @@ abstract class ClusterTest {
         return;
       } catch (ClientException e) {
         assertThat(e).hasMessageContaining("No job was activated");
+        assertThat(deadlineNanos - System.nanoTime()).as(e.getMessage()).isPositive();
       }
     }
   }

@@ -317,13 +317,15 @@ class JobDispatchTest extends EngineFixture {
     client.activateJob(WORK);
 
     List<LeasedJob> jobs = new ArrayList<>();
-    for (int second = 1; second <= 25; second++) {
-      cluster.runFor(1_000);
-      if (second == 7) {
+    for (int elapsedMillis = 500; elapsedMillis <= 25_000; elapsedMillis += 500) {
+      cluster.runFor(500);
+      if (elapsedMillis == 7_000) {
         cluster.restartPartition(0);
       }
       jobs.addAll(client.activateJobs(WORK));
-      assertThat(jobs).as("second " + second).hasSize(limitMillis > 0 && second >= 11 ? 1 : 0);
+      // The lease ends at most a twentieth of limitMillis late.
+      boolean hasEnded = limitMillis > 0 && elapsedMillis >= limitMillis + limitMillis / 20;
+      assertThat(jobs).as("jobs after %d ms", elapsedMillis).hasSize(hasEnded ? 1 : 0);
     }
     assertThat(jobs).allMatch(job -> job.getLease().getJobKey() == silentJobKey);
   }

@@ -19,8 +19,8 @@ class DiskIdentityTest {
   @Test
   void migrationLeavesTheOldOrTheNewVersionAfterAPowerLossAtAnyPoint() {
     Set<Integer> versions = new TreeSet<>();
-    for (int trial = 0; trial < 200; trial++) {
-      int oldVersion = 1 + trial / 100;
+    for (int trial = 0; trial < 400; trial++) {
+      int oldVersion = 1 + trial / 200;
       SimulatedFileStore files = createFiles(trial, oldVersion);
       DiskIdentity identity = DiskIdentity.read(files);
       files.crashAfterOperations(trial % 10);

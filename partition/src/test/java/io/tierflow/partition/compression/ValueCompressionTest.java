@@ -35,8 +35,7 @@ class ValueCompressionTest {
 
   @Test
   void readsAndScansMatchAnUncompressedStoreAtAllLimits() {
-    writeValues(
-        2_000,
+    Supplier<ByteString> values =
         () ->
             switch (random.nextInt(5)) {
               case 0 -> createRandomBytes(random.nextInt(300));
@@ -44,9 +43,11 @@ class ValueCompressionTest {
                   MARKERS.get(random.nextInt(2)).concat(createRandomBytes(random.nextInt(40)));
               case 2 -> ByteString.copyFrom(new byte[random.nextInt(20_000)]);
               default -> createDocument(1);
-            });
+            };
+    writeValues(2_000, values);
+    writeValuesWithDictionary(1, 1_000, values);
+    writeValuesWithDictionary(2, 1_000, () -> createDocument(2));
 
-    writeValuesWithDictionary(400);
     assertAllValuesAreReadable();
     for (int trial = 0; trial < 2_000; trial++) {
       List<KeyRange> ranges = List.of(SLOT_ZERO.getRangeAfter(createKey(random.nextInt(keyCount))));
@@ -105,7 +106,7 @@ class ValueCompressionTest {
 
   @Test
   void missingDictionaryIsReported() {
-    writeValuesWithDictionary(1);
+    writeValuesWithDictionary(1, 1, () -> createDocument(1));
     Mutation.Builder deletion = Mutation.newBuilder().setKey(ValueFormat.createDictionaryKey(1));
     store.write(List.of(MutationBatch.newBuilder().addMutations(deletion).build()));
 
@@ -120,14 +121,14 @@ class ValueCompressionTest {
     assertThat(missingDictionaryIds).isEmpty();
   }
 
-  /** Stores documents as release 0.2.0 did, with dictionary 1. */
-  private void writeValuesWithDictionary(int count) {
-    ByteString dictionary = createDocument(1);
-    store.write(List.of(createPut(ValueFormat.createDictionaryKey(1), dictionary)));
-    ValueEncoder encoder = new ValueEncoder(1, dictionary);
+  /** Stores values as release 0.2.0 did. The dictionary has the schema {@code dictionaryId}. */
+  private void writeValuesWithDictionary(int dictionaryId, int count, Supplier<ByteString> values) {
+    ByteString dictionary = createDocument(dictionaryId);
+    store.write(List.of(createPut(ValueFormat.createDictionaryKey(dictionaryId), dictionary)));
+    ValueEncoder encoder = new ValueEncoder(dictionaryId, dictionary);
     for (int index = 0; index < count; index++) {
       ByteString key = createKey(keyCount++);
-      ByteString value = createDocument(1);
+      ByteString value = values.get();
       expected.write(List.of(createPut(key, value)));
       store.write(List.of(createPut(key, encoder.encodeValue(value))));
     }
