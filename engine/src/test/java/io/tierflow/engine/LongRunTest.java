@@ -15,6 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,10 +36,22 @@ class LongRunTest extends EngineFixture {
 
   @Test
   void costlyCycleIsAcknowledgedAfterItsWaitsExist() {
-    assertNextMessageArrives(
-        500,
-        connectItems(START, createScript("sum", "count", COSTLY_SUM), AGAIN, "=count < 500", "sum"),
-        connectItems("again", "=count >= 500", WAIT));
+    assertNextMessageArrives(500, createCostlyCycle(500));
+  }
+
+  @Test
+  @ExpectedFailure(message = "variables after the last repetition")
+  void costlyCycleOfOverAThousandRepetitionsIsAcknowledgedAfterItsWaitsExist() {
+    cluster.missProbability = 0;
+    long key = deployAndStart("{'key':'k','count':0}", createCostlyCycle(1_100));
+
+    client.publishMessage("scan", "k", 0, "{'isReceived':true}");
+    cluster.runFor(60_000);
+
+    Map<String, String> variables =
+        client.isRunning(key) ? client.getVariables(key) : client.awaitResult(key);
+    assertThat(variables).containsEntry("count", "1100");
+    assertThat(variables).as("variables after the last repetition").containsKey("isReceived");
   }
 
   @Test
@@ -142,6 +156,14 @@ class LongRunTest extends EngineFixture {
     assertThat(client.awaitResult(key))
         .containsEntry("isReceived", "true")
         .containsEntry("count", Integer.toString(itemCount));
+  }
+
+  private static String[] createCostlyCycle(int repetitionCount) {
+    String script = createScript("sum", "count", COSTLY_SUM);
+    return new String[] {
+      connectItems(START, script, AGAIN, "=count < " + repetitionCount, "sum"),
+      connectItems("again", "=count >= " + repetitionCount, WAIT)
+    };
   }
 
   private static String[] createTasks(String prefix, int count) {

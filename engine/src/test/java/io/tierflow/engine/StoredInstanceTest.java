@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,24 @@ class StoredInstanceTest {
 
     assertThat(cluster.expiredCountsByName)
         .as("the count 20 s after the expiry")
+        .containsEntry("scan", 2L);
+  }
+
+  @Test
+  @ExpectedFailure(message = "the count after an early change of leader")
+  void messagesWithAShortTimeToLiveAreCountedInTimeAfterAnEarlyFailover() {
+    cluster.isFirstTermAfterLevel1 = true;
+    cluster.restartPartition(0);
+    cluster.restartPartition(1);
+    cluster.isFirstTermAfterLevel1 = false;
+    cluster.restartPartition(0);
+    cluster.restartPartition(1);
+    cluster.runFor(3_000);
+    cluster.advanceTime(MINUTE_MILLIS - 3_000);
+    cluster.runFor(200);
+
+    assertThat(cluster.expiredCountsByName)
+        .as("the count after an early change of leader")
         .containsEntry("scan", 2L);
   }
 

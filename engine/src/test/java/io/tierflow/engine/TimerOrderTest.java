@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,51 @@ class TimerOrderTest extends EngineFixture {
 
     assertThat(client.getVariables(key))
         .containsEntry("winner", input.equals("update") ? "'update'" : "'early'");
+  }
+
+  @Test
+  @ExpectedFailure(message = "winner in the large instance")
+  void overdueTimerPrecedesALaterInputInALargeInstance() {
+    long key =
+        deployAndStart(
+            formatVariables("k", 300),
+            connectItems(
+                START, FORK, createTask("work"), createScript("noteJob", "winner", "=\"job\"")),
+            PADDING,
+            createTimerPath("early", "timeDuration", "PT10S"));
+    long jobKey = client.activateJob("work").getLease().getJobKey();
+    // No tick follows, so the index has not found the timer.
+    cluster.nowMillis += 20_000;
+
+    client.sendRequest(client.createCompleteRequest(jobKey, "{}"));
+    cluster.runFor(1_000);
+
+    assertThat(client.getVariables(key).get("winner"))
+        .isNotNull()
+        .as("winner in the large instance")
+        .isEqualTo("'early'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"signal", "k", "remote"})
+  @ExpectedFailure(message = "elements after the publication")
+  void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins(String input) {
+    assertThat(publishAfterDueTime(input, 0, false))
+        .as("elements after the publication")
+        .containsExactly("received");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "signal, 0, true",
+    "k, 0, true",
+    "remote, 0, true",
+    "k, 60000, false",
+    "remote, 60000, false"
+  })
+  void publicationReachesTheWaitIfTheTimerHasFiredOrItHasATtl(
+      String input, long ttlMillis, boolean hasTimerFired) {
+    assertThat(publishAfterDueTime(input, ttlMillis, hasTimerFired)).containsExactly("received");
   }
 
   @Test
@@ -206,6 +252,32 @@ class TimerOrderTest extends EngineFixture {
       cluster.runFor(MemoryCluster.TICK_MILLIS);
       client.completeJob("remind", "{}");
     }
+  }
+
+  /** Returns the active element ids. {@code input} is "signal" or a correlation key. */
+  private List<String> publishAfterDueTime(String input, long ttlMillis, boolean hasTimerFired) {
+    boolean isSignal = input.equals("signal");
+    long key =
+        deployAndStart(
+            formatVariables(input, 0),
+            connectItems(
+                START,
+                createCatch("delay", createTimer("timeDuration", "PT10S")),
+                createCatch("wait", isSignal ? SIGNAL : createMessage("scan")),
+                createTask("received")));
+    if (hasTimerFired) {
+      cluster.runFor(20_000);
+    } else {
+      cluster.nowMillis += 20_000;
+    }
+
+    if (isSignal) {
+      client.broadcastSignal("alert", "{}");
+    } else {
+      client.publishMessage("scan", input, ttlMillis, "{}");
+    }
+    cluster.runFor(1_000);
+    return client.getActiveElementIds(key);
   }
 
   private static String createTimerPath(String id, String kind, String value) {

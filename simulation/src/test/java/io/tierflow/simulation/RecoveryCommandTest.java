@@ -109,6 +109,23 @@ class RecoveryCommandTest {
   }
 
   @Test
+  @ExpectedFailure(message = "one leader per term")
+  void continueWithoutOnBothSidesOfACutLeavesOneLeader() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.isolateMachine(nodeB);
+    scenario.runForMillis(5_000);
+
+    nodeA.getNode().continueWithout(nodeB.getNodeId());
+    nodeB.getNode().continueWithout(nodeA.getNodeId());
+    scenario.runForMillis(5_000);
+
+    assertThat(List.of(nodeA, nodeB))
+        .filteredOn(machine -> !machine.getNode().getEngineStatuses().isEmpty())
+        .hasSizeLessThan(2);
+  }
+
+  @Test
   void runningVoterThatItsPartnerHasExcludedDoesNotContinue() {
     nodeC.stop(Termination.KILL);
     scenario.runForMillis(DEMOTION_MILLIS);
