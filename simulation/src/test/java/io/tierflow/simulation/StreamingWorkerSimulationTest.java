@@ -71,15 +71,17 @@ class StreamingWorkerSimulationTest {
     assertThat(worker.receivedJobKeys).hasSize(2);
   }
 
-  @Test
-  void longBacklogDoesNotWidenTheStream() {
-    StockWorkerModel worker = startWorker(32, Duration.ofSeconds(150), 1_000);
+  @ParameterizedTest
+  @CsvSource({"60, 400, 200000, 480", "150, 1000, 270000, 260"})
+  void longBacklogDoesNotWidenTheStream(
+      int timeoutSeconds, int handlerMillis, int runMillis, int minJobCount) {
+    StockWorkerModel worker = startWorker(32, Duration.ofSeconds(timeoutSeconds), handlerMillis);
     scenario.runForMillis(4_000);
     createInstances(200);
 
-    scenario.runForMillis(270_000);
+    scenario.runForMillis(runMillis);
 
-    assertThat(worker.receivedJobKeys).hasSizeGreaterThan(260).doesNotHaveDuplicates();
+    assertThat(worker.receivedJobKeys).hasSizeGreaterThan(minJobCount).doesNotHaveDuplicates();
     assertThat(worker.maxJobs).isLessThanOrEqualTo(32);
   }
 
