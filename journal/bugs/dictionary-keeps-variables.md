@@ -26,3 +26,9 @@ On the sample in [value-compression.md](../value-compression.md), a stored value
 ## Test
 
 `ValueCompressionTest.deletedValuesLeaveNoFragmentInTheStore`. `PartitionFeatureLevelTest.deletesTheUnusedDictionariesOfAnEarlierRelease` is expected to fail.
+
+## Disk rule
+
+Its sizes per record were raised by the sample's 30%, to 910 and 340 bytes, and checked with the run that had fitted it (200,000 instances, 990 messages/s, 25 minutes).
+With all messages expiring, the state was between 358 and 717 MiB, in samples 10 s apart, instead of 284 and 505. The sizes give 366 MiB, so the factor rose from 1.8 to 2.
+This run shared its CPUs with another cluster, which may have delayed compactions.

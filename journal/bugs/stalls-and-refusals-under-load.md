@@ -1,0 +1,31 @@
+# Late refusals, and three reports of stalls (open)
+
+**Found by** the project's own load and fault runs. Each was tried once more, with three nodes and the generator on 4 shared vCPUs, which served about 7,500 `shipment` messages/s.
+A fourth node with its own generator shared them in the first two trials. The last three trials had `log-retention=128MiB`.
+
+| Report | Trial | Result |
+| --- | --- | --- |
+| Refusals are late | `bench --scale 0.1,0.2,0.3,0.45,0.6,0.1,0.9 --duration 10s` | Reproduced. Their p99 was 0.1 to 3.6 s, and above 2 s in three of the six overloaded steps. The generator's own lag was up to 0.9 s |
+| 20 planned stops at a quarter of the reference load: a stall of 11.7 s and 126,000 refusals | `chaos --scenario rolling-restart --scale 0.08`, only 3 stops | In part: stalls of 1.9 to 2.6 s, up to 4.8 s after the return, and 219 refusals. The cause is not confirmed |
+| 18 kills with retrying clients: refusals in 12, waits of 16.5 s, no final check | `chaos --scenario kill-leader --workload dispatch --scale 0.07 --request-timeout 2s --retry-interval 0s`, only 3 kills | Not reproduced: no refusal, the longest wait 0.63 s, and the final check finished. Unlike in the report, two nodes could carry this load |
+| 17 elections while deployments filled a log of 128 MiB | 307 deployments of 3 MB in 100 s beside 300 messages/s | Not reproduced: three elections, all planned transfers to a node that had just restarted |
+
+The checker found no violation in the first three trials.
+
+## Late refusals
+
+**Cause.** A loss of capacity begins like a stall, whose calls must be queued. Once it has lasted long enough to be an overload, the gateway refuses the calls that have waited for 2 s.
+
+**Why it stays.** When such a call arrives, the gateway cannot know whether the capacity will return. Refusing it then breaks the promise that a stall of 3 s refuses nothing
+(`OverloadTest.aTransientSlowdownRefusesNothing`). Serving it later [kept all new calls out](../load-shedding.md#each-rule-removed), with waits of 7.9 s. No new design was tried.
+
+**Test.** `OverloadTest.aLastingLossOfCapacityIsRefusedOnArrival`, an expected failure.
+
+## Planned stops
+
+A restarted node warmed up for 41 s, on the same cores as the two that carried the load. That would explain this trial, but not the report, whose nodes had their own machines.
+`chaos` does not ask `/health/ready` before its next fault. The simulator models neither compilation nor shared CPUs, so these three reports have no deterministic test.
+
+## Refusals during a resize on disks that are 70% full
+
+Not tried on real processes again. They come from the rule that refuses new work below `min-free-disk`, while a node holds both copies of the moving slots.
