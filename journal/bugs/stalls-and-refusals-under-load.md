@@ -10,7 +10,7 @@ A fourth node with its own generator shared them in the first two trials. The la
 | 18 kills with retrying clients: refusals in 12, waits of 16.5 s, no final check | `chaos --scenario kill-leader --workload dispatch --scale 0.07 --request-timeout 2s --retry-interval 0s`, only 3 kills | Not reproduced: no refusal, the longest wait 0.63 s, and the final check finished. Unlike in the report, two nodes could carry this load |
 | 17 elections while deployments filled a log of 128 MiB | 307 deployments of 3 MB in 100 s beside 300 messages/s | Not reproduced: three elections, all planned transfers to a node that had just restarted |
 
-The checker found no violation in the first three trials.
+The checker found no violation in any trial. After the last one, `local stop` reported that a node had not stopped within 30 s. It ended by itself, and its log was not kept.
 
 ## Late refusals
 
@@ -28,4 +28,5 @@ A restarted node warmed up for 41 s, on the same cores as the two that carried t
 
 ## Refusals during a resize on disks that are 70% full
 
-Not tried on real processes again. They come from the rule that refuses new work below `min-free-disk`, while a node holds both copies of the moving slots.
+Not tried on real processes again. The report saw them while free space was below `min-free-disk`.
+A simulated growth from 2 to 4 partitions on such disks refused no publication, so there is no test.
