@@ -111,6 +111,37 @@ class InclusiveJoinTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("book", "review");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loopIntoOneBranchDoesNotMakeTwoJoinsWaitForEachOther(boolean isBookedFirst) {
+    String book =
+        connectItems(
+            "split",
+            createTask("book"),
+            createNode("inclusiveGateway", "outerJoin"),
+            createTask("check"),
+            "papers");
+    String papers =
+        connectItems(
+            "split",
+            createTask("papers"),
+            createNode("inclusiveGateway", "choice"),
+            "=true",
+            createTask("taken"),
+            JOIN,
+            "outerJoin");
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, SPLIT),
+            isBookedFirst ? book + papers : papers + book,
+            connectItems("choice", "=false", createTask("skipped"), "join"));
+
+    Stream.of("book", "papers", "taken").forEach(type -> client.completeJob(type, "{}"));
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("check");
+  }
+
   @Test
   void incidentAtOneJoinDoesNotStallAnother() {
     long key =

@@ -23,6 +23,8 @@ final class Reachability {
 
   private final Map<Integer, BpmnElement> loopStartByBackEdge = new HashMap<>();
 
+  private final Dominators dominators;
+
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
 
   Reachability(FlowContainer container) {
@@ -31,12 +33,19 @@ final class Reachability {
         linkSources.computeIfAbsent(event.linkTarget, _ -> new ArrayList<>()).add(event);
       }
     }
-    findBackEdges(container.getStartEvents());
+    List<BpmnElement> postorder = findBackEdges(container.getStartEvents());
+    dominators = new Dominators(postorder, this::listPredecessors);
   }
 
   /** Sets, for each incoming flow of {@code gateway}, the indexes of the elements that reach it. */
   void linkGateway(InclusiveGateway gateway) {
     BitSet repeatingEdges = findRepeatingEdges(gateway);
+    // In a loop with two entries, the order of the search decides which edge is the back edge.
+    BpmnElement split = dominators.findImmediateDominator(gateway);
+    if (split != null
+        && searchGraph(gateway, _ -> true, Reachability::listSuccessors).get(split.getIndex())) {
+      repeatingEdges.set(split.getIndex());
+    }
     gateway.upstreamIndexes = findUpstreamIndexes(gateway, new BitSet());
     gateway.iterationIndexes =
         repeatingEdges.isEmpty()
@@ -86,8 +95,12 @@ final class Reachability {
     return Map.copyOf(upstreamIndexes);
   }
 
-  /** A depth-first search, with its own stack because a path can have thousands of elements. */
-  private void findBackEdges(List<StartEvent> startEvents) {
+  /**
+   * A depth-first search, with its own stack because a path can have thousands of elements. Returns
+   * the elements in postorder.
+   */
+  private List<BpmnElement> findBackEdges(List<StartEvent> startEvents) {
+    List<BpmnElement> postorder = new ArrayList<>();
     BitSet visited = new BitSet();
     BitSet onPath = new BitSet();
     Deque<Visit> path = new ArrayDeque<>();
@@ -95,6 +108,7 @@ final class Reachability {
     while (!path.isEmpty()) {
       Visit visit = path.getFirst();
       if (!visit.successors().hasNext()) {
+        postorder.add(visit.element());
         onPath.clear(path.pop().element().getIndex());
         continue;
       }
@@ -108,6 +122,7 @@ final class Reachability {
         path.push(new Visit(next, listSuccessors(next).iterator()));
       }
     }
+    return postorder;
   }
 
   private static BitSet searchGraph(
