@@ -31,7 +31,9 @@ Wrong guess: that a rolling restart always changes the majority within a term. W
 A voter whose clock shows an ordinary failover since the stored time now limits the downtime.
 
 An independent model tester of clocks then found that one machine which resumes from its last saved time removed a whole outage from all durations. Vote responses now say
-whether the process has known a leader, and only such a clock can limit the downtime. Its uptime would not do: a wrong clock misplaces the start.
+whether the process has known a leader, and only such a clock can limit the downtime. Its uptime would not do: a wrong clock misplaces the start. That version still trusted a voter that had not answered. Another such tester showed
+that its sample can come from another group's vote, or from a heartbeat that waited through the outage in a paused node's socket (`heartbeatThatWaitedThroughAnOutageDoesNotLimitIt`).
+The voter must now have answered in this election. If two restarted nodes elect a leader before the third answers, a step that both have followed counts as downtime.
 
 ## Cost
 

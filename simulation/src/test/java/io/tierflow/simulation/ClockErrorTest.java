@@ -185,6 +185,23 @@ class ClockErrorTest {
   }
 
   @Test
+  void heartbeatThatWaitedThroughAnOutageDoesNotLimitIt() {
+    scenario = new Scenario(1, 3, 1);
+    List<Long> timers = createTimers(Duration.ofSeconds(20), Duration.ofDays(1));
+    List<Machine> followers = scenario.getFollowers(1);
+    Machine leader = scenario.getLeader(1);
+    followers.forEach(machine -> machine.getNode().process().setPaused(true));
+    scenario.runForMillis(300);
+    leader.stop(Termination.KILL);
+    scenario.runForMillis(25_000);
+
+    followers.forEach(machine -> machine.getNode().process().setPaused(false));
+    scenario.runForMillis(4_000);
+
+    assertElement(timers, "due");
+  }
+
+  @Test
   void outageBesideOneClockThatIsAheadLeavesTheCalendarRight() {
     scenario = new Scenario(1, 3, 1);
     List<Machine> followers = scenario.getFollowers(1);

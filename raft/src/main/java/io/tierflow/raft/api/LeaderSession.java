@@ -50,8 +50,8 @@ public interface LeaderSession {
   long getWallClockLowerBoundMillis();
 
   /**
-   * Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. It omits
-   * the voters that are known to have restarted since the previous leader.
+   * Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. It
+   * considers only the voters that knew the previous leader and have answered in this election.
    */
   OptionalLong findEarliestWallClockMillis(long minMillis);
 

@@ -45,7 +45,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private final ReplayReader replayReader;
   private final SnapshotReceiver snapshotReceiver;
   private final Map<Long, SnapshotSender> snapshotSendersByTransferId = new TreeMap<>();
-  private final RestartedVoters restartedVoters;
+  private final ClockWitnesses clockWitnesses;
   private @Nullable TermSession session;
   private EventLoop.@Nullable Timer timer;
   private boolean flushScheduled;
@@ -63,7 +63,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     this.host = host;
     this.groupId = groupId;
     this.groupLog = groupLog;
-    restartedVoters = new RestartedVoters(host.context.nodeId());
+    clockWitnesses = new ClockWitnesses(host.context.nodeId());
     log = new ReplicaLog(groupLog, applied);
     core =
         new RaftCore(
@@ -128,7 +128,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     if (message.hasVoteResponse()) {
       host.peerClocks.recordSample(
           message.getSender().getNodeId(), message.getVoteResponse().getWallClockMillis());
-      restartedVoters.recordResponse(message.getSender().getNodeId(), message.getVoteResponse());
+      clockWitnesses.recordResponse(message.getSender().getNodeId(), message.getVoteResponse());
     }
     core.onMessage(message);
     executeEffects();
@@ -207,7 +207,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     switch (effect) {
       case Effect.SendMessage(RaftMessage.Builder message) -> {
         if (message.hasVoteResponse()) {
-          message.getVoteResponseBuilder().setIsRestarted(!restartedVoters.hasKnownLeader());
+          message.getVoteResponseBuilder().setIsRestarted(!clockWitnesses.hasKnownLeader());
         }
         host.sendMessage(message);
       }
@@ -228,12 +228,12 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       case Effect.CancelSnapshot(long transferId) ->
           requireNonNull(snapshotSendersByTransferId.remove(transferId)).close();
       case Effect.ReportLeader(long term, int nodeId) -> {
-        restartedVoters.recordLeader(term);
+        clockWitnesses.recordLeader(term);
         host.observer.onLeaderLearned(
             LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
       }
       case Effect.StartSession(Leadership leadership) -> {
-        restartedVoters.recordLeader(core.getTerm());
+        clockWitnesses.recordLeader(core.getTerm());
         session =
             new TermSession(
                 groupId,
@@ -242,7 +242,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
                 log,
                 applier.getStore(),
                 host,
-                restartedVoters,
+                clockWitnesses,
                 this::scheduleFlush);
         session.beginSession();
       }

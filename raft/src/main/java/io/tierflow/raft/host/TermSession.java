@@ -24,7 +24,7 @@ final class TermSession implements LeaderSession {
   private final RaftCore core;
   private final ReplicaLog log;
   private final HostServices host;
-  private final RestartedVoters restartedVoters;
+  private final ClockWitnesses clockWitnesses;
   private final Runnable requestFlush;
   private final KeyValueStore store;
 
@@ -47,7 +47,7 @@ final class TermSession implements LeaderSession {
       ReplicaLog log,
       KeyValueStore store,
       HostServices host,
-      RestartedVoters restartedVoters,
+      ClockWitnesses clockWitnesses,
       Runnable requestFlush) {
     this.groupId = groupId;
     this.leader = leader;
@@ -55,7 +55,7 @@ final class TermSession implements LeaderSession {
     this.log = log;
     this.store = store;
     this.host = host;
-    this.restartedVoters = restartedVoters;
+    this.clockWitnesses = clockWitnesses;
     this.requestFlush = requestFlush;
   }
 
@@ -151,7 +151,7 @@ final class TermSession implements LeaderSession {
   public OptionalLong findEarliestWallClockMillis(long minMillis) {
     return host.peerClocks.findEarliestMillis(
         getClockNodeIds().stream()
-            .filter(nodeId -> !restartedVoters.isRestarted(nodeId, getTerm()))
+            .filter(nodeId -> clockWitnesses.isWitness(nodeId, getTerm()))
             .toList(),
         minMillis);
   }
