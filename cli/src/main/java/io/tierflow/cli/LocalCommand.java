@@ -115,9 +115,7 @@ final class LocalCommand {
     checkRange("--base-port", basePort, 1, 65_535 - 10 * nodeCount);
     settings.putIfAbsent(Setting.PARTITIONS.getKey(), Setting.PARTITIONS.getDefaultValue());
     settings.putIfAbsent(Setting.REPLICAS.getKey(), Integer.toString(Math.min(3, nodeCount)));
-    Map<Setting, String> values = new EnumMap<>(Setting.class);
-    settings.forEach((key, value) -> values.put(NodeConfig.findSetting(key), value));
-    NodeConfig config = new NodeConfig(null, Map.of(), values);
+    NodeConfig config = parseSettings(settings);
     int partitionCount = config.getInt(Setting.PARTITIONS, 1, NodeConfig.MAX_PARTITION_COUNT);
     int replicationFactor = config.getInt(Setting.REPLICAS, 1, nodeCount);
     checkRange(
@@ -126,6 +124,12 @@ final class LocalCommand {
         1,
         NodeConfig.MAX_REPLICAS_PER_NODE);
     return LocalCluster.create(directory, nodeCount, basePort, settings);
+  }
+
+  private static NodeConfig parseSettings(Map<String, String> settings) {
+    Map<Setting, String> values = new EnumMap<>(Setting.class);
+    settings.forEach((key, value) -> values.put(NodeConfig.findSetting(key), value));
+    return new NodeConfig(null, Map.of(), values);
   }
 
   /** The options that created a cluster may be repeated. Any other would have no effect. */
@@ -141,8 +145,11 @@ final class LocalCommand {
         "--base-port",
         basePort,
         config.getPort(Setting.GRPC_PORT) - LocalCluster.PORTS_PER_NODE * node.id());
-    settings.forEach((key, value) ->
-        checkUnchanged(node, key, value.strip(), config.getString(NodeConfig.findSetting(key))));
+    NodeConfig given = parseSettings(settings);
+    for (String key : settings.keySet()) {
+      Setting setting = NodeConfig.findSetting(key);
+      checkUnchanged(node, key, given.getString(setting), config.getString(setting));
+    }
   }
 
   private static void checkUnchanged(

@@ -37,6 +37,15 @@ class LocalStartTest {
     }
   }
 
+  @Test
+  void treatsOffAsAnUnsetFailedNodeLease() throws Exception {
+    try (TestCluster _ = new TestCluster(directory.resolve("first"), 1, 1)) {
+      CommandResult repeated = startCluster("first", "--set=failed-node-lease=off");
+      assertThat(repeated.exitCode()).as(repeated.errorOutput()).isZero();
+      assertThat(startCluster("first", "--set=failed-node-lease=10s").exitCode()).isEqualTo(1);
+    }
+  }
+
   private CommandResult startCluster(String name, String... options) {
     return TestCluster.runCommand(
         Stream.concat(
