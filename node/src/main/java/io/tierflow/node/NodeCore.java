@@ -335,6 +335,7 @@ public final class NodeCore implements Network.Listener {
             .setDiskId(diskId)
             .setDiskOutdated(control.isDiskOutdated())
             .addAllDivergedNodeIds(control.getDivergedNodeIds())
+            .addAllUnlinkedNodeIds(relay.getUnlinkedNodeIds())
             .setTraffic(trafficSource.get());
     lastProbeNanosByNode.forEach((nodeId, nanos) -> {
       if (context.loop().getMonotonicNanos() - nanos < HEARD_TIMEOUT_NANOS) {

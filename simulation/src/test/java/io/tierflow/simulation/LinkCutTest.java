@@ -85,6 +85,58 @@ class LinkCutTest {
     scenario.finishAndVerify();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void statusOfEveryNodeNamesTheCutUntilItHeals(Direction direction) {
+    Scenario scenario = new Scenario(direction.ordinal(), 3, 3);
+    Machine behindCut = scenario.getFollowers(CONTROL_GROUP_ID).getFirst();
+    int leaderId = scenario.getLeader(CONTROL_GROUP_ID).getNodeId();
+    String expectedProblem =
+        "The link between nodes %d and %d is cut"
+            .formatted(
+                Math.min(leaderId, behindCut.getNodeId()),
+                Math.max(leaderId, behindCut.getNodeId()));
+
+    cutLink(scenario, behindCut, direction);
+    scenario.runForMillis(3_000);
+    for (Machine machine : scenario.cluster.getMachines()) {
+      assertThat(scenario.getStatusProblems(machine))
+          .contains(expectedProblem)
+          .containsOnlyOnce("The link");
+    }
+
+    scenario.network.healLinks();
+    scenario.runForMillis(1_000);
+    for (Machine machine : scenario.cluster.getMachines()) {
+      assertThat(scenario.getStatusProblems(machine)).doesNotContain("The link");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void statusNamesNoCutWhileANodeStopsAndReturns(Termination termination) {
+    Scenario scenario = new Scenario(termination.ordinal(), 3, 3);
+    Machine observer = scenario.cluster.getMachine(0);
+    Machine restarted = scenario.cluster.getMachine(1);
+
+    restarted.stop(termination);
+    assertNoCutIsReported(scenario, observer);
+    restarted.start();
+    assertNoCutIsReported(scenario, observer);
+  }
+
+  @Test
+  void statusNamesNoCutWhileANodePausesAndResumes() {
+    Scenario scenario = new Scenario(1, 3, 3);
+    Machine observer = scenario.cluster.getMachine(0);
+    Machine paused = scenario.cluster.getMachine(1);
+
+    paused.getNode().process().setPaused(true);
+    assertNoCutIsReported(scenario, observer);
+    paused.getNode().process().setPaused(false);
+    assertNoCutIsReported(scenario, paused);
+  }
+
   @Test
   void routeMovesWhenItsRelayDiesAndEndsWhenTheLinkHeals() {
     Scenario scenario = new Scenario(1, 5, 1);
@@ -152,6 +204,13 @@ class LinkCutTest {
   enum End {
     SOURCE,
     TARGET
+  }
+
+  private static void assertNoCutIsReported(Scenario scenario, Machine observer) {
+    for (int sample = 0; sample < 60; sample++) {
+      assertThat(scenario.getStatusProblems(observer)).doesNotContain("The link");
+      scenario.runForMillis(50);
+    }
   }
 
   private static void cutLink(Scenario scenario, Machine machine, Direction direction) {

@@ -91,7 +91,7 @@ public final class FaultInjector {
       }
       description = "the last resize";
       cluster.getLinks().healLinks();
-      waitUntilSettled();
+      waitUntil(ClusterStatus::isSettled);
     } catch (IOException exception) {
       addRecoveryFailure("after " + description + ": " + exception.getMessage());
     }
@@ -179,8 +179,10 @@ public final class FaultInjector {
     // Its partitions elect other leaders, and their leaderships later return behind the cut.
     cluster.signalNodes("KILL", List.of(otherId));
     cluster.startNode(otherId);
-    changePartitionCount(waitUntilSettled());
-    waitUntilSettled();
+    Predicate<ClusterStatus> isSettledExceptForCut =
+        status -> status.omitLinkProblem(victimId, otherId).isSettled();
+    changePartitionCount(waitUntil(isSettledExceptForCut));
+    waitUntil(isSettledExceptForCut);
     if (!recorder.awaitProgress(CUT_PROGRESS_TIMEOUT)
         || !recorder.awaitDeployment(CUT_PROGRESS_TIMEOUT)) {
       addRecoveryFailure(
@@ -288,10 +290,6 @@ public final class FaultInjector {
 
   private ClusterStatus waitUntilHealthy() throws IOException, InterruptedException {
     return waitUntil(ClusterStatus::isHealthy);
-  }
-
-  private ClusterStatus waitUntilSettled() throws IOException, InterruptedException {
-    return waitUntil(status -> status.isHealthy() && status.operations().isEmpty());
   }
 
   /** Waits until the status of every node in turn meets the condition. */

@@ -66,6 +66,22 @@ public record ClusterStatus(
         && partitions.stream().allMatch(Partition::matchesRecord);
   }
 
+  /** Returns a copy without the problem that names the link between the two nodes. */
+  public ClusterStatus omitLinkProblem(int firstNodeId, int secondNodeId) {
+    String prefix =
+        "The link between nodes %d and %d is cut"
+            .formatted(Math.min(firstNodeId, secondNodeId), Math.max(firstNodeId, secondNodeId));
+    List<JsonNode> otherProblems =
+        problems.stream().filter(problem -> !problem.asText().startsWith(prefix)).toList();
+    return new ClusterStatus(
+        control, nodes, partitions, operations, otherProblems, slotMap, slotMoves);
+  }
+
+  /** Returns whether the cluster is healthy, and no operation is in progress. */
+  public boolean isSettled() {
+    return isHealthy() && operations.isEmpty();
+  }
+
   public boolean areAllNodesUp() {
     return !nodes.isEmpty() && nodes.stream().allMatch(node -> node.state().equals("UP"));
   }

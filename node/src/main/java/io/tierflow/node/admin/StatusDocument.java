@@ -86,6 +86,7 @@ public final class StatusDocument {
           .put("target", move.getTargetPartitionId())
           .put("phase", move.getPhase().name());
     }
+    LinkProblems.findProblems(statusByNodeId.values()).forEach(problems::add);
     ClockProblems.findProblems(view.getNodesList()).forEach(problems::add);
     StuckWorkProblems.findProblems(view).forEach(problems::add);
     root.set("operations", renderOperations());

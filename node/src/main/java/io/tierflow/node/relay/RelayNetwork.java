@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.RelayedEnvelope;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
 import io.tierflow.runtime.ProcessVerifier;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -60,6 +61,11 @@ public final class RelayNetwork implements Network {
             .map(Member::getNodeId)
             .filter(nodeId -> nodeId != context.nodeId())
             .collect(Collectors.toSet()));
+  }
+
+  /** Returns the members without a working direct link, whether or not they run. */
+  public List<Integer> getUnlinkedNodeIds() {
+    return links.getPeerIds().stream().filter(links::isCut).toList();
   }
 
   @Override
