@@ -1,0 +1,47 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.workload.Commands;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The links that work form a path from a gateway over both followers to the partition's leader. */
+class MissingRelayTest {
+  private static final int PARTITION_ID = 1;
+
+  private final Scenario scenario = new Scenario(1, 4, 1);
+
+  @Test
+  @ExpectedFailure(message = "write that needs two relays")
+  void gatewayReachesTheLeaderThroughTwoRelays() {
+    long registerKey = scenario.createRegister();
+    Machine leader = scenario.getLeader(PARTITION_ID);
+    List<Machine> followers = scenario.getFollowers(PARTITION_ID);
+    Machine gateway =
+        scenario.cluster.getMachines().stream()
+            .filter(machine -> machine.getNode().findReplica(PARTITION_ID) == null)
+            .findFirst()
+            .orElseThrow();
+    cutLink(gateway, leader);
+    cutLink(gateway, followers.getFirst());
+    scenario.writeRegister(gateway, registerKey, 1);
+
+    cutLink(leader, followers.getLast());
+    scenario.runForMillis(10_000);
+
+    scenario.writeRegister(leader, registerKey, 2);
+    assertThat(
+            scenario.callGateway(gateway, Commands.setVariable(registerKey, "value", 3)).outcome())
+        .as("write that needs two relays")
+        .isEqualTo(Outcome.OK);
+  }
+
+  private void cutLink(Machine first, Machine second) {
+    scenario.network.setLinkCut(first.getNodeId(), second.getNodeId(), true);
+    scenario.network.setLinkCut(second.getNodeId(), first.getNodeId(), true);
+  }
+}
