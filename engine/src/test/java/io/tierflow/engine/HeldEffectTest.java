@@ -39,7 +39,7 @@ class HeldEffectTest extends EngineFixture {
     Request.Builder creation = client.createInstanceRequest(PROCESS, "k", REMOTE);
     long firstCallId = client.submitHeldRequest(creation);
     cluster.runFor(100);
-    assertThat(cluster.heldCallIds).containsExactly(firstCallId);
+    assertThat(cluster.heldNotices).containsOnlyKeys(firstCallId);
     cluster.moveSlots(0);
     cluster.moveSlots(1);
     assertThat(client.waitForResponse(firstCallId).getStatus()).isEqualTo(Status.INTERRUPTED);

@@ -102,6 +102,34 @@ class LongRunTest extends EngineFixture {
     cluster.assertNoRecordRemains();
   }
 
+  @Test
+  void heldCreationAndSearchReportTheKeyOfALongRunningInstance() {
+    String script = createScript("sum", "count", "=count + 1", createLoop(true, "", ""));
+    client.deployResource(createProcess(PROCESS, connectItems(START, AGAIN, script, "again")));
+    Request.Builder creation =
+        client.createInstanceRequest(
+            PROCESS, "k", "{'count':0,'items':" + formatRange(50_000) + "}");
+    cluster.pauseTasks();
+
+    long key = waitForHeldNotice(creation).getKey();
+
+    assertThat(key).isPositive();
+    assertThat(waitForHeldNotice(creation.setIsRetry(true)).getKey()).isEqualTo(key);
+    Request.Builder confirmation = client.startRequestForKey(key).clearRequestId();
+    confirmation.getConfirmHitBuilder().setKey(key).setCorrelationKey("k");
+    assertThat(waitForHeldNotice(confirmation).getKey()).isEqualTo(key);
+
+    Request.Builder cancellation = client.startRequestForKey(key);
+    cancellation.getCancelInstanceBuilder().setInstanceKey(key);
+    long cancellationId = client.submitHeldRequest(cancellation);
+    for (int round = 0; round < 1_000 && !cluster.responses.containsKey(cancellationId); round++) {
+      cluster.runPausedTasksOnce();
+    }
+    assertThat(cluster.responses.get(cancellationId).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.resumeTasks();
+    assertThat(client.findInstances("k")).isEmpty();
+  }
+
   /** One of the two tokens is always in the sub-process, and waits for a new key. */
   @Test
   void endlessLoopThatOpensSubscriptionsInOtherSlotsTakesInputs() {
@@ -143,6 +171,13 @@ class LongRunTest extends EngineFixture {
 
     assertThat(client.isRunning(key)).isTrue();
     assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+  }
+
+  private Response waitForHeldNotice(Request.Builder request) {
+    long callId = client.submitHeldRequest(request);
+    cluster.waitUntil(() -> cluster.heldNotices.containsKey(callId));
+    assertThat(cluster.responses).doesNotContainKey(callId);
+    return cluster.heldNotices.get(callId);
   }
 
   private void assertNextMessageArrives(int itemCount, String... parts) {

@@ -60,7 +60,7 @@ final class MemoryCluster {
   final Map<ByteString, Object> decoded = new HashMap<>();
   final Map<Long, Response> responses = new HashMap<>();
   final Map<String, Long> expiredCountsByName = new HashMap<>();
-  final Set<Long> heldCallIds = new HashSet<>();
+  final Map<Long, Response> heldNotices = new HashMap<>();
   final List<Partition> partitions = new ArrayList<>();
   final Statistics statistics = new Statistics();
   long nowMillis = 1_800_000_000_000L;
@@ -448,7 +448,7 @@ final class MemoryCluster {
     @Override
     public void sendResponse(GatewayId gateway, Response response) {
       if (response.getStatus() == Response.Status.HELD) {
-        heldCallIds.add(response.getCallId());
+        heldNotices.put(response.getCallId(), response);
       } else {
         responses.put(response.getCallId(), response);
       }

@@ -51,7 +51,15 @@ public final class HeldAnswers {
     Answer(GatewayCall call, Response response, List<Condition> conditions) {
       this.response = response;
       this.conditions = new LinkedHashSet<>(conditions);
-      registration = calls.registerCall(call, response.getSerializedSize(), this::removeConditions);
+      long instanceKey =
+          conditions.stream()
+              .filter(InstanceSettled.class::isInstance)
+              .mapToLong(Condition::key)
+              .findFirst()
+              .orElse(0);
+      registration =
+          calls.registerCall(
+              call, instanceKey, response.getSerializedSize(), this::removeConditions);
     }
 
     void removeConditions() {

@@ -31,12 +31,14 @@ final class HeldCalls {
   /** One hold of one call. */
   final class Registration {
     private final GatewayCall call;
+    private final long instanceKey;
     private final int sizeBytes;
     private final Runnable onExpiry;
     private final long startMillis = host.getMonotonicMillis();
 
-    private Registration(GatewayCall call, int sizeBytes, Runnable onExpiry) {
+    private Registration(GatewayCall call, long instanceKey, int sizeBytes, Runnable onExpiry) {
       this.call = call;
+      this.instanceKey = instanceKey;
       this.sizeBytes = sizeBytes;
       this.onExpiry = onExpiry;
     }
@@ -71,9 +73,15 @@ final class HeldCalls {
     return unannounced.size() + announced.size() >= MAX_CALL_COUNT || byteCount >= MAX_CALL_BYTES;
   }
 
-  /** {@code onExpiry} runs if the hold outlasts the longest deadline of a call. */
-  Registration registerCall(GatewayCall call, int sizeBytes, Runnable onExpiry) {
-    Registration registration = new Registration(call, sizeBytes, onExpiry);
+  /**
+   * Starts a hold of {@code call}.
+   *
+   * @param instanceKey the root instance that the call waits for, or 0. The gateway reports it if
+   *     the call times out, so that a user can cancel an instance that does not settle.
+   * @param onExpiry runs if the hold outlasts the longest deadline of a call
+   */
+  Registration registerCall(GatewayCall call, long instanceKey, int sizeBytes, Runnable onExpiry) {
+    Registration registration = new Registration(call, instanceKey, sizeBytes, onExpiry);
     unannounced.add(registration);
     byteCount += sizeBytes;
     holdCountsByCall.merge(call, 1, Integer::sum);
@@ -92,7 +100,12 @@ final class HeldCalls {
     while (isFirstOlder(unannounced, NOTICE_DELAY_MILLIS)) {
       Registration registration = unannounced.removeFirst();
       announced.add(registration);
-      sendResponse(registration.call, createStatus(Response.Status.HELD));
+      sendResponse(
+          registration.call,
+          Response.newBuilder()
+              .setStatus(Response.Status.HELD)
+              .setKey(registration.instanceKey)
+              .build());
     }
     while (isFirstOlder(announced, Limits.MAX_RETRY_MILLIS)) {
       Registration registration = announced.getFirst();

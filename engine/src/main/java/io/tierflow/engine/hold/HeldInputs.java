@@ -37,10 +37,12 @@ public final class HeldInputs {
    * @param source equal for the repeats of one input. A request's source is its {@link
    *     GatewayCall}.
    * @param task checks the instance again, and adds the input again if it must keep waiting
+   * @param targetKey the root instance that a request reads or changes, or 0
    */
-  public record Input(Object source, int sizeBytes, EngineHost.Task task, boolean isCancellation) {
+  public record Input(
+      Object source, int sizeBytes, EngineHost.Task task, boolean isCancellation, long targetKey) {
     public Input(Object source, int sizeBytes, EngineHost.Task task) {
-      this(source, sizeBytes, task, false);
+      this(source, sizeBytes, task, false, 0);
     }
   }
 
@@ -170,7 +172,8 @@ public final class HeldInputs {
               removeEntry(source);
               submitFirst();
             };
-        entry.registration = calls.registerCall(call, input.sizeBytes(), onExpiry);
+        entry.registration =
+            calls.registerCall(call, input.targetKey(), input.sizeBytes(), onExpiry);
       } else {
         taskCount++;
         taskBytes += input.sizeBytes();

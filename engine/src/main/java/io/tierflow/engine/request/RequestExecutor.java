@@ -72,13 +72,14 @@ public final class RequestExecutor {
     if (target != null
         && !(request.hasCancelInstance() && execution.getInterpreter().acceptsCancellation(target))
         && !execution.getSettlement().acceptsInput(target, call)) {
-      holdRequest(call, input -> execution.getSettlement().tryHoldInput(target, input));
+      holdRequest(
+          call, target.getKey(), input -> execution.getSettlement().tryHoldInput(target, input));
       return;
     }
     StartLock lock = gate.findLockInTransition();
     if (lock != null) {
       holdRequest(
-          call, input -> execution.getSettlement().tryHoldInput(lock.getTransitionKey(), input));
+          call, 0, input -> execution.getSettlement().tryHoldInput(lock.getTransitionKey(), input));
       return;
     }
     if (hasPassedBarrier) {
@@ -101,10 +102,11 @@ public final class RequestExecutor {
     }
   }
 
-  private void holdRequest(GatewayCall call, Predicate<HeldInputs.Input> tryHold) {
+  private void holdRequest(GatewayCall call, long targetKey, Predicate<HeldInputs.Input> tryHold) {
     EngineHost.Task task = createTask(execution.getServices(), gateway, request, false);
     HeldInputs.Input input =
-        new HeldInputs.Input(call, request.getSerializedSize(), task, request.hasCancelInstance());
+        new HeldInputs.Input(
+            call, request.getSerializedSize(), task, request.hasCancelInstance(), targetKey);
     if (!tryHold.test(input)) {
       Rejection refusal =
           new Rejection(Response.Status.OVERLOADED, "Too many calls wait for other partitions");

@@ -42,6 +42,9 @@ final class Call {
   /** Reported if the deadline passes and no attempt went unanswered. */
   Outcome refusalOutcome = Outcome.UNAVAILABLE;
 
+  /** The instance for which a leader last held an attempt, or 0. */
+  long awaitedInstanceKey;
+
   private final Request.Builder request;
   private long attempt;
   private long backoffNanos = MIN_BACKOFF_NANOS;

@@ -3,7 +3,6 @@ package io.tierflow.gateway.core;
 import static io.tierflow.gateway.core.RoutingFailures.DISK_FULL;
 import static io.tierflow.gateway.core.RoutingFailures.NOT_JOINED;
 import static io.tierflow.gateway.core.RoutingFailures.OVERLOADED;
-import static io.tierflow.gateway.core.RoutingFailures.UNAVAILABLE;
 import static io.tierflow.gateway.core.RoutingFailures.UNKNOWN;
 import static io.tierflow.gateway.core.RoutingFailures.UNREACHABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -272,7 +271,12 @@ final class RequestRouter {
     if (outcome == null) {
       if (call.isInFlight && response.getCallId() == call.getLatestCallId()) {
         switch (response.getStatus()) {
-          case HELD -> call.channel.calls.holdCall(call);
+          case HELD -> {
+            if (response.getKey() != 0) {
+              call.awaitedInstanceKey = response.getKey();
+            }
+            call.channel.calls.holdCall(call);
+          }
           case INTERRUPTED -> {
             call.delayNextAttempt(nowNanos);
             repeatLostCall(call);
@@ -449,9 +453,11 @@ final class RequestRouter {
       call.abandonAttempt();
     }
     if (call.mayBeApplied()) {
-      finishCall(call, UNKNOWN);
+      finishCall(call, RoutingFailures.createUnknownOutcome(call.awaitedInstanceKey));
+    } else if (call.refusalOutcome == Outcome.OVERLOADED) {
+      finishCall(call, OVERLOADED);
     } else {
-      finishCall(call, call.refusalOutcome == Outcome.OVERLOADED ? OVERLOADED : UNAVAILABLE);
+      finishCall(call, RoutingFailures.createUnavailable(call.awaitedInstanceKey));
     }
   }
 

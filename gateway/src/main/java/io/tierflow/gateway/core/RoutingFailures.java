@@ -36,4 +36,26 @@ public final class RoutingFailures {
           "This node cannot reach the replicas for this request. It was not applied; try another node");
 
   private RoutingFailures() {}
+
+  /** Returns {@link #UNKNOWN}, with {@code awaitedInstanceKey} in its message unless that is 0. */
+  static CallResult createUnknownOutcome(long awaitedInstanceKey) {
+    return awaitedInstanceKey == 0
+        ? UNKNOWN
+        : CallResult.createFailure(
+            Outcome.UNKNOWN,
+            UNKNOWN.response().getErrorMessage() + ". " + describeHold(awaitedInstanceKey));
+  }
+
+  /** Returns {@link #UNAVAILABLE} if {@code awaitedInstanceKey} is 0, or else reports that key. */
+  static CallResult createUnavailable(long awaitedInstanceKey) {
+    return awaitedInstanceKey == 0
+        ? UNAVAILABLE
+        : CallResult.createFailure(
+            Outcome.UNAVAILABLE,
+            "The request timed out and was not applied. " + describeHold(awaitedInstanceKey));
+  }
+
+  private static String describeHold(long instanceKey) {
+    return "The request waited for an unfinished step of process instance " + instanceKey;
+  }
 }

@@ -221,6 +221,24 @@ class RequestRetryTest {
   }
 
   @Test
+  void timeoutOfAHeldCallReportsTheAwaitedInstance() {
+    long instanceKey = Keys.createKey(0, 64);
+    cluster.responder =
+        request -> FakeCluster.createResponse(Response.Status.HELD).setKey(instanceKey);
+    Request.Builder query = Request.newBuilder();
+    query.getGetInstanceBuilder().setInstanceKey(instanceKey);
+    publishMessages("a");
+    core.submitRequest(query.build(), TIMEOUT_MILLIS, null, results::add);
+
+    fixture.runMillis(TIMEOUT_MILLIS + 100);
+
+    assertThat(getOutcomes()).containsExactlyInAnyOrder(Outcome.UNKNOWN, Outcome.UNAVAILABLE);
+    assertThat(results)
+        .map(result -> result.response().getErrorMessage())
+        .allMatch(message -> message.endsWith("process instance " + instanceKey));
+  }
+
+  @Test
   void refusesAtOnceWhenTheDiskIsFull() {
     cluster.responder = request -> FakeCluster.createResponse(Response.Status.DISK_FULL);
     publishMessages("a");
