@@ -12,7 +12,8 @@ in that loop, and two joins for each other. So the old rule remains for paths th
 
 The first version missed the return of an outer loop if the inner one exits before the join, which then never fired. An independent model tester of the engine found that
 (`scripts/bpmn/inclusive-join-waits-for-outer-loop.py`). The search now continues from each loop's start, to the loops around it. The tester then showed two joins that waited for each other in a loop
-with two entries, where the order of flows decides which edge counts as the return. A path through the join's own split, its immediate dominator, now counts as a repetition too.
+with two entries, where the order of flows decides which edge counts as the return. A path into the join's own split, its immediate dominator, now counts as a repetition too.
+A third tester found that a token at the split itself, a task with a boundary event, must still be awaited.
 
 **Cost.** A join can wait longer, as the model asks. A join inside a loop keeps two sets of elements per incoming flow.
 

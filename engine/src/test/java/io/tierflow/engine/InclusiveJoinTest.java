@@ -6,6 +6,7 @@ import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createEnd;
+import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -140,6 +141,23 @@ class InclusiveJoinTest extends EngineFixture {
     Stream.of("book", "papers", "taken").forEach(type -> client.completeJob(type, "{}"));
 
     assertThat(client.getActiveElementIds(key)).containsExactly("check");
+  }
+
+  @Test
+  void joinInALoopWaitsForTheTaskWhoseBoundaryEventHasFired() {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            connectItems(START, createTask("inspect"), JOIN, createTask("release"), "inspect"),
+            connectItems(
+                createBoundary("changed", "inspect", false, createMessage("scan")),
+                createTask("amend"),
+                "join"));
+    client.publishMessage("scan", "k", 0, "{}");
+
+    client.completeJob("amend", "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("inspect");
   }
 
   @Test

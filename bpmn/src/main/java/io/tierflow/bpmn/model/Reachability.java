@@ -44,7 +44,7 @@ final class Reachability {
     BpmnElement split = dominators.findImmediateDominator(gateway);
     if (split != null
         && searchGraph(gateway, _ -> true, Reachability::listSuccessors).get(split.getIndex())) {
-      repeatingEdges.set(split.getIndex());
+      listPredecessors(split).forEach(entry -> repeatingEdges.set(entry.getIndex()));
     }
     gateway.upstreamIndexes = findUpstreamIndexes(gateway, new BitSet());
     gateway.iterationIndexes =
