@@ -6,7 +6,7 @@
 
 **Cause.** Commands took the first node that answered, even one that had not joined.
 
-**Fix.** They prefer a node that knows its cluster. One that does not is still used if no other answers, because a new cluster may be about to form. The documented command names a member.
+**Fix.** They all, `confirm-disk` included, prefer a node that knows its cluster. One that does not is still used if no other answers, because a new cluster may be about to form. The documented command names a member.
 
 **Cost.** None.
 

@@ -72,7 +72,7 @@ final class AdminClient implements AutoCloseable {
   /**
    * A node that has not joined knows nothing of the cluster, and cannot reach its control group.
    */
-  private Answer<ClusterView> queryMember(ClusterViewRequest request) {
+  Answer<ClusterView> queryMember(ClusterViewRequest request) {
     return queryAnyNode(
         AdminService.GET_CLUSTER_VIEW, request, view -> view.getMetadata().getClusterId() != 0);
   }

@@ -176,8 +176,7 @@ final class NodeCommand {
       @Mixin ConnectionOptions connection) {
     try (AdminClient client = connection.openClient()) {
       AdminClient.Answer<ClusterView> answer =
-          client.queryAnyNode(
-              AdminService.GET_CLUSTER_VIEW, ClusterViewRequest.getDefaultInstance());
+          client.queryMember(ClusterViewRequest.getDefaultInstance());
       Member member = requireMember(answer.response(), nodeId);
       // The only member may have moved, which it can record only after this command.
       boolean isOnlyMember = answer.response().getMetadata().getMembersCount() == 1;
