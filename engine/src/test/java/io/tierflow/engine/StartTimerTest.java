@@ -98,6 +98,21 @@ class StartTimerTest extends EngineFixture {
     assertThat(client.activateJobs("work")).hasSize(2);
   }
 
+  @Test
+  void restoredVersionDoesNotContinueTheTimersOfALaterCopy() {
+    client.deployResource(createModel("timeCycle", "R2/PT1S"));
+    cluster.runFor(2_500);
+    client.deployResource(WITHOUT_TIMER);
+    cluster.runFor(100);
+    client.deployResource(createModel("timeCycle", "R2/PT1S"));
+    cluster.runFor(100);
+
+    deleteAndRestoreFirstVersion(3);
+    cluster.runFor(10_000);
+
+    assertThat(client.activateJobs("work")).hasSize(2);
+  }
+
   private static String createModel(String kind, String value) {
     String start = createNode("startEvent", "start", createTimer(kind, value));
     return createProcess(PROCESS, connectItems(start, createTask("work")));

@@ -47,10 +47,10 @@ public final class StartTimers {
       return false;
     }
     StartTimersRecord previous = record.build();
-    if (latest != null && isSameModel(latest, previous.getDefinitionKey())) {
-      record
-          .setFirstDefinitionKey(Math.min(getFirstKey(previous), latest.getKey()))
-          .setDefinitionKey(latest.getKey());
+    if (latest != null
+        && latest.getKey() >= getFirstKey(previous)
+        && isSameModel(latest, previous.getDefinitionKey())) {
+      record.setFirstDefinitionKey(getFirstKey(previous)).setDefinitionKey(latest.getKey());
       saveTimers();
       return false;
     }
