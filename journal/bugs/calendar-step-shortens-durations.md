@@ -42,6 +42,10 @@ durations by its error at each failover of an idle partition. Each absorbed step
 
 ## Not fixed
 
+After a full stop, one slow clock can still remove the outage from a few partitions: 2 of 48 in `scripts/core/slow-clock-cancels-outage-of-some-partitions.py`. The cause is not confirmed.
+A first term that ends before it stores a time would make the restarted nodes count as witnesses. Storing the term beside the time would tell these apart, and was not tried.
+`fullOutageCountsInEveryPartitionBesideASlowLinkAndASlowClock` is expected to fail.
+
 After a full stop, a majority that is ahead cannot be told from downtime: every node has the same disk and reads the same clocks in both cases. What was due is lost.
 A message or lease that outlived such an error could in principle be restored, as timers are, but it does not record whether it began before the error.
 Letting slot time go back would make every lease from the error late by its size, and stopping slot time would do so to all later ones.

@@ -15,6 +15,10 @@ The first version missed the return of an outer loop if the inner one exits befo
 with two entries, where the order of flows decides which edge counts as the return. A path into the join's own split, its immediate dominator, now counts as a repetition too.
 A third tester found that a token at the split itself, a task with a boundary event, must still be awaited.
 
+**Not fixed.** The third tester's random models with loops of several entries show two more faults, both also in 0.2.0, and each has an expected failure. With overlapping loops,
+the join's own incoming flow can count as the return, and the join fires early. Never excluding that flow was not tried, because it may make joins wait for each other. And a loop into one
+branch of an inner join makes two joins wait for each other, as the rule of BPMN 2.0 itself does.
+
 **Cost.** A join can wait longer, as the model asks. A join inside a loop keeps two sets of elements per incoming flow.
 
 **Test.** `InclusiveJoinTest`, and `RandomModelTest` with the corrected reference.

@@ -11,6 +11,7 @@ import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,6 +159,51 @@ class InclusiveJoinTest extends EngineFixture {
     client.completeJob("amend", "{}");
 
     assertThat(client.getActiveElementIds(key)).containsExactly("inspect");
+  }
+
+  @Test
+  @ExpectedFailure(message = "active elements")
+  void joinOfTwoOverlappingLoopsWaitsForItsBranch() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START, MERGE, SPLIT, createTask("book"), JOIN, createTask("check"), "papers"),
+            connectItems(
+                "split",
+                createTask("papers"),
+                createNode("exclusiveGateway", "isComplete"),
+                "=true",
+                "join"),
+            connectItems("isComplete", "=false", "merge"));
+
+    client.completeJob("book", "{}");
+
+    assertThat(client.getActiveElementIds(key)).as("active elements").containsExactly("papers");
+  }
+
+  @Test
+  @ExpectedFailure(message = "active elements")
+  void joinsDoNotWaitForEachOtherIfALoopReturnsIntoAnInnerBranch() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                SPLIT,
+                createNode("inclusiveGateway", "choice"),
+                "=true",
+                createTask("taken"),
+                JOIN,
+                createNode("inclusiveGateway", "outerJoin"),
+                createTask("check"),
+                "skipped"),
+            connectItems("choice", "=false", createTask("skipped"), "join"),
+            connectItems("split", createTask("book"), "outerJoin"));
+
+    Stream.of("book", "taken").forEach(type -> client.completeJob(type, "{}"));
+
+    assertThat(client.getActiveElementIds(key)).as("active elements").containsExactly("check");
   }
 
   @Test

@@ -185,6 +185,33 @@ class ClockErrorTest {
   }
 
   @Test
+  void fullOutageCountsInEveryPartitionBesideASlowLink() {
+    verifyFullOutageCounts(0);
+  }
+
+  @Test
+  @ExpectedFailure(message = "delay")
+  void fullOutageCountsInEveryPartitionBesideASlowLinkAndASlowClock() {
+    verifyFullOutageCounts(-60_000);
+  }
+
+  private void verifyFullOutageCounts(long skewMillis) {
+    scenario = new Scenario(1, 3, 16);
+    List<Long> timers = createTimers(Duration.ofSeconds(40), Duration.ofDays(1));
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(60_000);
+
+    scenario.cluster.getMachine(2).getClock().setSkewMillis(skewMillis);
+    scenario.network.addFilter(
+        (from, to, _) -> from + to == 2 ? Duration.ofMillis(100).toNanos() : 0);
+    scenario.cluster.getMachines().forEach(Machine::start);
+    scenario.waitForConvergence();
+    scenario.runForMillis(2_000);
+
+    assertElement(timers, "due");
+  }
+
+  @Test
   void heartbeatThatWaitedThroughAnOutageDoesNotLimitIt() {
     scenario = new Scenario(1, 3, 1);
     List<Long> timers = createTimers(Duration.ofSeconds(20), Duration.ofDays(1));
