@@ -34,6 +34,7 @@ An independent model tester of clocks then found that one machine which resumes 
 whether the process has known a leader, and only such a clock can limit the downtime. Its uptime would not do: a wrong clock misplaces the start. That version still trusted a voter that had not answered. Another such tester showed
 that its sample can come from another group's vote, or from a heartbeat that waited through the outage in a paused node's socket (`heartbeatThatWaitedThroughAnOutageDoesNotLimitIt`).
 The voter must now have answered in this election. If two restarted nodes elect a leader before the third answers, a step that both have followed counts as downtime.
+[Two more ways](slow-clock-cancels-outage.md) for one slow clock to remove an outage were found later.
 
 ## Cost
 
@@ -41,10 +42,6 @@ A duration that began before an outage that the clocks could not confirm lasts l
 durations by its error at each failover of an idle partition. Each absorbed step costs one read of the partition's timers and their instances.
 
 ## Not fixed
-
-After a full stop, one slow clock can still remove the outage from a few partitions: 2 of 48 in `scripts/core/slow-clock-cancels-outage-of-some-partitions.py`. The cause is not confirmed.
-A first term that ends before it stores a time would make the restarted nodes count as witnesses. Storing the term beside the time would tell these apart, and was not tried.
-`fullOutageCountsInEveryPartitionBesideASlowLinkAndASlowClock` is expected to fail.
 
 After a full stop, a majority that is ahead cannot be told from downtime: every node has the same disk and reads the same clocks in both cases. What was due is lost.
 A message or lease that outlived such an error could in principle be restored, as timers are, but it does not record whether it began before the error.

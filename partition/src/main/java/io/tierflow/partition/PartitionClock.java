@@ -37,6 +37,12 @@ final class PartitionClock {
   private static final long MAX_FAILOVER_MILLIS = 30_000;
 
   private static final long MAX_START_DELAY_MILLIS = 200;
+
+  /**
+   * A sample lacks its transit time, so one from a longer round trip agrees with no right clock.
+   */
+  private static final long MAX_ROUND_TRIP_MILLIS = 2 * AGREEMENT_MILLIS;
+
   private static final long WARNING_DELAY_MILLIS = 3000;
 
   private final LeaderSession session;
@@ -89,8 +95,7 @@ final class PartitionClock {
         }
         // A lower bound suffices, because every slot that arrives brings its source's time.
         counters.timeMillis = Math.max(1, lowerBoundMillis);
-      } else if (!agreesWithOwnClock(counters.timeMillis)
-          && waitedMillis < MAX_START_DELAY_MILLIS) {
+      } else if (waitedMillis < getAgreementTimeoutMillis()) {
         return false;
       }
       long reachedMillis = session.getWallClockLowerBoundMillis();
@@ -103,6 +108,7 @@ final class PartitionClock {
       addDowntime(findEndOfDowntime(agreed.getAsLong()));
     }
     advanceTime();
+    counters.timeTerm = session.getTerm();
     hasSlotTimes = ownsSlots;
     return true;
   }
@@ -206,14 +212,30 @@ final class PartitionClock {
    * restart.
    */
   private long findEndOfDowntime(long agreedMillis) {
-    long earliestMillis =
-        session
-            .findEarliestWallClockMillis(counters.timeMillis - TOLERANCE_MILLIS)
-            .orElse(agreedMillis);
-    boolean isContradicted =
-        earliestMillis <= counters.timeMillis + MAX_FAILOVER_MILLIS
-            && earliestMillis < agreedMillis - TOLERANCE_MILLIS;
-    return isContradicted ? earliestMillis : agreedMillis;
+    long failoverEndMillis = findEndOfFailover().orElse(agreedMillis);
+    return failoverEndMillis < agreedMillis - TOLERANCE_MILLIS ? failoverEndMillis : agreedMillis;
+  }
+
+  /**
+   * Returns the earliest clock that has run since the stored time and shows an ordinary failover.
+   */
+  private OptionalLong findEndOfFailover() {
+    return session
+        .findEarliestWallClockMillis(counters.timeMillis - TOLERANCE_MILLIS, counters.timeTerm)
+        .stream()
+        .filter(clockMillis -> clockMillis <= counters.timeMillis + MAX_FAILOVER_MILLIS)
+        .findFirst();
+  }
+
+  /**
+   * Downtime that the start of a term omits never counts. If a long downtime may count, the start
+   * therefore waits for every voter that can still bring an agreement.
+   */
+  private long getAgreementTimeoutMillis() {
+    if (!counters.isTimeUnconfirmed && findEndOfFailover().isEmpty()) {
+      return MAX_ROUND_TRIP_MILLIS;
+    }
+    return agreesWithOwnClock(counters.timeMillis) ? 0 : MAX_START_DELAY_MILLIS;
   }
 
   /**

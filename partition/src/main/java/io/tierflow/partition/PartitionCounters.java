@@ -17,6 +17,9 @@ final class PartitionCounters {
   /** Calendar time. Only {@link PartitionClock} changes it and the offsets. */
   long timeMillis;
 
+  /** The term whose leader set {@link #timeMillis}. */
+  long timeTerm;
+
   TimeOffsets timeOffsets = TimeOffsets.NONE;
 
   /** The calendar time may lack a period in which the partition had no leader. */
@@ -30,6 +33,7 @@ final class PartitionCounters {
 
   void loadTime(PartitionHeader stored) {
     timeMillis = stored.getTimeMillis();
+    timeTerm = stored.getTimeTerm();
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
     isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
   }
@@ -45,6 +49,7 @@ final class PartitionCounters {
     return PartitionHeader.newBuilder()
         .setNextKeyCounter(nextKeyCounter)
         .setTimeMillis(timeMillis)
+        .setTimeTerm(timeTerm)
         .addAllTimeOffsets(timeOffsets.ranges())
         .setIsTimeUnconfirmed(isTimeUnconfirmed)
         .setDeploymentSequence(deploymentSequence)

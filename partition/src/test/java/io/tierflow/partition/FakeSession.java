@@ -114,7 +114,7 @@ final class FakeSession implements LeaderSession {
   }
 
   @Override
-  public OptionalLong findEarliestWallClockMillis(long minMillis) {
+  public OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm) {
     return getAgreedWallClockMillis().stream().filter(clock -> clock >= minMillis).findFirst();
   }
 

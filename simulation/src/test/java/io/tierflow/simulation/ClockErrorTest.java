@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.WallClock;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
@@ -171,40 +172,60 @@ class ClockErrorTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void fullOutageCountsAlthoughOneClockResumesFromItsStop(int nodeId) {
-    scenario = new Scenario(1, 3, 1);
-    List<Long> timers = createTimers(Duration.ofSeconds(40), Duration.ofDays(1));
-    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
-    scenario.runForMillis(60_000);
+    verifyFullOutageCounts(1, nodeId, -60_000, () -> {});
+  }
 
-    scenario.cluster.getMachine(nodeId).getClock().setSkewMillis(-60_000);
-    scenario.cluster.getMachines().forEach(Machine::start);
-    scenario.waitForConvergence();
-    scenario.runForMillis(2_000);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void fullOutageCountsBesideASlowClockAfterATermThatStoredNoTime(int nodeId) {
+    verifyFullOutageCounts(1, nodeId, -60_000, this::interruptFirstTerm);
+  }
 
-    assertElement(timers, "due");
+  /** Pauses the leader of partition 1 as soon as all voters know it. */
+  private void interruptFirstTerm() {
+    scenario.scheduler.runUntil(
+        () ->
+            scenario.cluster.getMachines().stream().allMatch(ClockErrorTest::knowsPartitionLeader),
+        Scenario.TIMEOUT);
+    Machine leader = scenario.getLeader(1);
+    assertThat(leader.getNode().getEngineStatuses()).isEmpty();
+    leader.getNode().process().setPaused(true);
+    scenario.runForMillis(1_500);
+    leader.getNode().process().setPaused(false);
+  }
+
+  private static boolean knowsPartitionLeader(Machine machine) {
+    return machine.findNode() != null
+        && machine.getNode().getReplicas().stream()
+            .anyMatch(replica ->
+                replica.groupId() == 1 && replica.leaderNodeId() != ReplicaStatus.NO_LEADER);
   }
 
   @Test
   void fullOutageCountsInEveryPartitionBesideASlowLink() {
-    verifyFullOutageCounts(0);
+    verifyFullOutageCounts(16, 2, 0, this::delayOneLink);
   }
 
   @Test
-  @ExpectedFailure(message = "delay")
   void fullOutageCountsInEveryPartitionBesideASlowLinkAndASlowClock() {
-    verifyFullOutageCounts(-60_000);
+    verifyFullOutageCounts(16, 2, -60_000, this::delayOneLink);
   }
 
-  private void verifyFullOutageCounts(long skewMillis) {
-    scenario = new Scenario(1, 3, 16);
+  private void delayOneLink() {
+    scenario.network.addFilter(
+        (from, to, _) -> from + to == 2 ? Duration.ofMillis(100).toNanos() : 0);
+  }
+
+  private void verifyFullOutageCounts(
+      int partitionCount, int skewedNodeId, long skewMillis, Runnable startFault) {
+    scenario = new Scenario(1, 3, partitionCount);
     List<Long> timers = createTimers(Duration.ofSeconds(40), Duration.ofDays(1));
     scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
     scenario.runForMillis(60_000);
 
-    scenario.cluster.getMachine(2).getClock().setSkewMillis(skewMillis);
-    scenario.network.addFilter(
-        (from, to, _) -> from + to == 2 ? Duration.ofMillis(100).toNanos() : 0);
+    scenario.cluster.getMachine(skewedNodeId).getClock().setSkewMillis(skewMillis);
     scenario.cluster.getMachines().forEach(Machine::start);
+    startFault.run();
     scenario.waitForConvergence();
     scenario.runForMillis(2_000);
 

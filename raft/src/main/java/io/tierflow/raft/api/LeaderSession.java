@@ -51,9 +51,10 @@ public interface LeaderSession {
 
   /**
    * Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. It
-   * considers only the voters that knew the previous leader and have answered in this election.
+   * considers only the voters whose processes knew a leader up to {@code storedTerm}, and have
+   * answered in this election.
    */
-  OptionalLong findEarliestWallClockMillis(long minMillis);
+  OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm);
 
   /** Receives the events of one session. */
   interface Listener {

@@ -5,21 +5,21 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The voters of one group whose clocks measure its downtime before an election: their processes
- * knew an earlier leader, and they have answered in that election. A restarted node's clock was set
- * during the downtime, and a silent node's last sample may have been delayed by all of it.
+ * The voters of one group whose clocks measure its downtime before an election: their processes ran
+ * before that downtime began, and they have answered in that election. A restarted node's clock was
+ * set during the downtime, and a silent node's last sample may have been delayed by all of it.
  */
 final class ClockWitnesses {
   private final int ownNodeId;
-  private final Map<Integer, Long> electionTermByNodeId = new HashMap<>();
+  private final Map<Integer, VoteResponse> responseByNodeId = new HashMap<>();
   private long firstLeaderTerm;
 
   ClockWitnesses(int ownNodeId) {
     this.ownNodeId = ownNodeId;
   }
 
-  boolean hasKnownLeader() {
-    return firstLeaderTerm != 0;
+  long getFirstLeaderTerm() {
+    return firstLeaderTerm;
   }
 
   void recordLeader(long term) {
@@ -29,15 +29,24 @@ final class ClockWitnesses {
   }
 
   void recordResponse(int nodeId, VoteResponse response) {
-    if (!response.getIsRestarted()) {
-      electionTermByNodeId.put(nodeId, response.getRequestTerm());
+    if (response.getFirstLeaderTerm() != 0) {
+      responseByNodeId.put(nodeId, response);
     }
   }
 
-  /** Requires that this node leads {@code term}. */
-  boolean isWitness(int nodeId, long term) {
-    return nodeId == ownNodeId
-        ? firstLeaderTerm < term
-        : electionTermByNodeId.getOrDefault(nodeId, 0L) == term;
+  /**
+   * Requires that this node leads {@code term}.
+   *
+   * @param storedTerm the last term that stored a time. The terms after it are part of the
+   *     downtime.
+   */
+  boolean isWitness(int nodeId, long term, long storedTerm) {
+    if (nodeId == ownNodeId) {
+      return firstLeaderTerm <= storedTerm;
+    }
+    VoteResponse response = responseByNodeId.get(nodeId);
+    return response != null
+        && response.getRequestTerm() == term
+        && response.getFirstLeaderTerm() <= storedTerm;
   }
 }

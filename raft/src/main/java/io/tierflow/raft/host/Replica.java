@@ -207,7 +207,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     switch (effect) {
       case Effect.SendMessage(RaftMessage.Builder message) -> {
         if (message.hasVoteResponse()) {
-          message.getVoteResponseBuilder().setIsRestarted(!clockWitnesses.hasKnownLeader());
+          message.getVoteResponseBuilder().setFirstLeaderTerm(clockWitnesses.getFirstLeaderTerm());
         }
         host.sendMessage(message);
       }

@@ -148,10 +148,10 @@ final class TermSession implements LeaderSession {
   }
 
   @Override
-  public OptionalLong findEarliestWallClockMillis(long minMillis) {
+  public OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm) {
     return host.peerClocks.findEarliestMillis(
         getClockNodeIds().stream()
-            .filter(nodeId -> clockWitnesses.isWitness(nodeId, getTerm()))
+            .filter(nodeId -> clockWitnesses.isWitness(nodeId, getTerm(), storedTerm))
             .toList(),
         minMillis);
   }
