@@ -10,11 +10,21 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 public final class CostlyWorkSchedule {
   private static final int TIME_FACTOR = 3;
 
-  private long endMillis;
+  /**
+   * How much of the time since the last delay ended counts towards the next. It covers the wait for
+   * a tick and the step itself, which would otherwise halve the share of short steps.
+   */
+  private static final long MAX_CREDIT_MILLIS = 50;
 
-  /** Returns how long an instance waits after a transaction that did {@code work}. */
+  private long endMillis = Long.MIN_VALUE;
+
+  /**
+   * Returns how long an instance waits after a transaction that did {@code work}. The result is
+   * negative while the steps are behind the schedule.
+   */
   public long getDelayMillis(long monotonicMillis, long work) {
-    return Math.max(0, endMillis - monotonicMillis)
+    return Math.max(endMillis, monotonicMillis - MAX_CREDIT_MILLIS)
+        - monotonicMillis
         + NANOSECONDS.toMillis(TIME_FACTOR * work * WorkMeter.NANOS_PER_UNIT);
   }
 

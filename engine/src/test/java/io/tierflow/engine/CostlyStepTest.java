@@ -121,6 +121,21 @@ class CostlyStepTest extends EngineFixture {
     assertThat(cluster.nowMillis - startMillis).as("virtual time").isGreaterThan(8 * 50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 8_000, 20_000})
+  void costlyStepsGetAThirdOfTheTimeWhateverTheirSize(int termCount) {
+    cluster.missProbability = 0;
+    String sum = "=sum(for i in 1.." + termCount + " return i)";
+    String script = createScript("sum", "sum", sum, createLoop(false, "", ""));
+    client.deployResource(createProcess(PROCESS, connectItems(START, script, createTask("work"))));
+    long startMillis = cluster.nowMillis;
+
+    client.createInstance(PROCESS, "k", "{'items':" + formatRange(300) + "}");
+
+    double workMillis = cluster.statistics.totalWork * WorkMeter.NANOS_PER_UNIT / 1e6;
+    assertThat(workMillis / (cluster.nowMillis - startMillis)).isBetween(0.31, 0.37);
+  }
+
   @Test
   void limitsTheSumOfTheExpressionsOfAStep() {
     String[] mappings =

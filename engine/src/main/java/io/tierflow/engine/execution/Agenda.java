@@ -217,7 +217,7 @@ final class Agenda {
     long nowMillis = execution.getServices().host().getMonotonicMillis();
     long pauseMillis = schedule.getDelayMillis(nowMillis, work * WorkBudget.UNITS_PER_STEP);
     execution.getTransaction().runAfterSuccess(() -> schedule.addDelay(nowMillis, pauseMillis));
-    return pauseMillis;
+    return Math.max(0, pauseMillis);
   }
 
   private boolean hasPages() {
