@@ -7,18 +7,27 @@
 **Cause.** A token was not awaited if it could also reach a flow that had a token. The reference interpreter had the same rule. After
 activating one gateway, the scope relied on that gateway's end to look for the next.
 
-**Fix.** A token that can reach a flow without a token is awaited. Without any exception, a join inside a loop would wait for every token
-in that loop, and two joins for each other. So the old rule remains for paths that return to a loop's start from behind the join. The scope looks again after each activation.
+**Fix.** A token that can reach a flow without a token is awaited, and the scope looks again after each activation. Without any exception, a join inside a loop would wait
+for every token in that loop. So a path does not count if it returns from behind the join to one of the join's dominators. Dominators do not depend on the order of flows.
 
-The first version missed the return of an outer loop if the inner one exits before the join, which then never fired. An independent model tester of the engine found that
-(`scripts/bpmn/inclusive-join-waits-for-outer-loop.py`). The search now continues from each loop's start, to the loops around it. The tester then showed two joins that waited for each other in a loop
-with two entries, where the order of flows decides which edge counts as the return. A path into the join's own split, its immediate dominator, now counts as a repetition too.
-A third tester found that a token at the split itself, a task with a boundary event, must still be awaited.
+A loop into one branch passes no dominator, so joins can still wait for each other, as they do by the rule of BPMN 2.0. `JoinWaitGraph` finds such a cycle once no active element
+can end it, and fires the join that the others postdominate, or else the one that dominates their missing flows, or else the lowest id.
 
-**Not fixed.** The third tester's random models with loops of several entries show two more faults, both also in 0.2.0, and each has an expected failure. With overlapping loops,
-the join's own incoming flow can count as the return, and the join fires early. Never excluding that flow was not tried, because it may make joins wait for each other. And a loop into one
-branch of an inner join makes two joins wait for each other, as the rule of BPMN 2.0 itself does.
+Three earlier versions took a loop's return from a depth-first search. Independent model testers broke each one; their scripts are `scripts/bpmn/inclusive-join-*.py`.
 
-**Cost.** A join can wait longer, as the model asks. A join inside a loop keeps two sets of elements per incoming flow.
+| Option | Outcome |
+| --- | --- |
+| The back edges behind the join | Missed the return of an outer loop if the inner one exits before the join, which then never fired |
+| Also those of the loops around them | In a loop with two entries, the order of flows decides which edge is the back edge, and two joins waited for each other |
+| Also the paths into the join's immediate dominator | With overlapping loops, the join's own incoming flow could be the back edge, and the join fired early |
+| A return is an edge whose target dominates its source | Not built. A loop with two entries has no such edge |
+| The rule of BPMN 2.0, section 13.3.2 | It is the original fault: it ignores a branch that shares an error handler with a finished one |
+| One static order of all joins, and no wait for a later one | Not built. A wrong guess fires a join while its branch is active. At a deadlock, a wrong guess replaces only a hang |
 
-**Test.** `InclusiveJoinTest`, and `RandomModelTest` with the corrected reference.
+**What remains.** If jumps enter and leave a cycle on both sides of two joins, the graph is symmetric in them, and only conditions that have not been evaluated say which is
+the inner one. The id decides, so the outer join can fire first, and then again. Of 1,000 random models each with 0, 1, 2 and 4 jumps between arbitrary elements,
+that happened in three, all with four jumps (seeds 268, 665 and 905). The last is an expected failure.
+
+**Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps one set of elements per incoming flow, and three more.
+
+**Test.** `InclusiveJoinTest`, `RandomModelTest` with the corrected reference, and `RandomJoinTest`, whose reference counts the tokens of each split and searches no paths.

@@ -37,7 +37,7 @@ final class CompiledSize {
     CompiledSize estimate = new CompiledSize();
     estimate.addElement(process.dom());
     List.copyOf(estimate.referencedElements).forEach(estimate::addElement);
-    // Each flow into an inclusive gateway has up to two bits for every element.
+    // For every element, an inclusive gateway has three bits, and each flow into it has one.
     long reachabilityBytes =
         estimate.inclusiveGatewayCount == 0
             ? 0

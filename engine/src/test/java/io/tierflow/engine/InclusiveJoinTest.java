@@ -11,7 +11,6 @@ import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,7 +161,6 @@ class InclusiveJoinTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "active elements")
   void joinOfTwoOverlappingLoopsWaitsForItsBranch() {
     long key =
         deployAndStart(
@@ -183,7 +181,6 @@ class InclusiveJoinTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "active elements")
   void joinsDoNotWaitForEachOtherIfALoopReturnsIntoAnInnerBranch() {
     long key =
         deployAndStart(

@@ -1,11 +1,11 @@
 package io.tierflow.bpmn.model;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The last element that every path from a start event to an element passes. It uses the iterative
@@ -43,12 +43,15 @@ final class Dominators {
     }
   }
 
-  /** Returns null if no start event reaches {@code element}, or its paths share no element. */
-  @Nullable BpmnElement findImmediateDominator(BpmnElement element) {
+  /** Returns the elements that every path to {@code element} passes, the nearest first. */
+  List<BpmnElement> listDominators(BpmnElement element) {
+    List<BpmnElement> dominators = new ArrayList<>();
     Integer number = numberByElement.get(element);
-    return number == null || dominatorNumbers[number] == postorder.size()
-        ? null
-        : postorder.get(dominatorNumbers[number]);
+    while (number != null && dominatorNumbers[number] < postorder.size()) {
+      number = dominatorNumbers[number];
+      dominators.add(postorder.get(number));
+    }
+    return dominators;
   }
 
   private int findCommonDominator(int first, int second) {

@@ -10,8 +10,13 @@ public final class InclusiveGateway extends ConditionalGateway {
   /** For each incoming flow by its index, the indexes of the elements that can reach it. */
   Map<Integer, BitSet> upstreamIndexes = Map.of();
 
-  /** The same, without the paths that repeat a loop behind this gateway. */
-  Map<Integer, BitSet> iterationIndexes = Map.of();
+  BitSet downstreamIndexes = new BitSet(0);
+
+  /** The elements that a start event reaches without passing this gateway. */
+  BitSet undominatedIndexes = new BitSet(0);
+
+  /** The elements that reach an end without passing this gateway or a boundary event. */
+  BitSet bypassingIndexes = new BitSet(0);
 
   InclusiveGateway(ElementHeader header) {
     super(header);
@@ -19,15 +24,28 @@ public final class InclusiveGateway extends ConditionalGateway {
 
   /**
    * Returns whether a token at {@code element}, a node or flow of this gateway's flow scope, can
-   * arrive on {@code incomingFlow} without passing this gateway. Paths include boundary events and
-   * links, and a flow reaches itself.
+   * arrive on {@code incomingFlow} in this iteration: without passing this gateway, and without
+   * returning from behind it to one of its dominators. Paths include boundary events and links, and
+   * a flow reaches itself.
    */
   public boolean canReach(BpmnElement element, SequenceFlow incomingFlow) {
     return requireNonNull(upstreamIndexes.get(incomingFlow.getIndex())).get(element.getIndex());
   }
 
-  /** Like {@link #canReach}, without returning to the start of a loop from behind this gateway. */
-  public boolean canReachInIteration(BpmnElement element, SequenceFlow incomingFlow) {
-    return requireNonNull(iterationIndexes.get(incomingFlow.getIndex())).get(element.getIndex());
+  /** Returns whether a token that leaves this gateway can arrive on {@code flow}. */
+  public boolean leadsTo(SequenceFlow flow) {
+    return downstreamIndexes.get(flow.getIndex());
+  }
+
+  /** Returns whether every path from a start event to {@code flow} passes this gateway. */
+  public boolean dominatesFlow(SequenceFlow flow) {
+    return !undominatedIndexes.get(flow.getIndex());
+  }
+
+  /**
+   * Returns whether every path from {@code node} to an end passes this gateway or a boundary event.
+   */
+  public boolean postdominatesNode(FlowNode node) {
+    return !bypassingIndexes.get(node.getIndex());
   }
 }

@@ -1,7 +1,5 @@
 package io.tierflow.bpmn.model;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,18 +9,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the elements from which a token can still arrive at an inclusive gateway. */
 final class Reachability {
   private final Map<BpmnElement, List<ThrowEvent>> linkSources = new HashMap<>();
 
-  /** The flows and link throw events that return to the start of a loop. */
-  private final BitSet backEdges = new BitSet();
-
-  private final Map<Integer, BpmnElement> loopStartByBackEdge = new HashMap<>();
-
+  private final List<StartEvent> startEvents;
+  private final List<FlowNode> endNodes;
   private final Dominators dominators;
 
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
@@ -33,92 +27,76 @@ final class Reachability {
         linkSources.computeIfAbsent(event.linkTarget, _ -> new ArrayList<>()).add(event);
       }
     }
-    List<BpmnElement> postorder = findBackEdges(container.getStartEvents());
-    dominators = new Dominators(postorder, this::listPredecessors);
+    startEvents = container.getStartEvents();
+    endNodes =
+        container.getChildren().stream().filter(node -> listSuccessors(node).isEmpty()).toList();
+    dominators = new Dominators(listPostorder(), this::listPredecessors);
   }
 
-  /** Sets, for each incoming flow of {@code gateway}, the indexes of the elements that reach it. */
+  /** Sets the indexes of {@code gateway}, none of which depends on the order of the document. */
   void linkGateway(InclusiveGateway gateway) {
-    BitSet repeatingEdges = findRepeatingEdges(gateway);
-    // In a loop with two entries, the order of the search decides which edge is the back edge.
-    BpmnElement split = dominators.findImmediateDominator(gateway);
-    if (split != null
-        && searchGraph(gateway, _ -> true, Reachability::listSuccessors).get(split.getIndex())) {
-      listPredecessors(split).forEach(entry -> repeatingEdges.set(entry.getIndex()));
-    }
-    gateway.upstreamIndexes = findUpstreamIndexes(gateway, new BitSet());
-    gateway.iterationIndexes =
-        repeatingEdges.isEmpty()
-            ? gateway.upstreamIndexes
-            : findUpstreamIndexes(gateway, repeatingEdges);
-  }
-
-  /**
-   * Returns the back edges that follow {@code gateway}, and those of the loops around their loops.
-   * An inner loop may exit before the gateway, so an outer one's edge can lie behind its own.
-   */
-  private BitSet findRepeatingEdges(InclusiveGateway gateway) {
-    BitSet reached = new BitSet();
-    BitSet repeatingEdges = new BitSet();
-    Deque<BpmnElement> starts = new ArrayDeque<>(List.of(gateway));
-    while (!starts.isEmpty()) {
-      BpmnElement start = starts.pop();
-      BitSet added =
-          searchGraph(
-              start,
-              element -> !reached.get(element.getIndex()),
-              element -> backEdges.get(element.getIndex()) ? List.of() : listSuccessors(element));
-      reached.or(added);
-      added.and(backEdges);
-      added.stream()
-          .forEach(edge -> {
-            BpmnElement loopStart = requireNonNull(loopStartByBackEdge.get(edge));
-            if (start.equals(gateway) || !reached.get(loopStart.getIndex())) {
-              repeatingEdges.set(edge);
-              starts.add(loopStart);
-            }
-          });
-    }
-    return repeatingEdges;
-  }
-
-  private Map<Integer, BitSet> findUpstreamIndexes(InclusiveGateway gateway, BitSet excluded) {
+    BitSet excluded = findLoopReturns(gateway);
+    excluded.set(gateway.getIndex());
     Map<Integer, BitSet> upstreamIndexes = new HashMap<>();
     for (SequenceFlow flow : gateway.getIncoming()) {
       upstreamIndexes.put(
-          flow.getIndex(),
-          searchGraph(
-              flow,
-              element -> !element.equals(gateway) && !excluded.get(element.getIndex()),
-              this::listPredecessors));
+          flow.getIndex(), searchGraph(List.of(flow), excluded, this::listPredecessors));
     }
-    return Map.copyOf(upstreamIndexes);
+    gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
+
+    BitSet ownIndex = new BitSet();
+    ownIndex.set(gateway.getIndex());
+    gateway.downstreamIndexes =
+        searchGraph(gateway.getOutgoing(), ownIndex, Reachability::listSuccessors);
+    gateway.undominatedIndexes = searchGraph(startEvents, ownIndex, Reachability::listSuccessors);
+    gateway.bypassingIndexes =
+        searchGraph(
+            endNodes,
+            ownIndex,
+            element -> element instanceof BoundaryEvent ? List.of() : listPredecessors(element));
   }
 
   /**
-   * A depth-first search, with its own stack because a path can have thousands of elements. Returns
-   * the elements in postorder.
+   * Returns the flows and link throw events that lead from behind {@code gateway} back to one of
+   * its dominators. The search continues from each dominator that it reaches, the nearest first: an
+   * inner loop may exit before the gateway, so an outer loop's return can lie behind its own.
    */
-  private List<BpmnElement> findBackEdges(List<StartEvent> startEvents) {
+  private BitSet findLoopReturns(InclusiveGateway gateway) {
+    List<BpmnElement> loopStarts = dominators.listDominators(gateway);
+    BitSet excluded = new BitSet();
+    loopStarts.forEach(start -> excluded.set(start.getIndex()));
+    BitSet reached = searchGraph(List.of(gateway), excluded, Reachability::listSuccessors);
+    BitSet returns = new BitSet();
+    for (BpmnElement start : loopStarts) {
+      excluded.clear(start.getIndex());
+      List<? extends BpmnElement> sources =
+          listPredecessors(start).stream()
+              .filter(source -> reached.get(source.getIndex()))
+              .toList();
+      if (!sources.isEmpty()) {
+        sources.forEach(source -> returns.set(source.getIndex()));
+        excluded.or(reached);
+        reached.or(searchGraph(List.of(start), excluded, Reachability::listSuccessors));
+      }
+    }
+    return returns;
+  }
+
+  /** A depth-first search, with its own stack because a path can have thousands of elements. */
+  private List<BpmnElement> listPostorder() {
     List<BpmnElement> postorder = new ArrayList<>();
     BitSet visited = new BitSet();
-    BitSet onPath = new BitSet();
     Deque<Visit> path = new ArrayDeque<>();
     startEvents.forEach(start -> path.add(new Visit(start, start.getOutgoing().iterator())));
     while (!path.isEmpty()) {
       Visit visit = path.getFirst();
       if (!visit.successors().hasNext()) {
-        postorder.add(visit.element());
-        onPath.clear(path.pop().element().getIndex());
+        postorder.add(path.pop().element());
         continue;
       }
       BpmnElement next = visit.successors().next();
-      if (onPath.get(next.getIndex())) {
-        backEdges.set(visit.element().getIndex());
-        loopStartByBackEdge.put(visit.element().getIndex(), next);
-      } else if (!visited.get(next.getIndex())) {
+      if (!visited.get(next.getIndex())) {
         visited.set(next.getIndex());
-        onPath.set(next.getIndex());
         path.push(new Visit(next, listSuccessors(next).iterator()));
       }
     }
@@ -126,14 +104,14 @@ final class Reachability {
   }
 
   private static BitSet searchGraph(
-      BpmnElement start,
-      Predicate<BpmnElement> isIncluded,
+      List<? extends BpmnElement> starts,
+      BitSet excluded,
       Function<BpmnElement, List<? extends BpmnElement>> listNeighbors) {
     BitSet visited = new BitSet();
-    Deque<BpmnElement> pending = new ArrayDeque<>(List.of(start));
+    Deque<BpmnElement> pending = new ArrayDeque<>(starts);
     while (!pending.isEmpty()) {
       BpmnElement element = pending.pop();
-      if (isIncluded.test(element) && !visited.get(element.getIndex())) {
+      if (!excluded.get(element.getIndex()) && !visited.get(element.getIndex())) {
         visited.set(element.getIndex());
         pending.addAll(listNeighbors.apply(element));
       }

@@ -1,6 +1,5 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.bpmn.model.ParallelGateway;
@@ -9,7 +8,9 @@ import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.IndexCount;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.WorkBudget;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The tokens that wait at a scope's parallel and inclusive gateways. */
@@ -36,22 +37,34 @@ public final class Joins {
 
   /** Consumes the tokens of an inclusive gateway that expects no more, and returns it, or null. */
   public static @Nullable InclusiveGateway takeReadyInclusiveGateway(Element scope) {
+    Set<FlowNode> joins = new LinkedHashSet<>();
     for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
-      if (getFlow(scope, tokens).getTarget() instanceof InclusiveGateway gateway
-          && !expectsToken(scope, gateway)) {
-        consumeTokens(scope, gateway);
-        return gateway;
-      }
+      joins.add(getFlow(scope, tokens).getTarget());
     }
-    return null;
+    InclusiveGateway gateway = findReadyGateway(scope, joins);
+    if (gateway != null) {
+      consumeTokens(scope, gateway);
+    }
+    return gateway;
   }
 
-  private static boolean expectsToken(Element scope, InclusiveGateway gateway) {
-    for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
-      if (isAwaited(scope, gateway, getFlow(scope, tokens))) {
-        return true;
+  /** {@code joins} are the gateways at which tokens wait. */
+  private static @Nullable InclusiveGateway findReadyGateway(Element scope, Set<FlowNode> joins) {
+    JoinWaitGraph waits = new JoinWaitGraph(flow -> !hasToken(scope, flow));
+    for (FlowNode join : joins) {
+      if (join instanceof InclusiveGateway gateway && !awaitsElement(scope, gateway)) {
+        List<FlowNode> awaitedJoins =
+            joins.stream().filter(other -> isAwaited(scope, gateway, other)).toList();
+        if (awaitedJoins.isEmpty()) {
+          return gateway;
+        }
+        waits.addGateway(gateway, awaitedJoins);
       }
     }
+    return waits.selectDeadlockedGateway();
+  }
+
+  private static boolean awaitsElement(Element scope, InclusiveGateway gateway) {
     for (Element child = scope.findLastLiveChild();
         child != null;
         child = child.findPreviousLiveSibling()) {
@@ -62,28 +75,15 @@ public final class Joins {
     return false;
   }
 
-  /**
-   * A token is awaited if it can reach an incoming flow without a token. If it can do so only in
-   * the next iteration of a loop, it must not also reach a flow with a token, as in BPMN 2.0: the
-   * joins of one loop would wait for each other.
-   */
-  private static boolean isAwaited(Element scope, InclusiveGateway gateway, BpmnElement position) {
+  /** A token is awaited if it can reach an incoming flow without a token. */
+  private static boolean isAwaited(Element scope, InclusiveGateway gateway, FlowNode position) {
     chargeTokenSearch(scope, gateway);
-    boolean reachesEmptyFlow = false;
-    boolean reachesToken = false;
     for (SequenceFlow flow : gateway.getIncoming()) {
-      if (!gateway.canReach(position, flow)) {
-        continue;
-      }
-      if (hasToken(scope, flow)) {
-        reachesToken = true;
-      } else if (gateway.canReachInIteration(position, flow)) {
+      if (gateway.canReach(position, flow) && !hasToken(scope, flow)) {
         return true;
-      } else {
-        reachesEmptyFlow = true;
       }
     }
-    return reachesEmptyFlow && !reachesToken;
+    return false;
   }
 
   /** Charges for one pass over the gateway's incoming flows, each of which searches the tokens. */
