@@ -32,6 +32,8 @@ A model that read the code noticed that 0.1.0 stored whole results in the reques
 | A joint configuration without an announcement | The announcement must precede the entry. The upgrade steps wait for the change to end |
 | The quota does not count the start events of 0.1.0's resources | Counting needs the control group to compile them. Only the limit is looser. Not attempted |
 
+`StoredMailboxTest` has expected failures for the second and third, on a state that release 0.1.0 wrote. The last two have no test.
+
 ## On real processes
 
 A script upgraded three nodes with 136 instances in 17 kinds of wait, start timers, start locks, buffered messages and idempotency keys, and then resized.

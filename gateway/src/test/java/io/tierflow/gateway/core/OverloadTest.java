@@ -408,6 +408,27 @@ class OverloadTest {
     assertThat(waitingSlots).isEmpty();
   }
 
+  /** After a restart of all nodes, the clients' backlog meets a leader that runs interpreted. */
+  @Test
+  @ExpectedFailure(message = "slots without an acknowledged probe")
+  void everyKeyServesWithinFifteenSecondsBesideABacklogAtAColdLeader() {
+    fixture.serviceNanos = 10_000_000;
+    for (int index = 0; index < 5_000; index++) {
+      Request request = CoreFixture.createPublication(index % 1_000, "m");
+      fixture.scheduler.schedule(
+          Duration.ofMillis(index % 2_000), () -> callUntilSuccess(request, () -> {}));
+    }
+    fixture.runMillis(2_000);
+    Set<Integer> waitingSlots = new TreeSet<>();
+    for (int slot : IntStream.range(0, 32).toArray()) {
+      waitingSlots.add(slot);
+      callUntilSuccess(CoreFixture.createPublication(slot, "m"), () -> waitingSlots.remove(slot));
+    }
+    fixture.runMillis(15_000);
+
+    assertThat(waitingSlots).as("slots without an acknowledged probe").isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void periodicBurstsAtASustainableMeanAreQueued(boolean followsOverload) {
