@@ -267,9 +267,27 @@ public final class NodeCore implements Network.Listener {
   private void onNodeStatus(NodeStatus status) {
     if (status.getQueryId() == ClusterHealthTracker.ANNOUNCEMENT_QUERY_ID) {
       clusterHealth.onAnnouncement(status);
+      forwardLeaderHints(status);
     } else {
       statusCollector.onNodeStatus(status);
     }
+  }
+
+  /**
+   * A partition sends only to the leader that it knows, and a dead one gives no hint. The node may
+   * have missed {@link #announceLeadership}, and the record changes only with a control quorum.
+   */
+  private void forwardLeaderHints(NodeStatus announcement) {
+    List<LeaderHint> hints =
+        announcement.getEnginesList().stream()
+            .map(engine ->
+                LeaderHint.newBuilder()
+                    .setGroupId(engine.getPartitionId())
+                    .setTerm(engine.getTerm())
+                    .setNodeId(announcement.getNodeId())
+                    .build())
+            .toList();
+    replicaLoops.runOnPartitionLoops(loop -> hints.forEach(loop.getPartitions()::onLeaderHint));
   }
 
   private void onLeaderHint(LeaderHint hint) {

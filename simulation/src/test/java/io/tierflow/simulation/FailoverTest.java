@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Slots;
@@ -228,6 +229,37 @@ class FailoverTest {
     }
 
     assertThat(scenario.readRegister(scenario.cluster.getMachine(0), registerKey)).isEqualTo(3);
+  }
+
+  @Test
+  void restartedLeadersFindAnotherPartitionsNewLeaderWithoutControlTier() {
+    Scenario scenario = new Scenario(1, 7, 7);
+    scenario.dropMessages(Envelope::hasControl);
+    Machine failed = scenario.getLeader(PARTITION_ID);
+    failed.stop(Termination.KILL);
+    // After the demotion of the failed voter, the others can restart without it.
+    scenario.runForMillis(15_000);
+    List<Machine> survivors =
+        scenario.cluster.getMachines().stream().filter(machine -> !machine.equals(failed)).toList();
+    for (Machine machine : survivors) {
+      machine.stop(Termination.KILL);
+    }
+    // Each node misses the elections of the others, as if it had started after them.
+    SimulatedNetwork.Filter filter = scenario.dropMessages(Envelope::hasLeader);
+    survivors.forEach(Machine::start);
+    scenario.runForMillis(5_000);
+    scenario.network.removeFilter(filter);
+    survivors.forEach(machine -> machine.getNode().announceEngines());
+
+    // A creation is answered only after the partition of its key has registered the wait.
+    for (int index = 0; index < 100; index++) {
+      ObjectNode variables = Commands.createVariables("id-" + index).put("key", "key-" + index);
+      variables.putArray("received");
+      Request.Builder creation = Commands.createInstance("message-loop", variables);
+      List<CallResult> results = new ArrayList<>();
+      scenario.workload.getClient().sendUntilAnswered(creation, "call-" + index, results::add);
+      assertThat(scenario.waitForResult(results).outcome()).isEqualTo(Outcome.OK);
+    }
   }
 
   @Test

@@ -163,6 +163,17 @@ class RecoveryCommandTest {
     scenario.writeRegister(restarted, registerKey, 1);
   }
 
+  @Test
+  void plannedStopOfAReplacedReplicaDoesNotAffectLaterStops() {
+    stopGracefully(nodeC);
+    nodeC.getDisk().wipe();
+    nodeC.start();
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.waitForConvergence();
+
+    plannedRestartDirectlyAfterAFailureNeedsNoOperator(2, 1);
+  }
+
   @ParameterizedTest
   @CsvSource({"0,1", "1,0", "1,2"})
   void shortPauseDuringAPlannedStopLeavesAQuorum(int pausedIndex, int stoppedIndex) {

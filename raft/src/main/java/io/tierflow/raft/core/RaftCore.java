@@ -268,13 +268,18 @@ public final class RaftCore {
   public boolean isAwaitingDemotion(boolean expectsElection) {
     if (!recovery.isAdmitted()
         || !replica.isVoter()
-        || !replica.stoppingReplicas.stream().allMatch(replica.id::equals)) {
+        || replica.stoppingReplicas.stream().anyMatch(this::isOtherVoter)) {
       return false;
     }
     boolean isLeaderInformed = roles.getLeaderId() != null && replica.tickCount >= suspicionEndTick;
     return isLeaderInformed
         ? replica.demotionPending
         : expectsElection && MembershipChange.permitsDemotion(log.getCommittedConfiguration());
+  }
+
+  /** A replica that was replaced or removed never restarts, so its stop notice stays. */
+  private boolean isOtherVoter(ReplicaId id) {
+    return !id.equals(replica.id) && Configurations.getAllVoters(getConfiguration()).contains(id);
   }
 
   /** Starts the transfer of the leadership without waiting for a tick. */

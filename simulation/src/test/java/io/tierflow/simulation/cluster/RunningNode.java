@@ -66,6 +66,12 @@ public record RunningNode(
     return responses;
   }
 
+  /** Sends one of the announcements that a real node's monitoring repeats. */
+  public void announceEngines() {
+    loop.execute(
+        () -> core.getClusterHealth().announceEngines(core.getMetadata(), getEngineStatuses()));
+  }
+
   /** Starts or ends the warm-up. */
   public void setCold(boolean isCold) {
     loop.execute(() -> {
