@@ -8,8 +8,7 @@
 | One job of 1 MB made such a poll omit small jobs that fit | A response counted as full by an estimate from the largest recent job | The poll counts the bytes that it holds, and keeps a credit of one while they fit |
 | A Node.js streaming worker exited if it started while its node reached no leader for 5 s | The eviction of unserved workers, added for cut-off nodes, ended the poll that should wait 60 s | That poll counts as unable to reconnect, as the SDK's stream does |
 
-**Not fixed.** Such a poll ends at the first job that does not fit in its 3 MiB, as an independent model tester of the gateway found. Leaders push the oldest job first, so a skipped
-one would come again at once, and holding all skipped jobs would take unbounded memory. `LargeJobPollTest.getsTheSmallJobsBehindOneThatDoesNotFit` is expected to fail.
+Such a poll also [ended at the first job that did not fit](unfitting-job-ends-poll.md).
 
 **Cost.** While such a poll gathers, another worker of the same node may get its next job up to 700 ms later.
 

@@ -258,6 +258,33 @@ class JobDispatchTest extends EngineFixture {
         .containsExactly(32L, 32L, 0L, 0L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void jobsAboveThePayloadLimitWaitUntilTheLimitEnds(boolean isSubscriptionRemoved) {
+    createJobs(WORK, 1, "x".repeat(50_000));
+    createJobs(WORK, 1, "");
+    JobSubscription.Builder limited =
+        createSubscription(WORK, 9).setHasShortPoll(true).setMaxPayloadBytes(1_000);
+    client.sendDemand(OTHER, 1, limited);
+    createJobs(WORK, 1, "x".repeat(50_000));
+    assertThat(client.takePushedJobs()).extracting(JobDispatchTest::getIndex).containsExactly(1);
+    settleFirstPush(limited);
+    assertThat(eventsByGateway.get(OTHER))
+        .filteredOn(JobEvent::hasEmptyBacklog)
+        .extracting(event -> event.getEmptyBacklog().getMaxPayloadBytes())
+        .containsOnly(1_000);
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 9).setHasShortPoll(true));
+    assertThat(hasConfirmedSlots()).isFalse();
+
+    if (isSubscriptionRemoved) {
+      client.sendDemand(OTHER, 1);
+    } else {
+      client.sendDemand(OTHER, 1, createSubscription(WORK, 1));
+    }
+
+    assertThat(client.takePushedJobs()).extracting(JobDispatchTest::getIndex).containsExactly(0, 2);
+  }
+
   @Test
   void shortPollLearnsOfAJobThatAnotherGatewayMayReturn() {
     createJobs(WORK, 1, "");

@@ -147,7 +147,10 @@ public final class Jobs {
         execution.getState().findElement(Records.parseRecord(ElementRef.parser(), entry.value()));
     if (isInState(element, JobRecord.State.ACTIVATABLE, KeyBuilder.readLastLong(entry.key()))) {
       if (execution.getSettlement().acceptsInput(requireNonNull(element).getInstance(), null)) {
-        leaseJob(element, consumer);
+        if (!leaseJob(element, consumer)) {
+          JobDispatcher dispatcher = execution.getServices().jobDispatcher();
+          dispatcher.recordSkippedJob(execution.getTransaction(), consumer, entry);
+        }
       } else {
         String type = element.getDetails().getJob().getType();
         execution
@@ -250,14 +253,20 @@ public final class Jobs {
         .addToBacklog(transaction, job.getType(), job.getSequence(), entry);
   }
 
-  private void leaseJob(Element element, JobConsumer consumer) {
+  /** Returns false, and leaves the job unchanged, if it exceeds the consumer's payload limit. */
+  private boolean leaseJob(Element element, JobConsumer consumer) {
+    boolean isSkipped = false;
     try {
       execution.getStepGuard().beginStep(execution, element);
       pushLeasedJob(element, consumer);
     } catch (StepFailure failure) {
-      failJob(element, failure.getType(), String.valueOf(failure.getMessage()));
+      isSkipped = consumer.hasPayloadLimit();
+      if (!isSkipped) {
+        failJob(element, failure.getType(), String.valueOf(failure.getMessage()));
+      }
     }
     execution.getStepGuard().endStep();
+    return !isSkipped;
   }
 
   private static List<JsonVariable> loadVariables(Element element, List<String> names, int maxBytes)
@@ -275,11 +284,10 @@ public final class Jobs {
   private void pushLeasedJob(Element element, JobConsumer consumer) throws StepFailure {
     JobSubscription subscription = consumer.getSubscription();
     ByteString headers = ByteString.copyFromUtf8(getHeadersJson(element));
+    int maxBytes =
+        consumer.hasPayloadLimit() ? subscription.getMaxPayloadBytes() : Limits.MAX_RETURNED_BYTES;
     List<JsonVariable> variables =
-        loadVariables(
-            element,
-            subscription.getFetchVariablesList(),
-            Limits.MAX_RETURNED_BYTES - headers.size());
+        loadVariables(element, subscription.getFetchVariablesList(), maxBytes - headers.size());
     LeasedJob.Builder job =
         LeasedJob.newBuilder()
             .setInstanceKey(element.getProcess().getKey())

@@ -1,6 +1,7 @@
 package io.tierflow.engine.job;
 
 import io.tierflow.engine.GatewayId;
+import io.tierflow.protocol.PayloadLimits;
 import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobBacklog;
 import io.tierflow.protocol.schema.JobEvent;
@@ -8,6 +9,8 @@ import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.WorkerMix;
+import io.tierflow.runtime.KeyValue;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A gateway's subscription to one job type, with the credit that it has used. */
@@ -18,6 +21,9 @@ public final class JobConsumer {
   final GatewayRegistration registration;
   final ReturnWait returnWait = new ReturnWait();
   JobSubscription subscription;
+
+  /** The entries that have left the window because their jobs exceed the payload limit. */
+  final List<KeyValue> skippedEntries = new ArrayList<>();
 
   /** Whether its queue may lease jobs to it. */
   boolean isAttached;
@@ -44,6 +50,20 @@ public final class JobConsumer {
 
   public JobSubscription getSubscription() {
     return subscription;
+  }
+
+  public boolean hasPayloadLimit() {
+    return subscription.getMaxPayloadBytes() != PayloadLimits.UNLIMITED;
+  }
+
+  /** Returns whether the payload limit admits every job that the one of {@code other} admits. */
+  boolean coversPayloadLimit(JobSubscription other) {
+    return PayloadLimits.coversLimit(subscription.getMaxPayloadBytes(), other.getMaxPayloadBytes());
+  }
+
+  /** Returns whether a skipped job may be one that {@code asking} accepts. */
+  boolean withholdsJobFrom(JobConsumer asking) {
+    return !skippedEntries.isEmpty() && !coversPayloadLimit(asking.subscription);
   }
 
   /** Returns the credit that is neither used nor reserved. */
@@ -107,6 +127,7 @@ public final class JobConsumer {
         EmptyBacklog.newBuilder()
             .setSubscriptionId(subscription.getSubscriptionId())
             .setDemandSequence(returnWait.getSettledSequence())
+            .setMaxPayloadBytes(subscription.getMaxPayloadBytes())
             .addAllSlots(slots);
     registration.sendEvent(JobEvent.newBuilder().setEmptyBacklog(evidence));
   }

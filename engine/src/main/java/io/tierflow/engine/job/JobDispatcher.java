@@ -146,6 +146,11 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     runOnQueue(transaction, type, queue -> queue.recordHeldJob(key));
   }
 
+  /** Call when the job of {@code entry} exceeds the payload limit of {@code consumer}. */
+  public void recordSkippedJob(Transaction transaction, JobConsumer consumer, KeyValue entry) {
+    transaction.runAfterSuccess(() -> queues.getQueue(consumer).recordSkippedJob(consumer, entry));
+  }
+
   private void runOnQueue(Transaction transaction, String type, Consumer<JobQueue> action) {
     transaction.runAfterSuccess(() -> {
       JobQueue queue = queues.findQueue(type);
@@ -334,6 +339,9 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
         queues.attachConsumer(consumer);
       } else if (!subscription.getMix().equals(consumer.subscription.getMix())) {
         queues.getQueue(consumer).recordMixChange(consumer);
+      }
+      if (!consumer.coversPayloadLimit(subscription)) {
+        queues.getQueue(consumer).recordRaisedLimit(consumer);
       }
       consumer.subscription = subscription;
     }

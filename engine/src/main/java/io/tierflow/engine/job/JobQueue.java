@@ -94,6 +94,7 @@ final class JobQueue {
   void detachConsumer(JobConsumer consumer) {
     consumer.isAttached = false;
     consumers.remove(consumer);
+    restoreSkippedJobs(consumer);
     recentWorkers.addAllWorkers(consumer.subscription, host.getMonotonicMillis());
     hasMixChanged = true;
   }
@@ -109,6 +110,24 @@ final class JobQueue {
 
   void recordHeldJob(ByteString key) {
     heldKeys.add(key);
+  }
+
+  void recordSkippedJob(JobConsumer consumer, KeyValue entry) {
+    consumer.skippedEntries.add(entry);
+  }
+
+  /** Call when {@code consumer} gets a higher payload limit, which its evidence does not cover. */
+  void recordRaisedLimit(JobConsumer consumer) {
+    consumer.returnWait.discardRounds();
+    restoreSkippedJobs(consumer);
+  }
+
+  private void restoreSkippedJobs(JobConsumer consumer) {
+    if (!consumer.skippedEntries.isEmpty()) {
+      consumer.skippedEntries.forEach(window::addEntry);
+      consumer.skippedEntries.clear();
+      recordReturn();
+    }
   }
 
   void removeEntry(ByteString key) {
@@ -136,7 +155,10 @@ final class JobQueue {
       return null;
     }
     JobConsumer consumer = selector.selectConsumer(reserved, nowMillis);
-    return consumer != null && consumer.registration.hasByteCredit() ? consumer : null;
+    // Only a job with a backlog entry can be skipped.
+    return consumer != null && !consumer.hasPayloadLimit() && consumer.registration.hasByteCredit()
+        ? consumer
+        : null;
   }
 
   void pushJob(JobConsumer consumer, LeasedJob.Builder job) {
@@ -157,6 +179,10 @@ final class JobQueue {
   void releaseSlots(SlotRange slots) {
     window.releaseSlots(slots);
     heldKeys.removeIf(key -> Slots.containsSlot(slots, BacklogKeys.getSlot(key)));
+    for (JobConsumer consumer : consumers) {
+      consumer.skippedEntries.removeIf(
+          entry -> Slots.containsSlot(slots, BacklogKeys.getSlot(entry.key())));
+    }
     for (LeaseTask task : List.copyOf(tasks.values())) {
       if (Slots.containsSlot(slots, BacklogKeys.getSlot(task.entry.key()))) {
         task.removeTask();
@@ -221,7 +247,9 @@ final class JobQueue {
 
   /** Sends {@code asking} the evidence for "no jobs", or asks the gateways for what it lacks. */
   private void confirmEmptyBacklog(JobConsumer asking) {
-    List<SlotRange> slots = heldKeys.isEmpty() ? listener.findSettledSlots() : null;
+    boolean hasWithheldJob =
+        !heldKeys.isEmpty() || consumers.stream().anyMatch(other -> other.withholdsJobFrom(asking));
+    List<SlotRange> slots = hasWithheldJob ? null : listener.findSettledSlots();
     if (slots == null) {
       listener.onQueueWaiting(this);
       return;

@@ -4,12 +4,22 @@ import io.tierflow.protocol.schema.LeasedJob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 
 /** The pushed jobs of one subscription that wait briefly for a worker. */
 final class HeldJobs {
   /** Below the 4 MiB that gRPC clients accept by default. A larger job is sent alone. */
-  private static final int MAX_RESPONSE_BYTES = 3 << 20;
+  private static final int MAX_RESPONSE_BYTES = (4 << 20) - (256 << 10);
+
+  /**
+   * A response of this size takes no further job. A poll that needs all jobs may exceed it with its
+   * last one, so that only a job above 750 KB makes it search the backlog for smaller ones.
+   */
+  private static final int FULL_RESPONSE_BYTES = 3 << 20;
+
+  /** Covers the fields of a {@code LeasedJob} other than its variables and headers. */
+  private static final int JOB_METADATA_BYTES = 16 << 10;
 
   /** Covers the job type, the worker name and the field names of a REST response. */
   private static final int JOB_OVERHEAD_BYTES = 2500;
@@ -23,6 +33,11 @@ final class HeldJobs {
   private record HeldJob(LeasedJob job, JobSession.Credit credit, long receivedNanos) {
     int getSizeBytes() {
       return job.getSerializedSize() + JOB_OVERHEAD_BYTES;
+    }
+
+    boolean fitsAfter(long responseBytes, int maxBytes) {
+      return responseBytes == 0
+          || (responseBytes < FULL_RESPONSE_BYTES && responseBytes + getSizeBytes() <= maxBytes);
     }
   }
 
@@ -52,7 +67,7 @@ final class HeldJobs {
 
   /** Returns how many jobs of the recent size fit into one response, at least 1. */
   long getJobsPerResponse() {
-    return Math.max(1, MAX_RESPONSE_BYTES / expectedJobBytes);
+    return Math.max(1, FULL_RESPONSE_BYTES / expectedJobBytes);
   }
 
   /** Returns how many jobs of the recent size the partitions may push at once, at least 1. */
@@ -66,7 +81,37 @@ final class HeldJobs {
 
   /** Unlike {@link #isResponseFull}, this does not assume that the next job is large too. */
   boolean hasFreeResponseBytes() {
-    return totalBytes < MAX_RESPONSE_BYTES;
+    return totalBytes < FULL_RESPONSE_BYTES;
+  }
+
+  /** Returns the largest variables and headers that fit. Requires {@link #hasFreeResponseBytes}. */
+  int getFreePayloadBytes() {
+    return (int) (MAX_RESPONSE_BYTES - totalBytes) - JOB_OVERHEAD_BYTES - JOB_METADATA_BYTES;
+  }
+
+  /**
+   * Returns the leases of the jobs that would end a response before it is full or has {@code
+   * maxJobs}. The result is whether there was one.
+   */
+  boolean returnUnfittingJobs(int maxJobs) {
+    int initialCount = jobs.size();
+    int fittingCount = 0;
+    long sizeBytes = 0;
+    Iterator<HeldJob> iterator = jobs.iterator();
+    while (totalBytes > MAX_RESPONSE_BYTES
+        && sizeBytes < FULL_RESPONSE_BYTES
+        && fittingCount < maxJobs) {
+      HeldJob held = iterator.next();
+      if (held.fitsAfter(sizeBytes, MAX_RESPONSE_BYTES)) {
+        fittingCount++;
+        sizeBytes += held.getSizeBytes();
+      } else {
+        iterator.remove();
+        totalBytes -= held.getSizeBytes();
+        ledger.returnLease(held.job().getLease());
+      }
+    }
+    return jobs.size() < initialCount;
   }
 
   /** Requires a job. */
@@ -85,13 +130,12 @@ final class HeldJobs {
   /**
    * Removes the jobs for one response, and returns the leases of those whose deadline has passed.
    */
-  List<LeasedJob> takeJobs(int maxJobs) {
+  List<LeasedJob> takeJobs(int maxJobs, boolean needsAllJobs) {
     List<LeasedJob> taken = new ArrayList<>();
     long sizeBytes = 0;
     while (taken.size() < maxJobs && !jobs.isEmpty()) {
       HeldJob held = jobs.getFirst();
-      sizeBytes += held.getSizeBytes();
-      if (sizeBytes > MAX_RESPONSE_BYTES && !taken.isEmpty()) {
+      if (!held.fitsAfter(sizeBytes, needsAllJobs ? MAX_RESPONSE_BYTES : FULL_RESPONSE_BYTES)) {
         break;
       }
       long slotTimeMillis =
@@ -102,6 +146,7 @@ final class HeldJobs {
       } else {
         ledger.settleLease(removeOldestJob().job().getLease());
         taken.add(held.job());
+        sizeBytes += held.getSizeBytes();
       }
     }
     return taken;
@@ -115,7 +160,7 @@ final class HeldJobs {
   /** Returns the jobs that are {@code maxHoldNanos} old, and those beyond two responses. */
   void returnSurplusJobs(long maxHoldNanos) {
     while (!jobs.isEmpty()
-        && (getOldestHoldNanos() >= maxHoldNanos || totalBytes > 2L * MAX_RESPONSE_BYTES)) {
+        && (getOldestHoldNanos() >= maxHoldNanos || totalBytes > 2L * FULL_RESPONSE_BYTES)) {
       returnOldestJob();
     }
   }

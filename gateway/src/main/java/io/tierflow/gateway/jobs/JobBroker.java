@@ -3,6 +3,7 @@ package io.tierflow.gateway.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.gateway.jobs.JobHost.CommandResult;
+import io.tierflow.protocol.PayloadLimits;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.WorkerMixes;
 import io.tierflow.protocol.schema.EmptyBacklog;
@@ -248,7 +249,9 @@ public final class JobBroker {
     BitSet confirmedSlots = new BitSet();
     for (JobSession session : sessions.values()) {
       EmptyBacklog evidence = session.getCredit(subscription).emptyBacklog;
-      if (evidence.getDemandSequence() >= sequence) {
+      if (evidence.getDemandSequence() >= sequence
+          && PayloadLimits.coversLimit(
+              evidence.getMaxPayloadBytes(), subscription.getMaxPayloadBytes())) {
         evidence
             .getSlotsList()
             .forEach(slots -> confirmedSlots.set(slots.getStart(), slots.getEnd()));

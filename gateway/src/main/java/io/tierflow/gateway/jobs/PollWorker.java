@@ -76,6 +76,11 @@ final class PollWorker extends Worker {
   }
 
   @Override
+  boolean needsAllJobs() {
+    return request.isImmediate();
+  }
+
+  @Override
   boolean isIdle() {
     return true;
   }

@@ -2,6 +2,7 @@ package io.tierflow.gateway.jobs;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tierflow.protocol.PayloadLimits;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.WorkerMix;
@@ -60,6 +61,9 @@ final class Subscription {
 
   private long excessUntilNanos = NO_EXCESS;
 
+  /** Set from a job that does not fit beside the held ones, until a worker takes those. */
+  private int maxPayloadBytes = PayloadLimits.UNLIMITED;
+
   Subscription(
       JobHost host, JobBroker broker, long id, JobSelection selection, long firstSequence) {
     this.host = host;
@@ -86,7 +90,19 @@ final class Subscription {
         .setFreeWorkerCount(pool.getWorkerCount())
         .setMix(localMix)
         .setHasShortPoll(!shortPolls.isEmpty())
+        .setMaxPayloadBytes(maxPayloadBytes)
         .build();
+  }
+
+  int getMaxPayloadBytes() {
+    return maxPayloadBytes;
+  }
+
+  private void setMaxPayloadBytes(int limitBytes) {
+    if (limitBytes != maxPayloadBytes) {
+      maxPayloadBytes = limitBytes;
+      broker.requestDemands();
+    }
   }
 
   boolean hasWorkersOrJobs() {
@@ -145,6 +161,7 @@ final class Subscription {
     workers.remove(worker);
     if (worker instanceof PollWorker poll) {
       polling.changeActivity(poll, -1);
+      setMaxPayloadBytes(PayloadLimits.UNLIMITED);
       if (shortPolls.remove(poll) && shortPolls.isEmpty()) {
         broker.requestDemands();
       }
@@ -245,6 +262,11 @@ final class Subscription {
         && pool.getWorkerCount() > 0
         && !broker.stalls.isRecovering(host.getNanos())) {
       Worker worker = pool.selectWorker();
+      if (worker.needsAllJobs()
+          && heldJobs.returnUnfittingJobs(worker.getFreeCapacity())
+          && heldJobs.hasFreeResponseBytes()) {
+        setMaxPayloadBytes(heldJobs.getFreePayloadBytes());
+      }
       long gatherNanos = worker.getGatherNanos() - heldJobs.getOldestHoldNanos();
       if (gatherNanos > 0) {
         heldJobs.settleJobs();
@@ -253,6 +275,7 @@ final class Subscription {
       }
       worker.takeJobs();
     }
+    setMaxPayloadBytes(PayloadLimits.UNLIMITED);
     heldJobs.returnSurplusJobs(HOLD_NANOS);
     if (!heldJobs.isEmpty()) {
       deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
@@ -288,7 +311,8 @@ final class Subscription {
 
   /** Removes held jobs for one response to {@code worker}. */
   List<LeasedJob> takeHeldJobs(int maxJobs, Worker worker) {
-    List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs);
+    setMaxPayloadBytes(PayloadLimits.UNLIMITED);
+    List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs, worker.needsAllJobs());
     jobs.forEach(job -> broker.deliveries.addDelivery(job.getLease(), worker));
     return jobs;
   }

@@ -33,6 +33,11 @@ abstract class Worker implements JobHandle {
     return 0;
   }
 
+  /** Returns whether its response must have all existing jobs that fit. */
+  boolean needsAllJobs() {
+    return false;
+  }
+
   /** Returns whether a cancelled job uses capacity until its result arrives, or its timeout. */
   boolean countsCancelledJobs() {
     return false;

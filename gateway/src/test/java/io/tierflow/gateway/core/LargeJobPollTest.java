@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.schema.LeasedJob;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,7 +32,6 @@ class LargeJobPollTest {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs that fit")
   void getsTheSmallJobsBehindOneThatDoesNotFit() {
     createJobs(1, 2, 2 << 20);
     createJobs(1, 10, 0);

@@ -55,7 +55,7 @@ public final class FakeJobs {
     long eventSequence;
     final Map<Long, Long> issuedCounts = new HashMap<>();
     final Set<Long> backloggedIds = new HashSet<>();
-    final Map<Long, Long> confirmedSequences = new HashMap<>();
+    final Map<Long, EmptyBacklog> confirmations = new HashMap<>();
     final List<JobEvent> events = new ArrayList<>();
 
     void addEvent(JobEvent.Builder event) {
@@ -175,10 +175,11 @@ public final class FakeJobs {
       long id = subscription.getSubscriptionId();
       boolean hasBacklog = false;
       long oldestMillis = 0;
+      int limitBytes = subscription.getMaxPayloadBytes();
       Iterator<Job> jobs = waitingJobs.iterator();
       while (subscription.getJobType().equals(TYPE) && jobs.hasNext() && !hasBacklog) {
         Job job = jobs.next();
-        if (isOwned(job, registration)) {
+        if (isOwned(job, registration) && (limitBytes == 0 || job.variables.size() <= limitBytes)) {
           oldestMillis = job.createdMillis;
           hasBacklog =
               registration.issuedCounts.getOrDefault(id, 0L) >= subscription.getIssueLimit();
@@ -189,7 +190,7 @@ public final class FakeJobs {
         }
       }
       if (!hasBacklog && subscription.getHasShortPoll()) {
-        confirmEmptyBacklog(registration, id);
+        confirmEmptyBacklog(registration, id, limitBytes);
       }
       if (hasBacklog ? registration.backloggedIds.add(id) : registration.backloggedIds.remove(id)) {
         registration.addEvent(
@@ -203,13 +204,16 @@ public final class FakeJobs {
     }
   }
 
-  private void confirmEmptyBacklog(Registration registration, long subscriptionId) {
-    Long sequence = registration.demand.getSequence();
-    if (sequence.equals(registration.confirmedSequences.put(subscriptionId, sequence))) {
+  private void confirmEmptyBacklog(Registration registration, long subscriptionId, int limitBytes) {
+    EmptyBacklog.Builder evidence =
+        EmptyBacklog.newBuilder()
+            .setSubscriptionId(subscriptionId)
+            .setDemandSequence(registration.demand.getSequence())
+            .setMaxPayloadBytes(limitBytes);
+    EmptyBacklog scope = evidence.build();
+    if (scope.equals(registration.confirmations.put(subscriptionId, scope))) {
       return;
     }
-    EmptyBacklog.Builder evidence =
-        EmptyBacklog.newBuilder().setSubscriptionId(subscriptionId).setDemandSequence(sequence);
     for (int start = 0, end = 1; start < Slots.COUNT; end++) {
       if (end == Slots.COUNT || cluster.getOwner(end) != cluster.getOwner(start)) {
         if (cluster.getOwner(start) == registration.id.partitionId()) {
