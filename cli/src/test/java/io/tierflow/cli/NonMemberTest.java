@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.PublishMessage;
@@ -12,16 +13,16 @@ import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.Network;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.transport.NettyEventLoop;
 import io.tierflow.transport.NettyNetwork;
 import io.tierflow.transport.TlsContexts;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,7 +35,6 @@ class NonMemberTest implements Network.Listener {
   private final List<Response.Status> statuses = new CopyOnWriteArrayList<>();
 
   @Test
-  @ExpectedFailure(message = "statuses of the non-member's publication")
   void nodeExecutesNoCommandOfANonMember() throws Exception {
     Path keys = directory.resolve("keys");
     String hostsOption = "--hosts=" + HOST + ",localhost";
@@ -93,7 +93,8 @@ class NonMemberTest implements Network.Listener {
     return Envelope.newBuilder().setRequests(batch).build();
   }
 
-  private static TlsContexts createTls(Path nodeDirectory) throws SSLException {
+  private static TlsContexts createTls(Path nodeDirectory)
+      throws IOException, CertificateException {
     File authority = nodeDirectory.resolve("ca.crt").toFile();
     File certificate = nodeDirectory.resolve("tls.crt").toFile();
     File key = nodeDirectory.resolve("tls.key").toFile();
@@ -102,6 +103,8 @@ class NonMemberTest implements Network.Listener {
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
             .build(),
-        SslContextBuilder.forClient().keyManager(certificate, key).trustManager(authority).build());
+        SslContextBuilder.forClient().keyManager(certificate, key).trustManager(authority).build(),
+        NodeSecurity.readCertificate(certificate.toPath()),
+        List.of());
   }
 }

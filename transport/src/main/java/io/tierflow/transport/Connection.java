@@ -35,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Peer peer;
   private @Nullable Handshake peerHandshake;
   private @Nullable ProcessIdentity peerIdentity;
+  private TokenProof peerTokenProof = TokenProof.EMPTY;
 
   Connection(NettyNetwork network, Channel channel, @Nullable Dial dial) {
     this.network = network;
@@ -67,6 +68,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 HANDSHAKE_TIMEOUT_NANOS, () -> rejectConnection("no handshake within 5 seconds"));
     sendHandshake();
     ByteBuf buffer = channel.alloc().ioBuffer();
+    if (dial != null && !network.localTokenProof.digests().isEmpty()) {
+      network.localTokenProof.writeFrame(buffer);
+    }
     network
         .incarnations
         .createIdentity(dial != null && dial.purpose() == Dial.Purpose.VERIFICATION)
@@ -83,6 +87,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       network.getLoop().runTask(() -> receiveHandshake(handshake));
     } else if (message instanceof ProcessIdentity identity) {
       network.getLoop().runTask(() -> receiveIdentity(identity));
+    } else if (message instanceof TokenProof proof) {
+      peerTokenProof = proof;
     } else if (message instanceof Refusal refusal) {
       network.getLoop().runTask(() -> receiveRefusal(refusal));
     } else if (peer == null) {
@@ -210,6 +216,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(false);
     long answerCount = candidate.process.getAnswerCount();
     PeerAddress required = candidate.process.getRequiredAddress(claimed);
+    // An answer at an address of the caller's choice does not show that it is a member.
+    if (!candidate.process.isKnownAddress(required)
+        && !network.isOperator(peerTokenProof, certificate)) {
+      String reason =
+          "node %d is not known at %s, and the files operator.token of the two nodes have no token in common"
+              .formatted(candidate.getNodeId(), claimed);
+      sendRefusal(new Refusal(false, reason));
+      return;
+    }
     network.openConnection(
         candidate.getNodeId(),
         required,
@@ -244,10 +259,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         ("node %d has the cluster address %s, where %s process answers. Stop the process that"
                 + " advertises %s if it is a copy; 'tierflow node move' changes a member's address")
             .formatted(nodeId, required, isDuplicate ? "another" : "no", claimed);
+    sendRefusal(new Refusal(isDuplicate, reason));
+  }
+
+  private void sendRefusal(Refusal refusal) {
     ByteBuf buffer = channel.alloc().ioBuffer();
-    new Refusal(isDuplicate, reason).writeFrame(buffer);
+    refusal.writeFrame(buffer);
     writeFrames(buffer);
-    rejectConnection(reason);
+    rejectConnection(refusal.reason());
   }
 
   private void receiveRefusal(Refusal refusal) {

@@ -50,6 +50,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         handshakeReceived = true;
       }
       case IDENTITY -> output.add(ProcessIdentity.decodePayload(payload));
+      case TOKEN_PROOF -> output.add(TokenProof.decodePayload(payload));
       case REFUSAL -> output.add(Refusal.decodePayload(payload));
       case ENVELOPE -> output.add(parseEnvelope(ByteBufUtil.getBytes(payload)));
       case FIRST_FRAGMENT -> fragments = ByteString.copyFrom(payload.nioBuffer());
@@ -84,6 +85,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         switch (type) {
           case HANDSHAKE -> Handshake.MAX_BYTES;
           case IDENTITY -> ProcessIdentity.MAX_BYTES;
+          case TOKEN_PROOF -> TokenProof.MAX_BYTES;
           case REFUSAL -> Refusal.MAX_BYTES;
           case ENVELOPE, FIRST_FRAGMENT -> FrameType.MAX_PAYLOAD_BYTES;
           case FRAGMENT, LAST_FRAGMENT ->

@@ -15,7 +15,8 @@ enum FrameType {
   FRAGMENT(4),
   LAST_FRAGMENT(5),
   IDENTITY(6),
-  REFUSAL(7);
+  REFUSAL(7),
+  TOKEN_PROOF(8);
 
   static final int HEADER_BYTES = 4;
   static final int MAX_PAYLOAD_BYTES = 256 << 10;

@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.cert.Certificate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -54,6 +55,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   volatile HostResolver resolver = InetAddress::getAllByName;
   final Incarnations incarnations = new Incarnations();
+  final TokenProof localTokenProof;
   private final int maxUnverifiedCount = FileDescriptors.getMaxUnverifiedConnectionCount();
   private final NettyEventLoop loop;
   private final int localNodeId;
@@ -77,6 +79,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.loop = loop;
     this.localNodeId = localNodeId;
     this.tls = tls;
+    localTokenProof =
+        tls == null
+            ? TokenProof.EMPTY
+            : TokenProof.createProof(tls.operatorTokens(), tls.certificate());
   }
 
   /**
@@ -218,6 +224,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   Handshake createHandshake(int expectedNodeId) {
     return new Handshake(
         localNodeId, expectedNodeId, clusterId, Objects.requireNonNull(advertisedAddress));
+  }
+
+  /** Without TLS, every caller has the operator's rights. */
+  boolean isOperator(TokenProof proof, @Nullable Certificate presented) {
+    return tls == null
+        || (presented != null && proof.provesAnyToken(tls.operatorTokens(), presented));
   }
 
   boolean hasClusterId() {

@@ -46,6 +46,11 @@ final class PeerProcess {
     return recordedAddress != null && network.hasClusterId() ? recordedAddress : claimed;
   }
 
+  /** Returns whether the metadata or the setting `members` gives the node {@code address}. */
+  boolean isKnownAddress(PeerAddress address) {
+    return address.equals(recordedAddress);
+  }
+
   long getVerificationCount() {
     return verificationCount;
   }

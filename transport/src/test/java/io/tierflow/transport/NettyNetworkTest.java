@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -170,6 +171,49 @@ class NettyNetworkTest {
   }
 
   @Test
+  void callerAtAnUnknownAddressNeedsACommonOperatorToken() throws Exception {
+    X509Bundle authority = createAuthority();
+    TestNode server = startNode(3, 0, createTls(authority, authority));
+    TlsContexts withToken = createTls(authority, authority, List.of("previous", "operator"));
+    TlsContexts withoutToken = createTls(authority, authority, List.of("other"));
+    TlsContexts withCopiedProof =
+        new TlsContexts(
+            withoutToken.server(),
+            withoutToken.client(),
+            withToken.certificate(),
+            withToken.operatorTokens());
+    // Before it has joined a cluster, a node also accepts a member at another address.
+    server.addPeer(first);
+
+    for (TestNode caller :
+        List.of(
+            startNode(4, 0, withoutToken),
+            startNode(5, 0, withCopiedProof),
+            startNode(first.nodeId, 0, withoutToken))) {
+      caller.addPeer(server);
+      assertThat(caller.sendUntilReceived(3, server, FEW_ATTEMPTS)).isFalse();
+    }
+    TestNode joining = startNode(6, 0, withToken);
+    joining.addPeer(server);
+    joining.network.send(3, HEARTBEAT);
+
+    assertThat(takeEvent(server.messages)).isEqualTo(new Received(6, HEARTBEAT));
+  }
+
+  @Test
+  void memberAtItsRecordedAddressNeedsNoOperatorToken() throws Exception {
+    X509Bundle authority = createAuthority();
+    TestNode server = startNode(3, 0, createTls(authority, authority, List.of()));
+    TestNode member = startNode(4, 0, createTls(authority, authority, List.of()));
+    server.addPeer(member);
+    member.addPeer(server);
+
+    member.network.send(3, HEARTBEAT);
+
+    assertThat(takeEvent(server.messages)).isEqualTo(new Received(4, HEARTBEAT));
+  }
+
+  @Test
   void otherCertificateOfTheAuthorityCannotActAsAMember() throws Exception {
     X509Bundle authority = createAuthority();
     TlsContexts memberTls = createTls(authority, authority);
@@ -230,6 +274,11 @@ class NettyNetworkTest {
   }
 
   private static TlsContexts createTls(X509Bundle issuer, X509Bundle trusted) throws Exception {
+    return createTls(issuer, trusted, List.of("operator"));
+  }
+
+  private static TlsContexts createTls(X509Bundle issuer, X509Bundle trusted, List<String> tokens)
+      throws Exception {
     X509Bundle node =
         new CertificateBuilder()
             .subject("CN=node")
@@ -244,7 +293,9 @@ class NettyNetworkTest {
             .sslProvider(SslProvider.JDK)
             .keyManager(node.toKeyManagerFactory())
             .trustManager(trusted.getCertificate())
-            .build());
+            .build(),
+        node.getCertificate(),
+        tokens.stream().map(ByteString::copyFromUtf8).toList());
   }
 
   /** The socket presents the identity of a real node, which answers the verification. */

@@ -127,6 +127,7 @@ public record NodeSecurity(
     File key = directory.resolve(KEY_FILE_NAME).toFile();
     X509Certificate certificate = readCertificate(chain.toPath());
     checkKeyType(certificate.getPublicKey());
+    Tokens tokens = new Tokens(directory);
     return new NodeSecurity(
         new TlsContexts(
             SslContextBuilder.forServer(chain, key)
@@ -139,10 +140,12 @@ public record NodeSecurity(
                 .trustManager(authority)
                 .endpointIdentificationAlgorithm("HTTPS")
                 .protocols(CLUSTER_PROTOCOL)
-                .build()),
+                .build(),
+            certificate,
+            tokens.getTokens(Role.OPERATOR)),
         GrpcSslContexts.forServer(chain, key).build(),
         SslContextBuilder.forServer(chain, key).build(),
-        new AccessControl(new Tokens(directory)),
+        new AccessControl(tokens),
         certificate.getNotAfter().toInstant());
   }
 

@@ -2,6 +2,7 @@ package io.tierflow.node.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.node.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,13 @@ final class Tokens {
         grants.add(new Grant(token.getBytes(ISO_8859_1), role));
       }
     }
+  }
+
+  List<ByteString> getTokens(Role role) {
+    return grants.stream()
+        .filter(grant -> grant.role() == role)
+        .map(grant -> ByteString.copyFrom(grant.token()))
+        .toList();
   }
 
   /** Returns the role for an Authorization header, in a time that reveals nothing of any token. */
