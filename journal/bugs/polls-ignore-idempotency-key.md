@@ -1,9 +1,18 @@
-# Polls ignore `idempotency-key` (open)
+# Polls ignored `idempotency-key`
 
-**Found by** a model, from reading the code. The API page exempted only feeds.
+**Found by** a model, from reading the code. The API page of 0.2.0 exempted only feeds.
 
-**Symptom.** A repeated poll with the same key leases further jobs, instead of getting the first answer. The jobs of a lost answer wait for their timeout.
+**Symptom.** A repeated poll with the same key leased further jobs, instead of getting the first answer. The jobs of a lost answer waited for their timeout.
 
-**Why it stays.** A key is stored with one command in one slot. A poll is no command: the gateway fills it from leases that any partition has pushed. Storing its answer
-would add a commit to each poll, and a repeat would give one lease to two callers, possibly after the job's completion. Refusing the header would break clients that add it to every call.
-The API page now names the exception.
+**Cause.** A key is stored with one command in one slot. A poll is no command: the gateway fills it from leases that any partition has pushed.
+
+**Fix.** A poll with a key first looks for a stored result. Without one, it polls as usual, and stores its jobs with a command before it answers. Of two concurrent calls,
+the second gets the first one's result and returns its own leases. A lease that may be in a stored result is never returned, or a repeat and another worker would both get its job.
+
+**Wrong guess.** The first response was to exempt polls on the API page, because storing would add a commit to each poll and give one lease to two callers.
+Only polls with a key pay, and calls that share a key are one caller.
+
+**Cost.** A poll with a key takes one more read and one commit, and fails while its key's partition has no leader. Its answer stays on disk for an hour, variables included.
+If the client has gone by then, the jobs wait for a repeat or their timeout. Job streams still ignore the key, since they have no result.
+
+**Test.** `IdempotentPollTest`.

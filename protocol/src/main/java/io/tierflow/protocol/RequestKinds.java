@@ -6,6 +6,11 @@ import io.tierflow.protocol.schema.RequestOrBuilder;
 public final class RequestKinds {
   private RequestKinds() {}
 
+  /** Returns whether the command only reads the stored result of a poll. */
+  public static boolean isPollLookup(RequestOrBuilder request) {
+    return request.hasStorePollResult() && !request.getStorePollResult().hasResult();
+  }
+
   /** Returns whether the command may scan an index, which is slow and has the lowest priority. */
   public static boolean isSearch(RequestOrBuilder request) {
     return switch (request.getCommandCase()) {

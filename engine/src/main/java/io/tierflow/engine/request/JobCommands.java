@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ReturnJob;
+import io.tierflow.protocol.schema.StorePollResult;
 import io.tierflow.protocol.schema.ThrowError;
 import io.tierflow.protocol.schema.UpdateJob;
 import java.util.List;
@@ -101,6 +102,14 @@ final class JobCommands {
   Response returnJob(ReturnJob command) {
     execution.getJobs().revokeLease(command.getJobKey(), command.getLeaseId());
     return OK;
+  }
+
+  /** The request's record stores the response, and with it the result. */
+  static Response createPollResponse(StorePollResult command) throws Rejection {
+    if (!command.hasResult()) {
+      throw new Rejection(Response.Status.NOT_FOUND, "No poll has stored a result for this key");
+    }
+    return Response.newBuilder().setPollResult(command.getResult()).build();
   }
 
   /** Looks up the job of a worker's result, which ends the work on a cancelled job too. */

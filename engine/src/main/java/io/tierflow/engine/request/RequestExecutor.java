@@ -13,6 +13,7 @@ import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.StartLock;
 import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
@@ -178,7 +179,7 @@ public final class RequestExecutor {
         && response.getStatus() != Response.Status.OVERLOADED
         && (response.getStatus() == Response.Status.OK
             ? !recordSuccess.getAsBoolean()
-            : request.getIsRetry())) {
+            : request.getIsRetry() && !RequestKinds.isPollLookup(request))) {
       records.putResponse(execution, request, response);
     }
     return response;
@@ -198,6 +199,7 @@ public final class RequestExecutor {
         case THROW_ERROR -> jobs.throwError(request.getThrowError());
         case UPDATE_JOB -> jobs.updateJob(request.getUpdateJob());
         case RETURN_JOB -> jobs.returnJob(request.getReturnJob());
+        case STORE_POLL_RESULT -> JobCommands.createPollResponse(request.getStorePollResult());
         case CREATE_INSTANCE ->
             instances.createInstance(
                 request.getCreateInstance(), request.getRequestId().getClientSupplied());

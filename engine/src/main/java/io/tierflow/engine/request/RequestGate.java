@@ -54,6 +54,7 @@ final class RequestGate {
           BROADCAST_SIGNAL,
           FIND_INSTANCES,
           LIST_MESSAGES,
+          STORE_POLL_RESULT,
           COMMAND_NOT_SET ->
           null;
     };

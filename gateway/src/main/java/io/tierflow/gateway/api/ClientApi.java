@@ -132,7 +132,7 @@ public final class ClientApi {
 
   /** The poll ends after its request's timeout, or after {@code maxWaitMillis} if that is less. */
   public WorkerCall pollJobs(
-      ActivateJobsRequest request, long maxWaitMillis, JobListener listener) {
+      ActivateJobsRequest request, long maxWaitMillis, CallOptions options, JobListener listener) {
     JobSelection selection = Commands.selectJobs(request);
     long timeoutMillis =
         request.getRequestTimeout() == 0 ? DEFAULT_POLL_MILLIS : request.getRequestTimeout();
@@ -142,8 +142,14 @@ public final class ClientApi {
             Math.min(timeoutMillis, GatewayCore.MAX_WAIT_MILLIS),
             maxWaitMillis,
             listener.getFinalCheckMillis(timeoutMillis));
-    return new WorkerCall(bridge, listener, request.getWorker(), poll.getMaxDurationMillis())
-        .start((core, receiver) -> core.pollJobs(selection, poll, receiver));
+    WorkerCall.Opener opener = (core, receiver) -> core.pollJobs(selection, poll, receiver);
+    long maxDurationMillis = poll.getMaxDurationMillis();
+    if (options.idempotencyKey() == null) {
+      return new WorkerCall(bridge, listener, request.getWorker(), maxDurationMillis).start(opener);
+    }
+    IdempotentPoll idempotentPoll = new IdempotentPoll(this, request.getType(), options, listener);
+    return idempotentPoll.startPoll(
+        new WorkerCall(bridge, idempotentPoll, request.getWorker(), maxDurationMillis), opener);
   }
 
   public WorkerCall streamJobs(StreamActivatedJobsRequest request, JobListener listener) {

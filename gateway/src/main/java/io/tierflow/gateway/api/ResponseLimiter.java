@@ -3,6 +3,7 @@ package io.tierflow.gateway.api;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Consumer;
@@ -26,7 +27,9 @@ final class ResponseLimiter {
     return result -> {
       Response response = result.response();
       int sizeBytes =
-          response.hasInstance() || response.hasPage() ? response.getSerializedSize() : 0;
+          response.hasInstance() || response.hasPage() || RequestKinds.isPollLookup(request)
+              ? response.getSerializedSize()
+              : 0;
       if (sizeBytes < BufferBudget.MIN_RESPONSE_BYTES
           || (isCommand && !response.getInstance().getCompleted())) {
         replies.addReply(() -> callback.accept(result));

@@ -46,12 +46,13 @@ public final class WorkerCall {
   private final ReplyQueue replies;
   private final JobListener listener;
 
-  private final long startNanos = System.nanoTime();
   private final String workerName;
   private final long maxDurationMillis;
 
-  /** Confined to the I/O thread. */
+  // Confined to the I/O thread.
+  private long startNanos;
   private long bufferedBytes;
+  private boolean isResultStored;
 
   /** Confined to the core's loop. */
   private @Nullable JobHandle handle;
@@ -70,6 +71,7 @@ public final class WorkerCall {
   }
 
   WorkerCall start(Opener opener) {
+    startNanos = System.nanoTime();
     boolean isQueued =
         bridge.offerCall(
             0,
@@ -111,8 +113,23 @@ public final class WorkerCall {
    * Makes {@code jobs} available again. They certainly have not reached the client, and will not.
    */
   public void returnJobs(List<LeasedJob> jobs) {
-    if (!jobs.isEmpty()) {
+    if (!jobs.isEmpty() && !isResultStored) {
       bridge.runOnCore(core -> core.returnJobs(jobs, () -> {}));
+    }
+  }
+
+  /** A repeat of the poll can now get its jobs, so {@link #returnJobs} must keep their leases. */
+  void markResultStored() {
+    isResultStored = true;
+  }
+
+  /** Fails the poll after {@code jobs} have been returned, so that a retry finds them. */
+  void returnJobsAndFail(List<LeasedJob> jobs, CallResult failure) {
+    if (jobs.isEmpty()) {
+      listener.onFailure(failure);
+    } else {
+      bridge.runOnCore(
+          core -> core.returnJobs(jobs, () -> replies.addReply(() -> listener.onFailure(failure))));
     }
   }
 
@@ -131,9 +148,7 @@ public final class WorkerCall {
         long durationMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         if (!jobs.isEmpty() && durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
           // Jobs in an answer that the client no longer reads would wait for their timeout.
-          // The refusal follows their return, so that a retry finds them.
-          bridge.runOnCore(core ->
-              core.returnJobs(jobs, () -> replies.addReply(() -> listener.onFailure(LATE_ANSWER))));
+          returnJobsAndFail(jobs, LATE_ANSWER);
         } else {
           listener.writeJobs(jobs, WorkerCall.this);
         }

@@ -64,6 +64,7 @@ public final class IdempotencyKeys {
               + ":"
               + request.getCreateInstance().getProcessId();
       case BROADCAST_SIGNAL -> request.getBroadcastSignal().getName();
+      case STORE_POLL_RESULT -> request.getStorePollResult().getJobType();
       default -> Long.toString(Requests.getTargetKey(request));
     };
   }

@@ -21,7 +21,13 @@ enum Priority {
   static Priority getPriority(RequestOrBuilder request) {
     return switch (request.getCommandCase()) {
       case CREATE_INSTANCE -> CREATION;
-      case COMPLETE_JOB, FAIL_JOB, THROW_ERROR, UPDATE_JOB, RETURN_JOB, COMPLETE_USER_TASK ->
+      case COMPLETE_JOB,
+          FAIL_JOB,
+          THROW_ERROR,
+          UPDATE_JOB,
+          RETURN_JOB,
+          STORE_POLL_RESULT,
+          COMPLETE_USER_TASK ->
           COMPLETION;
       default -> RequestKinds.isSearch(request) ? SEARCH : NORMAL;
     };

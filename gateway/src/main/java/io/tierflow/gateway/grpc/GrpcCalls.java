@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /** What all gRPC methods share: options, statuses and the handling of a single request. */
 final class GrpcCalls {
-  private static final Metadata.Key<String> IDEMPOTENCY_KEY =
+  static final Metadata.Key<String> IDEMPOTENCY_KEY =
       Metadata.Key.of(CallOptions.IDEMPOTENCY_KEY, Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<String> USER_AGENT =
       Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);

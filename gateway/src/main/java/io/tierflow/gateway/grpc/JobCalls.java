@@ -7,6 +7,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRe
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.JobListener;
 import io.tierflow.gateway.api.WorkerCall;
@@ -74,6 +75,7 @@ final class JobCalls {
       extends WorkerListener<ActivateJobsRequest, ActivateJobsResponse> {
     private final ClientApi api;
     private final boolean isNodeClient;
+    private final @Nullable String idempotencyKey;
     private volatile boolean mayStartNodeWorker;
 
     PollListener(
@@ -84,6 +86,7 @@ final class JobCalls {
       super(call, connection);
       this.api = api;
       isNodeClient = GrpcCalls.isNodeClient(headers);
+      idempotencyKey = headers.get(GrpcCalls.IDEMPOTENCY_KEY);
     }
 
     /**
@@ -106,7 +109,9 @@ final class JobCalls {
     void handleRequest(ActivateJobsRequest request) {
       template = Responses.createJobTemplate(request.getType(), request.getWorker());
       mayStartNodeWorker = isNodeClient && request.getRequestTimeout() < 0;
-      worker = api.pollJobs(request, GrpcCalls.getTimeoutMillis(), this);
+      CallOptions options =
+          new CallOptions(GrpcCalls.getTimeoutMillis(), idempotencyKey, call::isCancelled);
+      worker = api.pollJobs(request, options.timeoutMillis(), options, this);
     }
 
     @Override

@@ -138,7 +138,9 @@ public final class RestApi {
     JobListener listener =
         new RestPollListener(
             call, request.toBuilder().clearFetchVariable().clearTenantIds().build());
-    call.setDisconnectListener(api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, listener)::close);
+    call.setDisconnectListener(
+        api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, RestCalls.getOptions(call), listener)
+            ::close);
   }
 
   private void deleteResource(HttpCall call) {
