@@ -19,7 +19,7 @@ A timer stores how far its date had passed. An input lets new overdue timers pas
 | Compare with the time at which a held input runs | A job result that arrived in time loses to a timer, only because it was held |
 
 **Cost.** Each input looks at the timers of its instance's loaded elements. One that meets an overdue timer takes two more transactions, and loads up to 256 elements.
-In a larger instance, it waits only for the timers that the index has found.
+A larger instance [relies on the index](large-instance-overtakes-timer.md).
 
 **Test.** `TimerOrderTest`, and `BudgetIndependenceTest`, which compares random models on warm and on cold engines.
 

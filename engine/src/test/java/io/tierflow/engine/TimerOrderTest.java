@@ -72,7 +72,11 @@ class TimerOrderTest extends EngineFixture {
     "k, 40",
     "remote, 0",
     "signal, 0",
-    "signal, 40"
+    "signal, 40",
+    "update, 300",
+    "k, 300",
+    "remote, 300",
+    "signal, 300"
   })
   void overdueTimerPrecedesALaterInput(String input, int itemCount) {
     long key =
@@ -104,7 +108,6 @@ class TimerOrderTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "winner in the large instance")
   void overdueTimerPrecedesALaterInputInALargeInstance() {
     long key =
         deployAndStart(
@@ -124,6 +127,33 @@ class TimerOrderTest extends EngineFixture {
         .isNotNull()
         .as("winner in the large instance")
         .isEqualTo("'early'");
+  }
+
+  /** The index needs more pages for these timers than the rounds for which an input yields. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allOverdueTimersOfALargeInstancePrecedeALaterInput(boolean isRestarted) {
+    String delays =
+        createNode(
+            "subProcess",
+            "each",
+            createLoop(false, "", ""),
+            connectItems(
+                createNode("startEvent", "eachStart"),
+                createCatch("delay", createTimer("timeDuration", "PT10M")),
+                createScript("noteTimer", "winner", "=\"timer\"")));
+    long key =
+        deployAndStart(
+            formatVariables("k", 5_000), connectItems(START, delays, createTask("work")));
+    cluster.nowMillis += 1_200_000;
+    if (isRestarted) {
+      restartPartitions();
+    }
+
+    client.setVariables(key, "{'winner':'update'}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("work");
+    assertThat(client.getVariables(key)).containsEntry("winner", "'update'");
   }
 
   @ParameterizedTest
@@ -231,6 +261,23 @@ class TimerOrderTest extends EngineFixture {
                 createNode("exclusiveGateway", "again"),
                 createCatch("wait", createTimer("timeDate", "2020-01-01T00:00:00Z")),
                 "again"));
+
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void loopOverAPastDateStarvesNoInputOfALargeInstance() {
+    long key =
+        deployAndStart(
+            formatVariables("k", 300),
+            connectItems(
+                START,
+                FORK,
+                createNode("exclusiveGateway", "again"),
+                createCatch("wait", createTimer("timeDate", "2020-01-01T00:00:00Z")),
+                "again"),
+            PADDING);
 
     assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
     cluster.assertNoRecordRemains();

@@ -102,6 +102,16 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     /** No entry is due earlier. While busy, this covers only entries added since the scan began. */
     long nextDueMillis = NEVER;
 
+    /**
+     * No timer that a scan has yet to find is due earlier, apart from those of the running scan.
+     */
+    long nextTimerMillis = NEVER;
+
+    /** The same bound for the timers that the running scan will find. */
+    long scannedTimerMillis = NEVER;
+
+    @Nullable List<Runnable> scanListeners;
+
     /** Set if the last scan ended on a full page: the key after which the next one continues. */
     @Nullable ByteString resumeKey;
 
@@ -138,12 +148,26 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     boolean tryPostponeScan(long nowMillis) {
       if (knownKeys != null) {
         nextDueMillis = knownKeys.stream().mapToLong(DueIndex::getDueMillis).min().orElse(NEVER);
+        nextTimerMillis = Math.max(nextTimerMillis, nextDueMillis);
       }
       boolean isPostponed = nextDueMillis > nowMillis;
       if (!isPostponed) {
         knownKeys = null;
       }
       return isPostponed;
+    }
+
+    /** Notes an entry that is a timer, or whose kind is unknown. */
+    void trackTimer(long dueMillis) {
+      nextTimerMillis = Math.min(nextTimerMillis, dueMillis);
+    }
+
+    void notifyScanListeners() {
+      List<Runnable> listeners = scanListeners;
+      scanListeners = null;
+      if (listeners != null) {
+        listeners.forEach(Runnable::run);
+      }
     }
   }
 
@@ -165,9 +189,15 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   }
 
   public void putEntry(Transaction transaction, ByteString key, MessageLite value) {
+    putEntry(transaction, key, value, false);
+  }
+
+  /** {@code isTimer} makes the entry count for {@link #mayHaveUnscannedTimers}. */
+  public void putEntry(
+      Transaction transaction, ByteString key, MessageLite value, boolean isTimer) {
     int slot = transaction.getSlot();
     transaction.put(key, value.toByteString());
-    transaction.runAfterSuccess(() -> trackEntry(slot, getDueMillis(key), key));
+    transaction.runAfterSuccess(() -> trackEntry(slot, getDueMillis(key), key, isTimer));
   }
 
   /**
@@ -215,6 +245,28 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     return cursor == null || cursor.unfinishedEntries == null ? Set.of() : cursor.unfinishedEntries;
   }
 
+  /**
+   * Returns false if scans have found every timer of {@code slot} that is due by {@code millis}.
+   */
+  public boolean mayHaveUnscannedTimers(int slot, long millis) {
+    SlotCursor cursor = cursors[slot];
+    return unprobedSlots.get(slot)
+        || (cursor != null
+            && Math.min(cursor.nextTimerMillis, cursor.scannedTimerMillis) <= millis);
+  }
+
+  /**
+   * Runs {@code listener} once, when {@link #mayHaveUnscannedTimers} may have become false. It is
+   * dropped if the slot is released.
+   */
+  public void addScanListener(int slot, Runnable listener) {
+    SlotCursor cursor = requireNonNull(findCursor(slot));
+    if (cursor.scanListeners == null) {
+      cursor.scanListeners = new ArrayList<>(1);
+    }
+    cursor.scanListeners.add(listener);
+  }
+
   /** Returns false if the slot is not owned or certainly has no entry. */
   public boolean mayHaveEntries(int slot) {
     SlotCursor cursor = cursors[slot];
@@ -239,6 +291,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     unprobedSlots.clear(slot);
     if (lowerBound != null) {
       cursor.nextDueMillis = Math.min(cursor.nextDueMillis, getDueMillis(lowerBound));
+      cursor.trackTimer(getDueMillis(lowerBound));
     }
     makeIdle(cursor);
   }
@@ -280,7 +333,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
   public void onTick() {
     if (!failedDueMillis.isEmpty() && host.getMonotonicMillis() >= nextRetryMillis) {
       nextRetryMillis = host.getMonotonicMillis() + RETRY_INTERVAL_MILLIS;
-      failedDueMillis.forEach((slot, dueMillis) -> trackEntry(slot, dueMillis, null));
+      failedDueMillis.forEach((slot, dueMillis) -> trackEntry(slot, dueMillis, null, true));
       failedDueMillis.clear();
     }
     scanDueSlots();
@@ -299,13 +352,17 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     if (cursor.nextDueMillis != NEVER) {
       idleCursors.add(cursor);
     }
+    cursor.notifyScanListeners();
   }
 
   /** {@code key} is null if it is unknown. */
-  private void trackEntry(int slot, long dueMillis, @Nullable ByteString key) {
+  private void trackEntry(int slot, long dueMillis, @Nullable ByteString key, boolean mayBeTimer) {
     SlotCursor cursor = findCursor(slot);
     if (cursor == null) {
       return;
+    }
+    if (mayBeTimer) {
+      cursor.trackTimer(dueMillis);
     }
     if (!cursor.isBusy && cursor.nextDueMillis == NEVER) {
       cursor.knownKeys = new ArrayList<>(2);
@@ -409,6 +466,8 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       }
       cursor.isBusy = true;
       cursor.nextDueMillis = NEVER;
+      cursor.scannedTimerMillis = cursor.nextTimerMillis;
+      cursor.nextTimerMillis = NEVER;
       cursor.resumeKey = null;
     }
 
@@ -416,6 +475,8 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     void cancelScan() {
       if (!isReleased()) {
         cursor.nextDueMillis = Math.min(cursor.nextDueMillis, startMillis);
+        cursor.trackTimer(cursor.scannedTimerMillis);
+        cursor.scannedTimerMillis = NEVER;
         cursor.gapEndMillis = cursor.gapStartMillis;
         makeIdle(cursor);
       }
@@ -439,6 +500,9 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         cursor.nextDueMillis = remainderMillis;
         cursor.resumeKey = isPageFull ? due.getLast().key() : null;
       }
+      // The remainder is of unknown kind, but no timer precedes the bound of the whole scan.
+      cursor.trackTimer(Math.max(remainderMillis, cursor.scannedTimerMillis));
+      cursor.scannedTimerMillis = NEVER;
       cursor.unfinishedEntries = due.isEmpty() ? null : new LinkedHashSet<>(due);
       for (int start = 0; start < due.size(); start += settings.entriesPerTask()) {
         submitTask(due.subList(start, Math.min(due.size(), start + settings.entriesPerTask())));
@@ -446,6 +510,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       if (due.isEmpty()) {
         makeIdle(cursor);
       }
+      cursor.notifyScanListeners();
     }
 
     private void submitTask(List<KeyValue> entries) {

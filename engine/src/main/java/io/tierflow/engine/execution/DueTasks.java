@@ -15,6 +15,7 @@ import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.RecordExpiry;
@@ -22,6 +23,7 @@ import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -216,7 +218,7 @@ public final class DueTasks {
    * Returns, in order, the timers of {@code instance} that were due by {@code boundMillis}, and
    * that the input of {@code source} must not overtake. For an instance with very many elements,
    * these are the timers that the index has found. Those suffice for an entry, which the index
-   * finds in order.
+   * finds in order. Any other input {@linkplain #awaitsScan waits for the scan} first.
    */
   List<HeldInputs.Input> listOverdueTimers(
       Instance instance, @Nullable Object source, long boundMillis) {
@@ -237,12 +239,39 @@ public final class DueTasks {
               .toList();
     }
     int slot = execution.getTransaction().getSlot();
-    return execution.getServices().dueTasks().getUnfinishedEntries(slot).stream()
-        .takeWhile(entry ->
-            DueIndex.getDueMillis(entry.key()) <= boundMillis && precedesSource.test(entry.key()))
-        .filter(entry -> isPendingTimer(entry, instance))
-        .map(entry -> createInput(entry.key()))
+    Stream<ByteString> foundKeys =
+        execution.getServices().dueTasks().getUnfinishedEntries(slot).stream()
+            .takeWhile(entry ->
+                DueIndex.getDueMillis(entry.key()) <= boundMillis
+                    && precedesSource.test(entry.key()))
+            .filter(entry -> isPendingTimer(entry, instance))
+            .map(KeyValue::key);
+    // A timer that was found while the first input waited is queued behind that input.
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    Stream<ByteString> heldKeys =
+        inputs.hasEarlierInput(instance.getKey(), source)
+            ? Stream.empty()
+            : inputs.getDueKeys(instance.getKey()).stream()
+                .takeWhile(
+                    key -> DueIndex.getDueMillis(key) <= boundMillis && precedesSource.test(key))
+                .filter(DueTasks::isTimerKey);
+    return Stream.concat(heldKeys, foundKeys)
+        .distinct()
+        .sorted(ByteString.unsignedLexicographicalComparator())
+        .map(this::createInput)
         .toList();
+  }
+
+  /** Returns whether {@link #listOverdueTimers} may lack timers that the index has yet to find. */
+  boolean awaitsScan(Instance instance, @Nullable Object source, long boundMillis) {
+    DueIndex index = execution.getServices().dueTasks();
+    return !(source instanceof ByteString)
+        && instance.hasUnsearchableTimers(boundMillis)
+        && index.mayHaveUnscannedTimers(execution.getTransaction().getSlot(), boundMillis);
+  }
+
+  private static boolean isTimerKey(ByteString key) {
+    return KeyBuilder.readLastLong(key) >= 0;
   }
 
   /** The timer may have fired as a held input while the index's own task was still queued. */
@@ -317,7 +346,10 @@ public final class DueTasks {
   }
 
   private void putTask(ByteString key, DueTask.Builder task) {
-    execution.getServices().dueTasks().putEntry(execution.getTransaction(), key, task.build());
+    execution
+        .getServices()
+        .dueTasks()
+        .putEntry(execution.getTransaction(), key, task.build(), task.hasTimer());
   }
 
   private ByteString createKey(RecordExpiry expiry) {

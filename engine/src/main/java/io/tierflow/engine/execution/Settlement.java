@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
@@ -59,20 +60,35 @@ public final class Settlement {
   }
 
   boolean hasEarlierTimer(Instance instance, @Nullable Object source) {
-    return !listEarlierTimers(instance, source).isEmpty();
+    DueTasks dueTasks = execution.getDueTasks();
+    long boundMillis = getTimerBoundMillis(instance, source);
+    return dueTasks.awaitsScan(instance, source, boundMillis)
+        || !dueTasks.listOverdueTimers(instance, source, boundMillis).isEmpty();
   }
 
-  private List<HeldInputs.Input> listEarlierTimers(Instance instance, @Nullable Object source) {
+  private long getTimerBoundMillis(Instance instance, @Nullable Object source) {
     HeldInputs inputs = execution.getServices().holds().getInputs();
-    long boundMillis =
-        inputs.getTimerBoundMillis(instance.getKey(), source, execution.getTimeMillis());
-    return execution.getDueTasks().listOverdueTimers(instance, source, boundMillis);
+    return inputs.getTimerBoundMillis(instance.getKey(), source, execution.getTimeMillis());
   }
 
   /** Runs {@code input} after the instance has settled. Returns false if too much is held. */
   public boolean tryHoldInput(Instance instance, HeldInputs.Input input) {
-    execution.getDueTasks().expediteAgenda(instance);
-    return tryHoldInput(instance.getKey(), input, listEarlierTimers(instance, input.source()));
+    DueTasks dueTasks = execution.getDueTasks();
+    dueTasks.expediteAgenda(instance);
+    long key = instance.getKey();
+    long boundMillis = getTimerBoundMillis(instance, input.source());
+    if (!dueTasks.awaitsScan(instance, input.source(), boundMillis)) {
+      return tryHoldInput(
+          key, input, dueTasks.listOverdueTimers(instance, input.source(), boundMillis));
+    }
+    // The input yields once to all timers, since the pages of a scan could use up its yields.
+    DueIndex index = execution.getServices().dueTasks();
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    int slot = execution.getTransaction().getSlot();
+    execution
+        .getTransaction()
+        .runAfterSuccess(() -> index.addScanListener(slot, () -> inputs.resumeInputs(key)));
+    return tryHoldInput(key, input);
   }
 
   /** Runs {@code input} after the transition of a start lock. Returns false if too much is held. */

@@ -2,18 +2,21 @@ package io.tierflow.engine.hold;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +38,7 @@ public final class HeldInputs {
    * Work that has not run yet.
    *
    * @param source equal for the repeats of one input. A request's source is its {@link
-   *     GatewayCall}.
+   *     GatewayCall}, and that of an entry of the due-time index is its key.
    * @param task checks the instance again, and adds the input again if it must keep waiting
    * @param targetKey the root instance that a request reads or changes, or 0
    */
@@ -97,6 +100,12 @@ public final class HeldInputs {
     return entry.yieldCount < MAX_YIELD_COUNT ? entry.arrivalMillis : Long.MIN_VALUE;
   }
 
+  /** Returns the keys of the instance's held entries of the due-time index, in its order. */
+  public Collection<ByteString> getDueKeys(long instanceKey) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    return queue == null ? List.of() : queue.dueKeys;
+  }
+
   /**
    * Queues {@code input} behind {@code earlierTimers}. Otherwise, an input that is queued already
    * keeps its position.
@@ -140,6 +149,8 @@ public final class HeldInputs {
     final long instanceKey;
     final SequencedMap<Object, Entry> entries = new LinkedHashMap<>();
     final SequencedSet<Object> cancellationSources = new LinkedHashSet<>();
+    final SequencedSet<ByteString> dueKeys =
+        new TreeSet<>(ByteString.unsignedLexicographicalComparator());
 
     /** The first entry, while the host has its task. */
     @Nullable Entry running;
@@ -166,6 +177,9 @@ public final class HeldInputs {
       }
       Entry entry = new Entry(input, nowMillis);
       entries.put(source, entry);
+      if (source instanceof ByteString key) {
+        dueKeys.add(key);
+      }
       if (source instanceof GatewayCall call) {
         Runnable onExpiry =
             () -> {
@@ -236,6 +250,9 @@ public final class HeldInputs {
     private void removeEntry(Object source) {
       Entry entry = entries.remove(source);
       cancellationSources.remove(source);
+      if (source instanceof ByteString key) {
+        dueKeys.remove(key);
+      }
       if (entry != null && entry.registration != null) {
         entry.registration.endHold();
       } else if (entry != null) {

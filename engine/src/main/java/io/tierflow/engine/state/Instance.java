@@ -211,15 +211,22 @@ public final class Instance {
    * elements to search them.
    */
   public boolean tryLoadDueElements() {
-    if (areAllElementsLoaded()
-        || attributes.getTimerBoundMillis() > state.getTransaction().getTimeMillis()) {
-      return true;
-    }
-    if (getElementCount() > MAX_SEARCHED_ELEMENTS) {
+    if (hasUnsearchableTimers(state.getTransaction().getTimeMillis())) {
       return false;
     }
-    getRoot().loadDescendants();
+    if (mayHaveUnloadedTimers(state.getTransaction().getTimeMillis())) {
+      getRoot().loadDescendants();
+    }
     return true;
+  }
+
+  /** Returns whether only the index can tell which timers are due by {@code millis}. */
+  public boolean hasUnsearchableTimers(long millis) {
+    return getElementCount() > MAX_SEARCHED_ELEMENTS && mayHaveUnloadedTimers(millis);
+  }
+
+  private boolean mayHaveUnloadedTimers(long millis) {
+    return !areAllElementsLoaded() && attributes.getTimerBoundMillis() <= millis;
   }
 
   public boolean areAllElementsLoaded() {
