@@ -10,6 +10,7 @@ import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -65,6 +66,83 @@ class ManyWaitsTest extends EngineFixture {
     assertThat(client.getActiveElementIds(instanceKey)).containsExactly("receive");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unansweredOpensDoNotBlockOthersToTheSamePartition(boolean hasNewTerm) {
+    blockPartition(1);
+    startWaits(70_000);
+    cluster.runFor(4_000);
+    String key = listKeys(1, 1).getFirst();
+    long instanceKey =
+        client.createHeldInstance("single", "k", MessageClient.formatVariables(key, 1));
+    if (hasNewTerm) {
+      cluster.restartPartition(0);
+    }
+
+    cluster.blockedSlots.remove(Slots.getSlotOfCorrelationKey(key));
+    cluster.runFor(150_000);
+
+    assertThat(cluster.partitions.getFirst().engine.getLongestOutboxWaitMillis())
+        .isGreaterThanOrEqualTo(149_000);
+    assertThat(cluster.watermarkMillis).isLessThan(cluster.nowMillis - 150_000);
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("receive");
+  }
+
+  @Test
+  void fullOutboxScansOnlyAsManyRecordsAsItCanSend() {
+    blockPartition(1);
+    startWaits(70_000);
+    cluster.runFor(15_000);
+    cluster.statistics.resetCounters();
+
+    cluster.runFor(60_000);
+
+    assertThat(cluster.statistics.scannedRecordCount)
+        .isLessThan(2 * cluster.statistics.slotCommandCount);
+  }
+
+  /** The commands of a held close stay unanswered until all other waits of its instance end. */
+  @Test
+  void burstBeyondTheTrackedEntriesTakesAllBufferedMessages() {
+    List<String> keys = listKeys(0, 90_000);
+    keys.forEach(key -> client.publishMessage("scan", key, MessageClient.HOUR_MILLIS, "{}"));
+    blockPartition(0);
+    for (int start = 0; start < keys.size(); start += 100) {
+      startWaits(keys.get(start), keys.subList(start, start + 100));
+    }
+    cluster.runFor(4_000);
+
+    cluster.blockedSlots.clear();
+    cluster.runFor(30_000);
+
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.OUTBOX);
+  }
+
+  /** The close of a wait is the answer to its delivery. */
+  @Test
+  void closesDoNotQueueBehindDeliveries() {
+    List<String> keys = listKeys(0, 5_000);
+    long instanceKey =
+        new MessageClient(client).createReceiver("single", keys.get(0), keys.get(1), 1);
+    List<String> awaitedKeys = keys.subList(2, keys.size());
+    blockPartition(0);
+    startWaits("k", awaitedKeys);
+    cluster.blockedSlots.clear();
+    cluster.runFor(10_000);
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));
+    for (String key : awaitedKeys) {
+      if (!cluster.blockedSlots.contains(Slots.getSlotOfCorrelationKey(key))) {
+        client.submitHeldRequest(client.createPublishRequest("scan", key, 0, "{}"));
+      }
+    }
+    Integer deliveryCount = cluster.countRecords().get(RecordKind.OUTBOX);
+
+    client.cancelInstance(instanceKey);
+    cluster.runFor(100);
+
+    assertThat(cluster.countRecords()).containsEntry(RecordKind.OUTBOX, deliveryCount);
+  }
+
   private void blockPartition(int index) {
     IntStream.range(0, MemoryCluster.HALF)
         .forEach(slot -> cluster.blockedSlots.add(index * MemoryCluster.HALF + slot));
@@ -72,8 +150,12 @@ class ManyWaitsTest extends EngineFixture {
 
   /** The instance is in partition 0, and its keys are in partition 1. */
   private void startWaits(int count) {
-    String items = listKeys(1, count).stream().collect(Collectors.joining("','", "['", "']"));
-    client.createHeldInstance(PROCESS, "k", "{'items':" + items + "}");
+    startWaits("k", listKeys(1, count));
+  }
+
+  private void startWaits(String placementKey, List<String> keys) {
+    String items = keys.stream().collect(Collectors.joining("','", "['", "']"));
+    client.createHeldInstance(PROCESS, placementKey, "{'items':" + items + "}");
   }
 
   private static List<String> listKeys(int partitionIndex, int count) {

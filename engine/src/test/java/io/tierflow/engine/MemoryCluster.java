@@ -430,6 +430,7 @@ final class MemoryCluster {
           byteCount += entry.getKey().size() + entry.getValue().size();
         }
         pages.add(page);
+        statistics.scannedRecordCount += page.size();
       }
       maxScanBytes = Math.max(maxScanBytes, byteCount);
       deliverLater(() -> callback.accept(pages));

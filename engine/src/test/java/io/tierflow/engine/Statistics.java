@@ -21,6 +21,7 @@ final class Statistics {
   long slotCommandCount;
   long maxMutationCount;
   long scannedRangeCount;
+  long scannedRecordCount;
   long totalWork;
   long maxWork;
   long maxLoopWork;
@@ -35,7 +36,7 @@ final class Statistics {
   void resetCounters() {
     attemptCount = transactionCount = readCount = putCount = deleteCount = 0;
     writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
-    scannedRangeCount = totalWork = maxWork = maxLoopWork = maxReadBytes = 0;
+    scannedRangeCount = scannedRecordCount = totalWork = maxWork = maxLoopWork = maxReadBytes = 0;
     countsByKind.clear();
   }
 

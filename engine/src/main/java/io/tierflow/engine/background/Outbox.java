@@ -1,5 +1,7 @@
 package io.tierflow.engine.background;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
@@ -30,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends commands to other slots, and resends them until their records are removed.
  *
- * <p>It tracks a bounded number of entries on the heap. A slot that was just acquired, or that has
- * entries beyond the bound, is scanned when there is capacity. Each {@link Target} has a reserve
- * beyond the bound, so that an unavailable partition does not hold all of it.
+ * <p>It tracks a bounded number of entries on the heap. Each {@link Target} has a reserve beyond
+ * the bound, so that an unavailable partition does not hold all of it, and a queue of the slots
+ * with its untracked entries, which are scanned when it has capacity. The answer to a tracked entry
+ * can depend on an untracked one, so an entry that times out yields its capacity to that queue.
  *
  * <p>Few commands per target are unanswered at a time, so a burst waits here and not in the
  * target's queue, where it would delay requests and the answers that end it.
@@ -40,6 +43,12 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox implements SlotProbe.ProbedIndex {
   private static final int MAX_TRACKED_COUNT = 65_536;
   private static final int RESERVED_COUNT_PER_TARGET = 1_024;
+
+  /** Scans leave capacity for new entries, which must not queue behind unanswered ones. */
+  private static final int MAX_TRACKED_COUNT_FOR_SCANS = MAX_TRACKED_COUNT - 8_192;
+
+  private static final int MIN_ENTRIES_PER_SCAN = 512;
+  private static final int RECOMPUTED_BOUNDS_PER_TICK = 2_048;
   private static final int WINDOW_SIZE = 512;
   private static final int MAX_RESENDS_PER_TICK = 512;
 
@@ -55,6 +64,9 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   /** Below the sequence of any open that was written in this term. */
   private static final long SCANNED_SEQUENCE = 0;
+
+  /** Its queue holds the acquired slots, whose entries have not been read yet. */
+  private static final Target UNKNOWN_TARGET = new Target(Integer.MIN_VALUE, CommandKind.OTHER);
 
   private final EngineHost host;
   private final RecordKind kind;
@@ -80,12 +92,20 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   /** The acquired slots that have not been probed. */
   private final BitSet unprobedSlots = new BitSet();
 
-  /** The other slots that may have untracked entries. */
-  private final Map<Integer, UnscannedSlot> unscannedSlots = new LinkedHashMap<>();
+  /**
+   * The other slots that may have untracked entries. The least recently scanned target, and its
+   * least recently scanned slot, are first. No queue is empty.
+   */
+  private final SequencedMap<Target, Map<Integer, UnscannedSlot>> scanQueues =
+      new LinkedHashMap<>();
 
-  /** At most the purge bound of any entry. It is lowered at once and raised on the next tick. */
+  /** At most the purge bound of any entry. It is lowered at once and raised on a later tick. */
   private long purgeBoundMillis = NO_BOUND;
 
+  /** The least {@code trackedAtMillis} of the evicted entries, until all are tracked again. */
+  private long oldestEvictedMillis = Long.MAX_VALUE;
+
+  private int staleBoundTickCount;
   private long nextSignalOpenSequence = SCANNED_SEQUENCE + 1;
   private long nextQueueSequence;
   private long resentBytesInTick;
@@ -100,8 +120,14 @@ public final class Outbox implements SlotProbe.ProbedIndex {
         Transaction transaction, ThrownSignal signal, Runnable send, EngineHost.Task retry);
   }
 
-  /** An open is answered only after deliveries and closes, so those must not queue behind it. */
-  private record Target(int partitionId, boolean isOpen) {}
+  /** The answer to each kind can depend on the later kinds, which must not queue behind it. */
+  private enum CommandKind {
+    OPEN,
+    OTHER,
+    CLOSE
+  }
+
+  private record Target(int partitionId, CommandKind commandKind) {}
 
   /** Commands that stay unanswered must not delay new ones. */
   private record WindowId(Target target, boolean isForResends) {}
@@ -185,19 +211,19 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     });
   }
 
-  /**
-   * Returns the least purge bound of all entries as a calendar time, or 0 while a slot's entries
-   * are unknown.
-   */
+  /** Returns the entries' least purge bound as a calendar time, or 0 while any is unknown. */
   public long getPurgeBoundMillis() {
     return unprobedSlots.isEmpty() ? purgeBoundMillis : 0;
   }
 
   /** Entries are tracked in the order of time, so the first has waited longest. */
   public long getLongestWaitMillis() {
-    return trackedEntries.isEmpty()
-        ? 0
-        : host.getMonotonicMillis() - trackedEntries.values().iterator().next().trackedAtMillis;
+    long nowMillis = host.getMonotonicMillis();
+    long oldestMillis =
+        trackedEntries.isEmpty()
+            ? nowMillis
+            : trackedEntries.values().iterator().next().trackedAtMillis;
+    return nowMillis - Math.min(oldestMillis, oldestEvictedMillis);
   }
 
   /** Returns a sequence above those of all opens of signal subscriptions so far. */
@@ -207,7 +233,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   /** Returns a lower bound of the sequences of the unacknowledged opens of signal subscriptions. */
   long getOldestSignalOpenSequence() {
-    if (!unprobedSlots.isEmpty() || !unscannedSlots.isEmpty()) {
+    if (!unprobedSlots.isEmpty() || !scanQueues.isEmpty()) {
       return SCANNED_SEQUENCE;
     }
     return signalOpenSequences.isEmpty()
@@ -228,7 +254,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   public void onSlotProbed(int slot, @Nullable ByteString lowerBound) {
     unprobedSlots.clear(slot);
     if (lowerBound != null) {
-      markUnscanned(slot, 0);
+      markUnscanned(UNKNOWN_TARGET, slot, 0);
     }
   }
 
@@ -243,14 +269,18 @@ public final class Outbox implements SlotProbe.ProbedIndex {
         .filter(key -> Slots.containsSlot(slots, getSlot(key)))
         .toList()
         .forEach(this::untrackEntry);
-    unscannedSlots.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
+    for (Map<Integer, UnscannedSlot> queue : scanQueues.values()) {
+      queue.keySet().removeIf(slot -> Slots.containsSlot(slots, slot));
+    }
+    removeEmptyScanQueues();
     isBoundStale = true;
   }
 
   public void resendAll() {
     trackedCountsByTarget.clear();
     for (TrackedEntry entry : trackedEntries.values()) {
-      entry.target = new Target(host.getRoutedPartitionId(entry.targetSlot), entry.target.isOpen());
+      entry.target =
+          new Target(host.getRoutedPartitionId(entry.targetSlot), entry.target.commandKind());
       trackedCountsByTarget.merge(entry.target, 1, Integer::sum);
       // The new owner or leader may not serve yet.
       entry.timeoutMillis = getFirstTimeoutMillis(entry);
@@ -262,26 +292,29 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   public void onTick() {
     resentBytesInTick = 0;
-    startScan();
+    scanSlots();
     resendDueEntries();
-    if (isBoundStale) {
+    if (isBoundStale
+        && ++staleBoundTickCount * RECOMPUTED_BOUNDS_PER_TICK >= trackedEntries.size()) {
       recomputePurgeBound();
     }
   }
 
   public void recomputePurgeBound() {
     isBoundStale = false;
+    staleBoundTickCount = 0;
     purgeBoundMillis = NO_BOUND;
     trackedEntries.forEach(
         (key, entry) -> decreasePurgeBound(getSlot(key), entry.purgeBoundMillis));
-    unscannedSlots.forEach(
-        (slot, unscanned) -> decreasePurgeBound(slot, unscanned.purgeBoundMillis));
+    for (Map<Integer, UnscannedSlot> queue : scanQueues.values()) {
+      queue.forEach((slot, unscanned) -> decreasePurgeBound(slot, unscanned.purgeBoundMillis));
+    }
   }
 
   private void trackEntry(ByteString key, OutboxRecord record) {
     untrackEntry(key);
     if (!hasCapacity(record)) {
-      markUnscanned(getSlot(key), getPurgeBoundMillis(record));
+      markUnscanned(getTarget(record), getSlot(key), getPurgeBoundMillis(record));
       return;
     }
     TrackedEntry entry = addTrackedEntry(key, record);
@@ -305,8 +338,13 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   private Target getTarget(OutboxRecord record) {
-    return new Target(
-        host.getRoutedPartitionId(record.getTargetSlot()), record.getCommand().hasOpen());
+    CommandKind commandKind =
+        switch (record.getCommand().getCommandCase()) {
+          case OPEN -> CommandKind.OPEN;
+          case CLOSE_AFTER_MESSAGE_KEY -> CommandKind.CLOSE;
+          default -> CommandKind.OTHER;
+        };
+    return new Target(host.getRoutedPartitionId(record.getTargetSlot()), commandKind);
   }
 
   private TrackedEntry addTrackedEntry(ByteString key, OutboxRecord record) {
@@ -357,10 +395,11 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     return timeouts.getFirstTimeoutMillis(host.getRoutedPartitionId(entry.targetSlot));
   }
 
-  private void markUnscanned(int slot, long boundMillis) {
-    boolean isKnown = unscannedSlots.containsKey(slot);
-    UnscannedSlot unscanned =
-        unscannedSlots.computeIfAbsent(slot, _ -> new UnscannedSlot(slot, kind));
+  private void markUnscanned(Target target, int slot, long boundMillis) {
+    Map<Integer, UnscannedSlot> queue =
+        scanQueues.computeIfAbsent(target, _ -> new LinkedHashMap<>());
+    boolean isKnown = queue.containsKey(slot);
+    UnscannedSlot unscanned = queue.computeIfAbsent(slot, _ -> new UnscannedSlot(slot, kind));
     unscanned.needsAnotherPass = isKnown;
     unscanned.purgeBoundMillis = Math.min(unscanned.purgeBoundMillis, boundMillis);
     decreasePurgeBound(slot, boundMillis);
@@ -370,8 +409,12 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     long nowMillis = host.getMonotonicMillis();
     while (!resendQueue.isEmpty() && resendQueue.first().resendAtMillis <= nowMillis) {
       TrackedEntry entry = resendQueue.first();
-      entry.timeoutMillis = ResendTimeouts.getNextTimeoutMillis(entry.timeoutMillis);
-      enqueueEntry(entry, true);
+      if (scanQueues.containsKey(entry.target) && !hasScanCapacity(entry.target)) {
+        evictEntry(entry);
+      } else {
+        entry.timeoutMillis = ResendTimeouts.getNextTimeoutMillis(entry.timeoutMillis);
+        enqueueEntry(entry, true);
+      }
     }
     windows.values().removeIf(window -> window.sentCount == 0 && window.waitingEntries.isEmpty());
     int remainingCount = MAX_RESENDS_PER_TICK;
@@ -382,6 +425,12 @@ public final class Outbox implements SlotProbe.ProbedIndex {
       windows.put(first.getKey(), first.getValue());
       remainingCount -= sendWaitingEntries(first.getValue(), remainingCount);
     }
+  }
+
+  private void evictEntry(TrackedEntry entry) {
+    untrackEntry(entry.key);
+    markUnscanned(entry.target, getSlot(entry.key), entry.purgeBoundMillis);
+    oldestEvictedMillis = Math.min(oldestEvictedMillis, entry.trackedAtMillis);
   }
 
   /** Returns the number of entries that it has sent. */
@@ -428,19 +477,32 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     }
   }
 
-  /** With little capacity, only ticks scan, for the entries that fit into a reserve. */
+  private int getScanCapacity(Target target) {
+    return Math.max(
+        MAX_TRACKED_COUNT_FOR_SCANS - trackedEntries.size(),
+        RESERVED_COUNT_PER_TARGET - trackedCountsByTarget.getOrDefault(target, 0));
+  }
+
+  private boolean hasScanCapacity(Target target) {
+    return getScanCapacity(target) >= MIN_ENTRIES_PER_SCAN;
+  }
+
   private void scanSlots() {
-    if (trackedEntries.size() <= MAX_TRACKED_COUNT / 2) {
-      startScan();
+    if (!isScanning && !scanQueues.isEmpty()) {
+      scanQueues.keySet().stream()
+          .filter(this::hasScanCapacity)
+          .findFirst()
+          .ifPresent(this::startScan);
     }
   }
 
-  private void startScan() {
-    if (isScanning || unscannedSlots.isEmpty()) {
-      return;
-    }
-    List<UnscannedSlot> batch = unscannedSlots.values().stream().limit(MAX_SLOTS_PER_SCAN).toList();
-    int pageSize = Math.max(PAGE_SIZE, MAX_SLOTS_PER_SCAN / batch.size());
+  /** Reads no more entries than {@code target} has capacity for, so it skips none of them. */
+  private void startScan(Target target) {
+    Map<Integer, UnscannedSlot> queue = requireNonNull(scanQueues.get(target));
+    scanQueues.putLast(target, queue);
+    int maxSlotCount = Math.min(MAX_SLOTS_PER_SCAN, getScanCapacity(target) / PAGE_SIZE);
+    List<UnscannedSlot> batch = queue.values().stream().limit(maxSlotCount).toList();
+    int pageSize = Math.max(PAGE_SIZE, MIN_ENTRIES_PER_SCAN / batch.size());
     isScanning = true;
     host.scanRanges(
         batch.stream().map(unscanned -> unscanned.range).toList(),
@@ -452,37 +514,49 @@ public final class Outbox implements SlotProbe.ProbedIndex {
           for (int index = 0; index < pages.size(); index++) {
             List<KeyValue> page = pages.get(index);
             byteCount += KeyValue.sumSizeBytes(page);
-            trackPage(
-                batch.get(index), page, page.size() == pageSize || byteCount >= MAX_BATCH_BYTES);
+            UnscannedSlot unscanned = batch.get(index);
+            if (!queue.remove(unscanned.slot, unscanned)) {
+              continue;
+            }
+            isBoundStale = true;
+            page.forEach(entry -> trackScannedEntry(target, entry));
+            if (page.size() == pageSize || byteCount >= MAX_BATCH_BYTES) {
+              unscanned.range = unscanned.range.getRangeAfter(page.getLast().key());
+              queue.put(unscanned.slot, unscanned);
+            } else if (unscanned.needsAnotherPass) {
+              markUnscanned(target, unscanned.slot, unscanned.purgeBoundMillis);
+            }
           }
+          removeEmptyScanQueues();
           resendDueEntries();
           scanSlots();
         });
   }
 
-  private void trackPage(UnscannedSlot unscanned, List<KeyValue> page, boolean mayHaveMore) {
-    if (!unscannedSlots.remove(unscanned.slot, unscanned)) {
+  /**
+   * Scarce capacity of another target is left to that target's own scans, whose order reaches every
+   * entry. The entry's slot is queued again, because its route may have changed.
+   */
+  private void trackScannedEntry(Target scannedTarget, KeyValue entry) {
+    if (trackedEntries.containsKey(entry.key())) {
       return;
     }
-    isBoundStale = true;
-    for (KeyValue entry : page) {
-      if (!trackedEntries.containsKey(entry.key())) {
-        OutboxRecord record = Records.parseRecord(OutboxRecord.parser(), entry.value());
-        if (!hasCapacity(record)) {
-          unscanned.needsAnotherPass = true;
-          continue;
-        }
-        enqueueEntry(addTrackedEntry(entry.key(), record), true);
-        if (isSignalOpen(record)) {
-          signalOpenSequences.putFirst(entry.key(), SCANNED_SEQUENCE);
-        }
-      }
+    OutboxRecord record = Records.parseRecord(OutboxRecord.parser(), entry.value());
+    Target target = getTarget(record);
+    if (!target.equals(scannedTarget) && trackedEntries.size() >= MAX_TRACKED_COUNT / 2) {
+      markUnscanned(target, getSlot(entry.key()), getPurgeBoundMillis(record));
+      return;
     }
-    if (mayHaveMore) {
-      unscanned.range = unscanned.range.getRangeAfter(page.getLast().key());
-      unscannedSlots.put(unscanned.slot, unscanned);
-    } else if (unscanned.needsAnotherPass) {
-      markUnscanned(unscanned.slot, unscanned.purgeBoundMillis);
+    enqueueEntry(addTrackedEntry(entry.key(), record), true);
+    if (isSignalOpen(record)) {
+      signalOpenSequences.putFirst(entry.key(), SCANNED_SEQUENCE);
+    }
+  }
+
+  private void removeEmptyScanQueues() {
+    scanQueues.values().removeIf(Map::isEmpty);
+    if (scanQueues.isEmpty()) {
+      oldestEvictedMillis = Long.MAX_VALUE;
     }
   }
 

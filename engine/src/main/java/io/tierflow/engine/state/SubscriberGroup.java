@@ -162,8 +162,10 @@ public final class SubscriberGroup {
     if (reader.getVersion() >= 2) {
       group.endedSubscriberCount = reader.readInt();
       group.livePosition = group.storesLivePosition() ? reader.readLong() : 0;
-      for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-        group.addUndrainedKey(reader.readKey());
+      int undrainedCount = reader.readInt();
+      group.undrainedKeys = undrainedCount == 0 ? List.of() : new ArrayList<>();
+      for (int index = 0; index < undrainedCount; index++) {
+        group.undrainedKeys.add(reader.readKey());
       }
     }
     return group;
