@@ -22,6 +22,13 @@ With only the count, `CostlyInputTest` failed: the call that began an endless cy
 values for that work now counts as endless too, since nothing but the time or a random number can end it.
 
 No rule tells every long finite cycle from an endless one, because that is the halting problem. A finite cycle beyond both bounds still takes inputs between its steps.
+Two promises conflict there: a finite run takes no input, and an endless one does. A rule that kept both would decide, for a script that steps any program, whether that program ends.
+
+| Second attempt | Outcome |
+| --- | --- |
+| No bound on the count, so only unchanged writes show an endless loop | The cycle of 1,100 repetitions passes. An endless loop with a counter takes no input but a cancellation, and is not paced: one test each of `LongRunTest` and `ScaleTest` fails |
+| Also count a cycle as endless if it has no exit | Not built. The usual endless loop has an exit whose condition is wrong, and its boundary timer would never fire |
+| A higher bound | Not built. It moves the fault, and a costly endless loop takes inputs even later |
 
 **Cost.** A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
 out. An endless loop whose iterations change variables and cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
