@@ -369,14 +369,34 @@ class ClockErrorTest {
         Duration.ofSeconds(120));
   }
 
+  /** The nodes have the same disks and read the same clocks as in the preceding test. */
+  @Test
+  void backwardErrorAfterAFullOutageDoesNotProlongATimeToLive() {
+    scenario = new Scenario(1, 3, 1);
+    scenario.cluster.tolerateClockError(Duration.ofSeconds(60));
+    long endMillis = getTrueMillis() + 120_000;
+    publishMessages("key-", 120_000);
+
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(60_000);
+    restartMachines(scenario.cluster.getMachines(), Duration.ZERO);
+    restartMachines(scenario.cluster.getMachines(), Duration.ofSeconds(-60));
+
+    runUntilMillis(endMillis + 57_000);
+    assertElement(createReceivers("key-"), "receive");
+  }
+
+  private void publishMessages(String keyPrefix, long timeToLiveMillis) {
+    ObjectNode variables = Commands.createVariables("").put("value", 1).put("last", true);
+    callAll(index -> Commands.publishMessage("event", keyPrefix + index, timeToLiveMillis, variables));
+  }
+
   /** Timers and TTLs that begin before {@code fault} last for {@code duration}. */
   private void verifyDurationsAcross(Runnable fault, Duration duration) {
     long endMillis = getTrueMillis() + duration.toMillis();
     String prefix = "key-" + nextId++ + "-";
-    ObjectNode variables = Commands.createVariables("").put("value", 1).put("last", true);
     List<Long> timers = createTimers(duration, Duration.ofDays(1));
-    callAll(
-        index -> Commands.publishMessage("event", prefix + index, duration.toMillis(), variables));
+    publishMessages(prefix, duration.toMillis());
 
     fault.run();
 
@@ -408,9 +428,8 @@ class ClockErrorTest {
   private void verifyTimersAndMessages() {
     List<Long> timers = createTimers(Duration.ofSeconds(4), Duration.ofSeconds(9));
     String prefix = "key-" + nextId++ + "-";
-    ObjectNode variables = Commands.createVariables("").put("value", 1).put("last", true);
-    callAll(index -> Commands.publishMessage("event", prefix + "early" + index, 5_000, variables));
-    callAll(index -> Commands.publishMessage("event", prefix + "late" + index, 5_000, variables));
+    publishMessages(prefix + "early", 5_000);
+    publishMessages(prefix + "late", 5_000);
     long startMillis = getTrueMillis();
     assertThat(readInstances(timers))
         .allSatisfy(timer ->
