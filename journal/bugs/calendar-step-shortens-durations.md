@@ -44,8 +44,19 @@ durations by its error at each failover of an idle partition. Each absorbed step
 ## Not fixed
 
 After a full stop, a majority that is ahead cannot be told from downtime: every node has the same disk and reads the same clocks in both cases. What was due is lost.
-A message or lease that outlived such an error could in principle be restored, as timers are, but it does not record whether it began before the error.
-Letting slot time go back would make every lease from the error late by its size, and stopping slot time would do so to all later ones.
+
+A message that outlived such an error ends early by its size, and no rule can give it the right expiry. Take a TTL of 120 s and two histories:
+
+| History | First restart | Second restart | When the clocks show 117 s |
+| --- | --- | --- | --- |
+| Forward error | At once, with clocks 60 s ahead | The clocks are corrected | The message is 117 s old, and must correlate |
+| Backward error | After 60 s, with right clocks | The clocks are 60 s behind | It is 177 s old, and must not |
+
+Every node has the same disk and reads the same clocks in both, so one of the answers is wrong. An attempt that let slot time go back with the calendar confirmed it:
+`messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive` passed, and `backwardErrorAfterAFullOutageDoesNotProlongATimeToLive` failed, as did six other cases.
+Extending only the earlier messages would spare those six, and remains wrong in the second history. It was not built, because it must also change each expiry bound in pages, cursors and commands.
+
+Timers take the later end, because a late timer is no wrong answer. A lease or backoff could too, but does not record whether it began before the error, and ends early.
 
 ## Tests
 

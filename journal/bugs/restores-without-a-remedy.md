@@ -14,4 +14,8 @@ Counting the other history's node as wiped would let the two others serve. But n
 backups and one current disk, the nodes see the same messages. The majority would then serve the abandoned history and end the only node that has the
 acknowledged writes. `RestoreTest.clusterRestartsWithOneDiskOfAnAbandonedHistory` is expected to fail.
 
+A rule that uses only the disks cannot exist. Let A and B be two histories from one backup, and let nodes 0 and 1 hold A, and node 2 hold B. If A ran first, B is current; if B ran first,
+A is. Neither run leaves a trace in the other, so the disks differ between the two orders only in their timestamps. Comparing those was rejected: one wrong clock would then decide
+which acknowledged writes are deleted, and fencing uses no clock. The wait loses nothing, and one empty directory ends it.
+
 **Cost.** None.

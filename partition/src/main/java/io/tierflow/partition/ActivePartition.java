@@ -153,7 +153,9 @@ final class ActivePartition {
   }
 
   void onTick(long cacheBytes) {
-    state.clock.advanceTime();
+    if (state.clock.advanceTime()) {
+      state.scheduler.requestRun();
+    }
     state.openCalls.removeAbandonedSearches(state.environment.getMonotonicMillis());
     state.overlay.evictCells(state.session.getAppliedIndex(), cacheBytes);
     // Without a commit in sight, background work would only fill the queues.

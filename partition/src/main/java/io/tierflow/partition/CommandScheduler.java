@@ -83,7 +83,7 @@ final class CommandScheduler {
     runTrigger.requestRun();
   }
 
-  /** Continues after the pipeline had no capacity. */
+  /** Continues after the pipeline had no capacity, or the time was unknown. */
   void requestRun() {
     if (!newCommands.isEmpty() || !resumedCommands.isEmpty() || !prefetchCommands.isEmpty()) {
       runTrigger.requestRun();
@@ -119,10 +119,9 @@ final class CommandScheduler {
   }
 
   private void runCommands() {
-    if (stopped) {
+    if (stopped || !clock.advanceTime()) {
       return;
     }
-    clock.advanceTime();
     runStartNanos = loop.getMonotonicNanos();
     long deadlineNanos = runStartNanos + MAX_RUN_NANOS;
     runWork = 0;

@@ -32,7 +32,7 @@ final class HandoffTarget {
 
   void onChunk(int fromNodeId, HandoffChunk chunk) {
     // The source resends a dropped chunk.
-    if (!state.pipeline.ensureCapacity()) {
+    if (!state.pipeline.ensureCapacity() || !state.clock.advanceTime()) {
       return;
     }
     HandoffAttempt attempt = chunk.getAttempt();

@@ -51,6 +51,12 @@ final class PartitionClock {
   private final long creationMillis;
   private Runnable offsetListener = () -> {};
   private long lastAdvanceMillis;
+  private long lastUptimeMillis;
+
+  /** A gap in the uptime that the calendar time omits until the voters' clocks have measured it. */
+  private long gapMillis;
+
+  private long gapEndMillis;
 
   /** For how long the agreed clock has been behind the calendar time. */
   private long aheadDurationMillis;
@@ -69,6 +75,7 @@ final class PartitionClock {
     this.counters = counters;
     this.creationMillis = wallClock.getUptimeMillis();
     this.lastAdvanceMillis = creationMillis;
+    this.lastUptimeMillis = creationMillis;
   }
 
   /** {@code listener} runs after each change of an offset, and outside any transaction. */
@@ -84,7 +91,7 @@ final class PartitionClock {
    * @param lowerBoundMillis a time that has passed, for a new partition without slots
    */
   boolean tryStart(boolean ownsSlots, long lowerBoundMillis) {
-    long waitedMillis = wallClock.getUptimeMillis() - creationMillis;
+    long waitedMillis = readUptimeMillis() - creationMillis;
     OptionalLong agreed = session.getAgreedWallClockMillis();
     hasSlotTimes = ownsSlots && counters.timeMillis != 0;
     if (agreed.isEmpty()) {
@@ -113,8 +120,12 @@ final class PartitionClock {
     return true;
   }
 
-  void advanceTime() {
-    long nowMillis = wallClock.getUptimeMillis();
+  /** Returns false while the time is unknown. No duration may begin then, and no slot arrive. */
+  boolean advanceTime() {
+    long nowMillis = readUptimeMillis();
+    if (gapMillis > 0 && !tryMeasureGap(nowMillis)) {
+      return false;
+    }
     long elapsedMillis = nowMillis - lastAdvanceMillis;
     lastAdvanceMillis = nowMillis;
     long expectedMillis = counters.timeMillis + elapsedMillis;
@@ -132,6 +143,38 @@ final class PartitionClock {
     }
     isSynchronized |= agreed.isPresent();
     counters.isTimeUnconfirmed = !isSynchronized;
+    return true;
+  }
+
+  /** A process cannot tell a pause from a jump of its clock source, so it sets each gap aside. */
+  private long readUptimeMillis() {
+    long nowMillis = wallClock.getUptimeMillis();
+    long intervalMillis = nowMillis - lastUptimeMillis;
+    lastUptimeMillis = nowMillis;
+    if (intervalMillis > TOLERANCE_MILLIS) {
+      gapMillis += intervalMillis;
+      gapEndMillis = nowMillis;
+      lastAdvanceMillis += intervalMillis;
+    }
+    return nowMillis;
+  }
+
+  /**
+   * Counts the gap as far as a majority of clocks shows it. The first samples may have waited
+   * through a pause, so only later ones can refute it.
+   */
+  private boolean tryMeasureGap(long nowMillis) {
+    long measuredMillis =
+        session.getWallClockLowerBoundMillis()
+            - (counters.timeMillis + nowMillis - lastAdvanceMillis);
+    boolean isConfirmed = measuredMillis >= gapMillis - AGREEMENT_MILLIS;
+    if (!isConfirmed && nowMillis - gapEndMillis <= SAMPLE_LIFETIME_MILLIS) {
+      return false;
+    }
+    lastAdvanceMillis -= isConfirmed ? gapMillis : Math.max(0, measuredMillis);
+    isSynchronized &= isConfirmed;
+    gapMillis = 0;
+    return true;
   }
 
   /** Records that the date timers of {@code slots} are scheduled for their current offsets. */
@@ -148,19 +191,19 @@ final class PartitionClock {
    * otherMillis} a moment ago, or 0.
    */
   long measureLagMillis(long otherMillis) {
-    advanceTime();
+    boolean isTimeKnown = advanceTime();
     long lagMillis = otherMillis - counters.timeMillis;
-    return isSynchronized && lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
+    return isTimeKnown && isSynchronized && lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
   }
 
   /**
-   * Continues the time of {@code slots}, without changing that of the other slots.
+   * Continues the time of {@code slots}, without changing that of the other slots. Requires that
+   * {@link #advanceTime} has just succeeded.
    *
    * @param sourceLagMillis the source's {@link #measureLagMillis}. Its header alone cannot show a
    *     lag, because the header may have been delayed.
    */
   void acquireSlots(SlotRange slots, PartitionHeader source, long sourceLagMillis) {
-    advanceTime();
     long leadMillis = source.getTimeMillis() - counters.timeMillis;
     boolean isSourceAhead = isSynchronized && leadMillis > TOLERANCE_MILLIS;
     if (!isSourceAhead) {
@@ -243,7 +286,7 @@ final class PartitionClock {
    * offset returns from an earlier step back, so the slots that did not go back do not go forward.
    */
   private void addDowntime(long nowMillis) {
-    long uptimeMillis = wallClock.getUptimeMillis();
+    long uptimeMillis = readUptimeMillis();
     long stepMillis = nowMillis - (counters.timeMillis + uptimeMillis - lastAdvanceMillis);
     if (stepMillis <= TOLERANCE_MILLIS) {
       return;

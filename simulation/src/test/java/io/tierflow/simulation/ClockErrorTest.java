@@ -76,6 +76,18 @@ class ClockErrorTest {
     assertElement(timers, "delay");
   }
 
+  @ParameterizedTest
+  @CsvSource({"PT2H,0", "PT5S,0", "PT2H,1"})
+  void stepOfTheLeadersClockSourceShortensNoDuration(Duration step, int stoppedCount) {
+    scenario = new Scenario(1, 3, 1);
+    scenario.getFollowers(1).subList(0, stoppedCount).forEach(each -> each.stop(Termination.KILL));
+    SimulatedClock clock = scenario.getLeader(1).getClock();
+
+    verifyDurationsAcross(() -> clock.stepClockSource(step.toMillis()), Duration.ofSeconds(60));
+
+    verifyTimersAndMessages();
+  }
+
   @Test
   void lastingStepIsFollowed() {
     scenario = new Scenario(1, 3, 1);
@@ -388,7 +400,8 @@ class ClockErrorTest {
 
   private void publishMessages(String keyPrefix, long timeToLiveMillis) {
     ObjectNode variables = Commands.createVariables("").put("value", 1).put("last", true);
-    callAll(index -> Commands.publishMessage("event", keyPrefix + index, timeToLiveMillis, variables));
+    callAll(
+        index -> Commands.publishMessage("event", keyPrefix + index, timeToLiveMillis, variables));
   }
 
   /** Timers and TTLs that begin before {@code fault} last for {@code duration}. */

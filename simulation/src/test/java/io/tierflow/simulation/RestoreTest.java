@@ -313,6 +313,16 @@ class RestoreTest {
 
   @Test
   void restoredClusterEndsANodeWithALaterDisk() {
+    verifyLaterDiskEndsItsNode(false);
+  }
+
+  @Test
+  @ExpectedFailure(message = "Expecting code to raise a throwable")
+  void restoredClusterEndsANodeWhoseLaterDiskLacksTheControlLeader() {
+    verifyLaterDiskEndsItsNode(true);
+  }
+
+  private static void verifyLaterDiskEndsItsNode(boolean removesControlLeader) {
     Scenario scenario = createScenario(3, 3, 3);
     long registerKey = scenario.createRegister();
     List<Machine> restored = scenario.cluster.getMachines();
@@ -323,6 +333,10 @@ class RestoreTest {
     Machine later = scenario.addNewNode();
     scenario.startResize(6);
     scenario.runForMillis(30_000);
+    if (removesControlLeader) {
+      scenario.submitOperation(ControlRequest.newBuilder().setRemoveNodeId(0));
+      scenario.runForMillis(30_000);
+    }
     later.stop(Termination.KILL);
     restored.forEach(machine -> restoreDisk(machine, backups.get(machine.getNodeId())));
     scenario.runForMillis(1_000);

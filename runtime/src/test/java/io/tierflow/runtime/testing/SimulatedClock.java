@@ -31,6 +31,11 @@ public final class SimulatedClock implements WallClock.Source {
     this.rate = rate;
   }
 
+  /** Steps the system clock and the monotonic clock forward together. */
+  public void stepClockSource(long stepMillis) {
+    elapsedAtRateChangeNanos += stepMillis * 1_000_000;
+  }
+
   /** Steps the system clock, and makes the process follow at once, as if the step had lasted. */
   public void setSkewMillis(long skewMillis) {
     errorMillis = 0;
