@@ -2,7 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
@@ -147,7 +147,6 @@ class StreamingWorkerSimulationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs in a worker with one permit")
   void smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled() {
     StockWorkerModel worker = startWorker(1, DEFAULT_TIMEOUT, 60_000);
     waitForLongPause(worker);
@@ -158,6 +157,25 @@ class StreamingWorkerSimulationTest {
     scenario.runForMillis(30_000);
 
     assertThat(worker.maxJobs).as("jobs in a worker with one permit").isOne();
+  }
+
+  /** The killed node also leads one of the four partitions. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void smallWorkerPollsAgainOnceTheJobOfALostStreamHasEnded(int partitionIndex) {
+    StockWorkerModel worker = startWorker(1, DEFAULT_TIMEOUT, 30_000);
+    waitForLongPause(worker);
+    int slot = Slots.COUNT / 4 * partitionIndex + Slots.COUNT / 8;
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0, slot));
+    createInstances(8);
+    scenario.cluster.waitUntil("a poll", () -> worker.pausedSinceNanos == 0, Scenario.TIMEOUT);
+    assertThat(worker.receivedJobKeys).hasSize(1);
+
+    getMachine(1).stop(Termination.KILL);
+    scenario.runForMillis(90_000);
+
+    assertThat(worker.maxJobs).isOne();
+    assertThat(worker.receivedJobKeys).hasSizeGreaterThan(1);
   }
 
   @Test

@@ -302,10 +302,7 @@ public final class Jobs {
     pushedBytes += byteCount;
     execution.getState().getBudget().chargeBytes(byteCount);
     LeaseRecord.Builder lease =
-        LeaseRecord.newBuilder()
-            .setLeaseId(execution.getTransaction().generateKey())
-            .setGatewayNodeId(consumer.getGateway().nodeId())
-            .setGatewayIncarnation(consumer.getGateway().incarnation());
+        consumer.createLeaseRecord().setLeaseId(execution.getTransaction().generateKey());
     changeState(element, JobRecord.State.LEASED);
     putLease(element, lease, subscription.getTimeoutMillis());
     job.getLeaseBuilder()

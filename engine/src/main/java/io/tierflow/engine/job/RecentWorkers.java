@@ -44,9 +44,11 @@ final class RecentWorkers {
   }
 
   WorkerMix.Builder describeWorkers(JobSubscription subscription) {
+    long streamerNames = getNames(new SetId(subscription, true));
     return WorkerMix.newBuilder()
         .setPollerNames(getNames(new SetId(subscription, false)))
-        .setStreamerNames(getNames(new SetId(subscription, true)));
+        .setStreamerNames(streamerNames)
+        .setDepartedStreamerNames(streamerNames);
   }
 
   /** Returns whether a name was removed. */
