@@ -22,9 +22,26 @@ and the stream exclude each other. Gateways report these facts per name, and lea
 A first version reported a stream's present window. Each new stream then sent three demands to every partition, so it reports the window that it can reach.
 It also stopped all streams of a name for one small poll, which itself waited for any stream's job: one long job would have idled a fleet of small workers. Streams now continue while one of them is busy.
 
-**What remains.** Nobody knows what a stream delivered once its node is dead. Half a poll has room for those jobs, but a poll for one or two jobs has none, and a restart of all leaders forgets the
-name. Both need a streamed job that is still running when the next poll is answered.
-
 **Cost.** During a pause between its polls, a streaming worker gets one job at a time; it was a quarter of its capacity. In a backlog it holds up to 22 of 32 jobs; it was 29.
 
-**Test.** `StreamingWorkerSimulationTest`, in which the small worker whose node is killed is an expected failure.
+**Test.** `StreamingWorkerSimulationTest`.
+
+## A small worker whose stream's node is killed
+
+**Cause.** Nobody knew what a stream had delivered once its node was dead. Half a poll has room for those jobs, but a poll for one or two jobs has none.
+
+**Fix.** Each lease stores the names of its subscription's streams. While such a lease of a lost gateway lasts, its leader reports those workers as having a streamed job,
+so their small polls wait. The killed node may have led that partition too, so after a stream's loss these polls also wait until every partition's leader has read its leases.
+
+| Attempt or option | Why not |
+| --- | --- |
+| Block the small polls for as long as leaders remember a lost stream's name | They would get nothing for a whole job timeout, even after the job's end |
+| Wait for every partition whenever a small poller also streams | Tried. Each election then moved the worker to its stream's single job, and `JobDeliveryTest` left 223 of 300 jobs undone |
+| Also stop the reopened streams | A job that was lost on its way would idle all workers of the name until its timeout |
+
+**What remains.** A reopened stream can add one job beside the lost one; it waits in the client, and is no poll's answer. If all leaders restart together, as in a cluster of one node,
+a poll can be answered before the lease has been read. A lease counts only until its first deadline, and a new leader does not see one that was extended or cancelled.
+
+**Cost.** 18 bytes per lease of a subscription with streams. After a kill, a worker that only polls, for one or two jobs, and shares a streaming worker's name, can wait for a job timeout.
+
+**Tests.** `smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled` and `smallWorkerPollsAgainOnceTheJobOfALostStreamHasEnded`.

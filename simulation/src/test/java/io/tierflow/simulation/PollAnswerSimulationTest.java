@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
@@ -110,6 +111,33 @@ class PollAnswerSimulationTest {
           .as("job timeout of %d ms", jobTimeoutMillis)
           .isNotEqualTo(Answer.NO_JOBS);
       scenario.runForMillis(1_000);
+    }
+  }
+
+  @Test
+  void pollOfAPausedNodeIsNotToldThatNoJobExists() {
+    for (long delayMillis = 4; delayMillis <= 60; delayMillis += 4) {
+      scenario = new Scenario(1, 3, 1);
+      Machine gateway = scenario.getFollowers(1).getFirst();
+      startInstances(1);
+      delayLinks(gateway, 5);
+      // The node notices a pause only once it has had a worker for a while.
+      JobSelection other = new JobSelection("other", 300_000, List.of());
+      StockWorkerModel.callGateway(gateway, core -> core.openJobStream(other, new Recorder()));
+      scenario.runForMillis(500);
+      // As a Node.js client's poll does, it outlasts the pause.
+      PollRequest request = new PollRequest(MAX_JOBS, NO_WAIT, 60_000, 60_000);
+      Recorder poll = new Recorder();
+      StockWorkerModel.callGateway(gateway, core -> core.pollJobs(SELECTION, request, poll));
+      scenario.runForMillis(delayMillis);
+
+      gateway.getNode().process().setPaused(true);
+      scenario.runForMillis(1_300);
+      gateway.getNode().process().setPaused(false);
+
+      assertThat(scenario.waitForResult(poll.answers).jobs())
+          .as("pause after %d ms", delayMillis)
+          .hasSize(1);
     }
   }
 

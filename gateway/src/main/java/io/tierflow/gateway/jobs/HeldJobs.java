@@ -1,11 +1,13 @@
 package io.tierflow.gateway.jobs;
 
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The pushed jobs of one subscription that wait briefly for a worker. */
 final class HeldJobs {
@@ -43,6 +45,7 @@ final class HeldJobs {
 
   private final JobHost host;
   private final LeaseLedger ledger;
+  private final Consumer<Lease> onSettledLeaseReturned;
   private final Deque<HeldJob> jobs = new ArrayDeque<>();
   private long totalBytes;
 
@@ -52,7 +55,8 @@ final class HeldJobs {
   /** Follows the last few jobs, so that a rare large one hardly slows the small ones. */
   private long recentJobBytes = 1;
 
-  HeldJobs(JobHost host, LeaseLedger ledger) {
+  HeldJobs(JobHost host, LeaseLedger ledger, Consumer<Lease> onSettledLeaseReturned) {
+    this.onSettledLeaseReturned = onSettledLeaseReturned;
     this.host = host;
     this.ledger = ledger;
   }
@@ -108,7 +112,7 @@ final class HeldJobs {
       } else {
         iterator.remove();
         totalBytes -= held.getSizeBytes();
-        ledger.returnLease(held.job().getLease());
+        returnJob(held);
       }
     }
     return jobs.size() < initialCount;
@@ -166,7 +170,16 @@ final class HeldJobs {
   }
 
   private void returnOldestJob() {
-    ledger.returnLease(removeOldestJob().job().getLease());
+    returnJob(removeOldestJob());
+  }
+
+  private void returnJob(HeldJob held) {
+    Lease lease = held.job().getLease();
+    boolean wasSettled = ledger.isSettled(lease);
+    ledger.returnLease(lease);
+    if (wasSettled) {
+      onSettledLeaseReturned.accept(lease);
+    }
   }
 
   private HeldJob removeOldestJob() {

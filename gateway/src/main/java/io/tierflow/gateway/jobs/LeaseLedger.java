@@ -84,6 +84,10 @@ final class LeaseLedger {
     }
   }
 
+  boolean isSettled(Lease lease) {
+    return !unsettled.containsKey(new Entry(lease));
+  }
+
   /** Runs {@code listener} once {@code lease} is settled, which may be now. */
   void runWhenSettled(Lease lease, Runnable listener) {
     List<Runnable> listeners = unsettled.get(new Entry(lease));

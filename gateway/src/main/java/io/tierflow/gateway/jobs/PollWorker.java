@@ -101,7 +101,7 @@ final class PollWorker extends Worker {
           ? Math.min(MILLISECONDS.toNanos(timeoutShareMillis), GATHER_NANOS)
           : 0;
     }
-    return subscription.broker.isBacklogEmpty(subscription, requiredSequence)
+    return subscription.isBacklogEmpty(requiredSequence)
         ? 0
         : MILLISECONDS.toNanos(Math.min(timeoutShareMillis, PollRequest.FINAL_CHECK_MILLIS));
   }
@@ -148,7 +148,7 @@ final class PollWorker extends Worker {
     JobBroker broker = subscription.broker;
     boolean hasEvidence =
         isInFinalCheck
-            ? broker.isBacklogEmpty(subscription, requiredSequence)
+            ? subscription.isBacklogEmpty(requiredSequence)
             : broker.hasServedPoll(subscription, openedSequence);
     if (hasEvidence && !hasMissedJob) {
       finishPoll(List.of());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.PayloadLimits;
 import io.tierflow.protocol.schema.JobSubscription;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.WorkerMix;
 import java.util.LinkedHashSet;
@@ -61,6 +62,12 @@ final class Subscription {
 
   private long excessUntilNanos = NO_EXCESS;
 
+  /** The unanswered returns of leases that were reported as assigned to a worker. */
+  private int unexpectedReturnCount;
+
+  /** The first demand after the last such return. */
+  private long minEvidenceSequence;
+
   /** Set from a job that does not fit beside the held ones, until a worker takes those. */
   private int maxPayloadBytes = PayloadLimits.UNLIMITED;
 
@@ -73,7 +80,7 @@ final class Subscription {
     this.firstSequence = firstSequence;
     polling = new PollActivity(host);
     streaming = new StreamActivity(host);
-    heldJobs = new HeldJobs(host, broker.ledger);
+    heldJobs = new HeldJobs(host, broker.ledger, this::discardEvidence);
     description =
         JobSubscription.newBuilder()
             .setSubscriptionId(id)
@@ -287,8 +294,7 @@ final class Subscription {
     if (!heldJobs.isEmpty()) {
       deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
     }
-    while (!shortPolls.isEmpty()
-        && broker.isBacklogEmpty(this, shortPolls.getFirst().requiredSequence)) {
+    while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
   }
@@ -302,6 +308,23 @@ final class Subscription {
         && (poll.request.isImmediate()
             ? heldJobs.hasFreeResponseBytes()
             : pool.getWorkerCount() == 1 && !heldJobs.isResponseFull());
+  }
+
+  /** As {@link JobBroker#isBacklogEmpty}, without the evidence that a return has outdated. */
+  boolean isBacklogEmpty(long sequence) {
+    return unexpectedReturnCount == 0
+        && broker.isBacklogEmpty(this, Math.max(sequence, minEvidenceSequence));
+  }
+
+  /** No partition waits for the return of {@code lease} before it confirms an empty backlog. */
+  private void discardEvidence(Lease lease) {
+    unexpectedReturnCount++;
+    broker.ledger.runWhenSettled(
+        lease,
+        () -> {
+          unexpectedReturnCount--;
+          minEvidenceSequence = broker.requestSync();
+        });
   }
 
   /** Call when a long poll has ended without a job. Its worker will poll again at once. */
