@@ -8,6 +8,7 @@ import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.background.SignalBarrier;
 import io.tierflow.engine.background.SlotCommandTimes;
 import io.tierflow.engine.background.SlotProbe;
+import io.tierflow.engine.background.TimerProgress;
 import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
 import io.tierflow.engine.execution.CleanupReview;
@@ -100,6 +101,8 @@ public final class WorkflowEngine implements Engine {
                     transaction,
                     execution -> LeaseShortening.shortenLease(execution, entry, timeoutMillis)));
     Outbox outbox = new Outbox(host, RecordKind.OUTBOX, this::sendOrHoldSignal);
+    Holds holds = new Holds(host);
+    TimerProgress timerProgress = new TimerProgress(host, dueTasks, holds.getInputs());
     this.services =
         new EngineServices(
             host,
@@ -109,10 +112,11 @@ public final class WorkflowEngine implements Engine {
             leases,
             outbox,
             new Outbox(host, RecordKind.THROWN_SIGNAL, this::sendOrHoldSignal),
-            new SignalBarrier(host, outbox),
+            new SignalBarrier(host, outbox, timerProgress),
+            timerProgress,
             jobDispatcher,
             new ResultWaiters(host),
-            new Holds(host),
+            holds,
             new RequestRecords(host));
     this.startTimerTasks = new StartTimerTasks(services);
     this.dateTimerReview = new DateTimerReview(services);
@@ -199,6 +203,7 @@ public final class WorkflowEngine implements Engine {
     dueIndexes.forEach(index -> index.releaseSlots(slots));
     outboxes.forEach(outbox -> outbox.releaseSlots(slots));
     services.signalBarrier().releaseSlots(slots);
+    services.timerProgress().releaseSlots(slots);
     services.jobDispatcher().releaseSlots(slots);
     failedGatewayLeases.releaseSlots(slots);
     services.resultWaiters().releaseSlots(slots);

@@ -157,7 +157,7 @@ class TimerOrderTest extends EngineFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"signal", "k", "remote"})
+  @ValueSource(strings = {"k", "remote"})
   @ExpectedFailure(message = "elements after the publication")
   void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins(String input) {
     assertThat(publishAfterDueTime(input, 0, false))

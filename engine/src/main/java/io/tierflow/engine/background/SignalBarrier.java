@@ -16,9 +16,9 @@ import java.util.Set;
 
 /**
  * Delays a signal until every signal subscription that committed before its arrival is registered.
- * A round asks each partition, which answers with the slots that it owns once their earlier opens
- * are acknowledged, and ends when the answers cover all slots. One round runs at a time, for all
- * signals that arrived before it began.
+ * A round asks each partition, which answers with the slots that it owns once their overdue timers
+ * have taken effect and the opens up to then are acknowledged. It ends when the answers cover all
+ * slots. One round runs at a time, for all signals that arrived before it began.
  *
  * <p>Nothing here is durable: a delayed signal has had no effect, and its sender repeats it.
  */
@@ -28,16 +28,18 @@ public final class SignalBarrier {
   private static final int MAX_QUERY_COUNT = 8_192;
   private static final long RESEND_INTERVAL_MILLIS = 500;
   private static final long NO_ROUND = 0;
+  private static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
 
   private final EngineHost host;
   private final Outbox outbox;
+  private final TimerProgress timerProgress;
   private final BitSet ownedSlots = new BitSet();
 
   /** By source, in arrival order. Those up to the key {@link #roundId} are in the current round. */
   private final SequencedMap<Object, DelayedSignal> signals = new LinkedHashMap<>();
 
-  /** For each unanswered round, the outbox's next open sequence when its query arrived. */
-  private final Map<Long, Long> openSequenceByRoundId = new LinkedHashMap<>();
+  /** The unanswered queries. */
+  private final Map<Long, Query> queriesByRoundId = new LinkedHashMap<>();
 
   private final BitSet uncoveredSlots = new BitSet();
   private long signalBytes;
@@ -56,9 +58,22 @@ public final class SignalBarrier {
    */
   public record DelayedSignal(Object source, long key, int sizeBytes, EngineHost.Task task) {}
 
-  public SignalBarrier(EngineHost host, Outbox outbox) {
+  private static final class Query {
+    /** The calendar time up to which timers are awaited. */
+    long arrivalMillis;
+
+    /** The outbox's next open sequence when those timers had taken effect. */
+    long openSequence = UNKNOWN_SEQUENCE;
+
+    Query(long arrivalMillis) {
+      this.arrivalMillis = arrivalMillis;
+    }
+  }
+
+  public SignalBarrier(EngineHost host, Outbox outbox, TimerProgress timerProgress) {
     this.host = host;
     this.outbox = outbox;
+    this.timerProgress = timerProgress;
   }
 
   public boolean isFull() {
@@ -74,8 +89,8 @@ public final class SignalBarrier {
 
   /** A query beyond {@link #MAX_QUERY_COUNT} is dropped, and its sender repeats it. */
   public void onQuery(long queryRoundId) {
-    if (openSequenceByRoundId.size() < MAX_QUERY_COUNT) {
-      openSequenceByRoundId.putIfAbsent(queryRoundId, outbox.getNextSignalOpenSequence());
+    if (queriesByRoundId.size() < MAX_QUERY_COUNT) {
+      queriesByRoundId.putIfAbsent(queryRoundId, new Query(host.getTimeMillis()));
     }
     answerQueries();
   }
@@ -108,6 +123,7 @@ public final class SignalBarrier {
 
   public void acquireSlots(SlotRange slots) {
     ownedSlots.set(slots.getStart(), slots.getEnd());
+    queriesByRoundId.values().forEach(query -> query.openSequence = UNKNOWN_SEQUENCE);
   }
 
   public void releaseSlots(SlotRange slots) {
@@ -148,15 +164,25 @@ public final class SignalBarrier {
    */
   private void answerQueries() {
     long oldestSequence = outbox.getOldestSignalOpenSequence();
-    openSequenceByRoundId
+    queriesByRoundId.values().forEach(this::checkTimers);
+    queriesByRoundId
         .entrySet()
         .removeIf(query -> {
-          boolean isAnswerable = query.getValue() <= oldestSequence;
+          boolean isAnswerable = query.getValue().openSequence <= oldestSequence;
           if (isAnswerable) {
             sendAnswer(query.getKey());
           }
           return isAnswerable;
         });
+  }
+
+  private void checkTimers(Query query) {
+    // A clock correction can set the calendar back.
+    query.arrivalMillis = Math.min(query.arrivalMillis, host.getTimeMillis());
+    if (query.openSequence == UNKNOWN_SEQUENCE
+        && !timerProgress.hasUnfinishedTimers(ownedSlots, query.arrivalMillis)) {
+      query.openSequence = outbox.getNextSignalOpenSequence();
+    }
   }
 
   private void sendAnswer(long queryRoundId) {

@@ -9,6 +9,7 @@ import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.DueTaskOrBuilder;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.TimerId;
@@ -112,6 +113,9 @@ public final class DueTasks {
     int eventIndex = (int) task.getIndex();
     if (!task.hasTimer()) {
       execution.getTransaction().delete(key);
+    }
+    if (isTimer(task)) {
+      execution.getSettlement().setTimerDueMillis(dueMillis);
     }
     switch (task.getTaskCase()) {
       case TIMER -> runTimer(key, task.getTimer(), eventIndex);
@@ -349,7 +353,11 @@ public final class DueTasks {
     execution
         .getServices()
         .dueTasks()
-        .putEntry(execution.getTransaction(), key, task.build(), task.hasTimer());
+        .putEntry(execution.getTransaction(), key, task.build(), isTimer(task));
+  }
+
+  private static boolean isTimer(DueTaskOrBuilder task) {
+    return task.hasTimer() || task.hasStartTimerProcessId();
   }
 
   private ByteString createKey(RecordExpiry expiry) {

@@ -6,6 +6,7 @@ import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.ResultWaiters;
 import io.tierflow.engine.background.SignalBarrier;
+import io.tierflow.engine.background.TimerProgress;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.state.DefinitionCache;
@@ -26,6 +27,7 @@ public record EngineServices(
     Outbox outbox,
     Outbox signalOutbox,
     SignalBarrier signalBarrier,
+    TimerProgress timerProgress,
     JobDispatcher jobDispatcher,
     ResultWaiters resultWaiters,
     Holds holds,

@@ -1,6 +1,7 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.background.TimerProgress;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Settlement {
   private final Execution execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
+
+  /** The due time of the timer that this transaction fires, or 0. */
+  private long timerDueMillis;
 
   /**
    * The answer to a live message that an instance applied in its channel's transaction.
@@ -109,6 +113,10 @@ public final class Settlement {
     return hasCapacity;
   }
 
+  void setTimerDueMillis(long dueMillis) {
+    timerDueMillis = dueMillis;
+  }
+
   void holdLocalAnswer(LocalAnswer answer) {
     localAnswers.add(answer);
   }
@@ -157,6 +165,7 @@ public final class Settlement {
       instance.saveRetiredKeys(isSettled);
       if (!isSettled) {
         execution.getListedRecords().limitHeldChanges(instance);
+        reportUnsettled(instance);
         continue;
       }
       instance.getAttributes().clearDrainingKeys();
@@ -165,7 +174,24 @@ public final class Settlement {
       if (!execution.getSuccessions().isStarting(instance)) {
         execution.getPendingStarts().onInstanceSettled(instance);
       }
-      execution.getTransaction().runAfterSuccess(() -> holds.onInstanceSettled(instance.getKey()));
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> {
+            execution.getServices().timerProgress().onSettled(instance.getKey());
+            holds.onInstanceSettled(instance.getKey());
+          });
+    }
+  }
+
+  private void reportUnsettled(Instance instance) {
+    TimerProgress progress = execution.getServices().timerProgress();
+    // An ended instance begins no wait, and its successor may be long-running.
+    if (Agenda.isLongRunning(instance) || instance.getAttributes().hasSuccession()) {
+      execution.getTransaction().runAfterSuccess(() -> progress.onLongRunning(instance.getKey()));
+    } else if (timerDueMillis != 0) {
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> progress.onUnsettledByTimer(instance.getKey(), timerDueMillis));
     }
   }
 }

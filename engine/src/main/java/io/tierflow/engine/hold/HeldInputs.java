@@ -100,6 +100,11 @@ public final class HeldInputs {
     return entry.yieldCount < MAX_YIELD_COUNT ? entry.arrivalMillis : Long.MIN_VALUE;
   }
 
+  /** Returns the keys under which inputs are queued. */
+  public Collection<Long> getInstanceKeys() {
+    return queuesByInstanceKey.keySet();
+  }
+
   /** Returns the keys of the instance's held entries of the due-time index, in its order. */
   public Collection<ByteString> getDueKeys(long instanceKey) {
     InputQueue queue = queuesByInstanceKey.get(instanceKey);

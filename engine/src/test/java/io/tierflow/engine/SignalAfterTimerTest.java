@@ -1,0 +1,111 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.SIGNAL;
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Slots;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A signal reaches the waits that the timers begin which were due when it was sent. */
+class SignalAfterTimerTest extends EngineFixture {
+  private static final String TIMER = createTimer("timeDuration", "PT10S");
+  private static final String DELAY = createCatch("delay", TIMER);
+  private static final String WAIT = createCatch("wait", SIGNAL);
+  private static final String RECEIVED = createTask("received");
+  private static final String STEPS =
+      createScript("each", "last", "=item", createLoop(true, "", ""));
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void signalWaitsForAnOverdueTimerAndItsDeferredSteps(String fault) {
+    long key = startSteps(2_000);
+    cluster.nowMillis += 20_000;
+    if (fault.equals("restart")) {
+      restartPartitions();
+    }
+    cluster.pauseTasks();
+
+    long callId = submitBroadcast();
+    if (fault.equals("move")) {
+      cluster.moveSlots(1 - Slots.getSlotOfCorrelationKey("alert") / MemoryCluster.HALF);
+    }
+    runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void signalWaitsForAnOverdueStartTimer() {
+    String start = createNode("startEvent", "start", createTimer("timeCycle", "R1/PT10S"));
+    client.deployResource(createProcess(PROCESS, connectItems(start, WAIT, RECEIVED)));
+    cluster.runFor(1_000);
+    cluster.nowMillis += 20_000;
+
+    client.broadcastSignal("alert", "{}");
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @Test
+  void signalWaitsForAHeldTimer() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, createNode("receiveTask", "receive messageRef='scan'")),
+            connectItems(createBoundary("timeout", "receive", true, TIMER), WAIT, RECEIVED)));
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    long key = client.createHeldInstance(PROCESS, "k", "{'key':'remote'}");
+    cluster.runFor(20_000);
+
+    long callId = submitBroadcast();
+    cluster.runFor(1_000);
+    cluster.blockedSlots.clear();
+    client.waitForResponse(callId);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void signalDoesNotWaitForTheEndOfALongRunningStep() {
+    startSteps(200_000);
+    cluster.nowMillis += 20_000;
+    cluster.pauseTasks();
+
+    long callId = submitBroadcast();
+    runTasksSlowlyUntilAnswered(callId);
+
+    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+  }
+
+  private long startSteps(int count) {
+    return deployAndStart(
+        "{'items':" + formatRange(count) + "}", connectItems(START, DELAY, STEPS, WAIT, RECEIVED));
+  }
+
+  private long submitBroadcast() {
+    long callId = client.submitRequest(client.createBroadcastRequest("alert", "{}"), 0);
+    cluster.runPending();
+    return callId;
+  }
+
+  private void runTasksSlowlyUntilAnswered(long callId) {
+    cluster.waitUntil(() -> {
+      cluster.runPausedTasksOnce();
+      return cluster.responses.containsKey(callId);
+    });
+  }
+}
