@@ -45,7 +45,8 @@ duplicates until the next round.
 
 A target whose calendar time is behind the source's gives the slots the difference as an offset. The other direction was harder. The source's
 header can be minutes old when it arrives, so a low time in it proves nothing; a first version with a one-minute threshold would have made a
-delayed chunk postpone timers for good. The source now measures its lag from the target's acknowledgement, where a delay can only understate it.
+delayed chunk postpone timers for good. The source then measured its lag from the target's acknowledgement, which [missed later steps](bugs/slot-move-skips-time.md).
+The target now bounds the header's age by its monotonic clock.
 
 ### Timers
 

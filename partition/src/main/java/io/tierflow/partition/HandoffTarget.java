@@ -49,7 +49,7 @@ final class HandoffTarget {
             .setHasLostChunks(nextSequence < chunk.getAcknowledgedSequence())
             .setFinished(isMoveClosed(chunk.getSlots(), attempt.getMoveEpoch()))
             .setDeploymentSequence(state.counters.deploymentSequence)
-            .setTimeMillis(state.counters.timeMillis)
+            .setUptime(state.clock.getUptime())
             .setIsCongested(state.environment.congestion.isCongested())
             .build();
     Envelope envelope =
@@ -106,6 +106,10 @@ final class HandoffTarget {
   }
 
   private void stageChunk(HandoffChunk chunk) {
+    if (chunk.hasSourceHeader() && !state.clock.canMeasureLag(chunk)) {
+      // The source resends it with the uptime from this term's acknowledgement.
+      return;
+    }
     PendingEntry entry = state.pipeline.openEntry();
     if (chunk.getSequence() == 0) {
       entry.addMutation(SlotDirectory.createDeletion(chunk.getSlots()));
@@ -127,7 +131,7 @@ final class HandoffTarget {
     SlotRange slots = lastChunk.getSlots();
     long epoch = lastChunk.getAttempt().getMoveEpoch();
     state.counters.mergeHeader(lastChunk.getSourceHeader());
-    state.clock.acquireSlots(slots, lastChunk.getSourceHeader(), lastChunk.getSourceLagMillis());
+    state.clock.acquireSlots(slots, lastChunk);
     closeMove(slots, state.getPartitionId(), epoch);
     // Staged records bypass the overlay, so they can be read only after the store holds them.
     state.pipeline.runAfterApply(() -> {

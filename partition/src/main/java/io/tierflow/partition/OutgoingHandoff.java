@@ -61,6 +61,8 @@ final class OutgoingHandoff {
 
   private @Nullable HandoffAck lastAck;
   private long lastAckMillis;
+  private long lastAckUptimeMillis;
+  private long headerUptimeMillis;
 
   /** {@code releaseSlots} adds the release to the next entry. */
   OutgoingHandoff(PartitionState state, SlotMove move, long attemptNumber, Runnable releaseSlots) {
@@ -125,6 +127,7 @@ final class OutgoingHandoff {
       state.environment.copyThrottle.recordCongestedTarget();
     }
     lastAck = ack;
+    lastAckUptimeMillis = state.clock.getUptime().getMillis();
     resendTimeoutMillis = RESEND_TIMEOUT_MILLIS;
     while (!unacknowledgedChunks.isEmpty()
         && unacknowledgedChunks.getFirst().getSequence() < ack.getNextSequence()) {
@@ -195,14 +198,12 @@ final class OutgoingHandoff {
         catchUpChunkCount += stream.isSnapshotConsumed() ? 1 : 0;
         chargeRateLimit(batch.getSerializedSize());
         appendChunk(HandoffChunk.newBuilder().setMutations(batch));
-      } else if (stage == Stage.RELEASE_COMMITTED && stream.isSnapshotConsumed()) {
+      } else if (stage == Stage.RELEASE_COMMITTED
+          && stream.isSnapshotConsumed()
+          && state.clock.advanceTime()) {
         stage = Stage.LAST_CHUNK_SENT;
-        long lagMillis =
-            lastAck == null ? 0 : state.clock.measureLagMillis(lastAck.getTimeMillis());
-        appendChunk(
-            HandoffChunk.newBuilder()
-                .setSourceHeader(state.counters.toHeader())
-                .setSourceLagMillis(lagMillis));
+        headerUptimeMillis = state.clock.getUptime().getMillis();
+        appendChunk(HandoffChunk.newBuilder().setSourceHeader(state.counters.toHeader()));
       } else {
         return;
       }
@@ -246,14 +247,18 @@ final class OutgoingHandoff {
   }
 
   private void sendChunk(HandoffChunk chunk) {
+    HandoffChunk.Builder message = chunk.toBuilder().setAcknowledgedSequence(acknowledgedSequence);
+    if (chunk.hasSourceHeader() && lastAck != null) {
+      message
+          .getTargetUptimeBuilder()
+          .setTerm(lastAck.getUptime().getTerm())
+          .setMillis(lastAck.getUptime().getMillis() + headerUptimeMillis - lastAckUptimeMillis);
+    }
     int targetId = move.getTargetPartitionId();
     state.environment.sendToLeader(
         targetId,
         Envelope.newBuilder()
-            .setHandoff(
-                HandoffMessage.newBuilder()
-                    .setToPartitionId(targetId)
-                    .setChunk(chunk.toBuilder().setAcknowledgedSequence(acknowledgedSequence)))
+            .setHandoff(HandoffMessage.newBuilder().setToPartitionId(targetId).setChunk(message))
             .build());
   }
 }

@@ -2,6 +2,8 @@ package io.tierflow.partition;
 
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.HandoffChunk;
+import io.tierflow.protocol.schema.LeaderUptime;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.TimeOffset;
@@ -186,24 +188,34 @@ final class PartitionClock {
             : offsets.getOffset(slot));
   }
 
-  /**
-   * Returns by how much this partition is certainly behind one whose calendar time was {@code
-   * otherMillis} a moment ago, or 0.
-   */
-  long measureLagMillis(long otherMillis) {
-    boolean isTimeKnown = advanceTime();
-    long lagMillis = otherMillis - counters.timeMillis;
-    return isTimeKnown && isSynchronized && lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
+  LeaderUptime getUptime() {
+    return LeaderUptime.newBuilder()
+        .setTerm(session.getTerm())
+        .setMillis(wallClock.getUptimeMillis())
+        .build();
+  }
+
+  /** An earlier time in the source's header is a delay or a lag. Only its age separates the two. */
+  boolean canMeasureLag(HandoffChunk lastChunk) {
+    return lastChunk.getTargetUptime().getTerm() == session.getTerm()
+        || counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() <= TOLERANCE_MILLIS;
+  }
+
+  /** Returns by how much the source's calendar time is certainly behind this one, or 0. */
+  private long measureLagMillis(HandoffChunk lastChunk) {
+    long maxAgeMillis = Math.max(0, lastUptimeMillis - lastChunk.getTargetUptime().getMillis());
+    long lagMillis =
+        counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() - maxAgeMillis;
+    return lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
   }
 
   /**
    * Continues the time of {@code slots}, without changing that of the other slots. Requires that
-   * {@link #advanceTime} has just succeeded.
-   *
-   * @param sourceLagMillis the source's {@link #measureLagMillis}. Its header alone cannot show a
-   *     lag, because the header may have been delayed.
+   * {@link #advanceTime} and {@link #canMeasureLag} have just returned true.
    */
-  void acquireSlots(SlotRange slots, PartitionHeader source, long sourceLagMillis) {
+  void acquireSlots(SlotRange slots, HandoffChunk lastChunk) {
+    PartitionHeader source = lastChunk.getSourceHeader();
+    long sourceLagMillis = measureLagMillis(lastChunk);
     long leadMillis = source.getTimeMillis() - counters.timeMillis;
     boolean isSourceAhead = isSynchronized && leadMillis > TOLERANCE_MILLIS;
     if (!isSourceAhead) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -155,6 +157,47 @@ class ClockErrorTest {
     verifyTimersAndMessages();
     assertElement(waiting, "delay");
     verifyLoadAndCleanup(waiting);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT2H,false", "PT2H,true", "PT0S,true"})
+  void durationsContinueWhileTheLastChunkOfAMoveIsDelayed(Duration step, boolean restartsTarget) {
+    scenario = new Scenario(1, 3, 2);
+    scenario.cluster.tolerateClockError(step);
+
+    verifyDurationsAcross(
+        () -> {
+          SimulatedNetwork.Filter filter =
+              scenario.dropMessages(envelope -> envelope.getHandoff().getChunk().hasSourceHeader());
+          scenario.startResize(1);
+          scenario.runForMillis(5_000);
+          scenario
+              .cluster
+              .getMachines()
+              .forEach(each -> each.getClock().setSkewMillis(step.toMillis()));
+          scenario.runForMillis(20_000);
+          if (restartsTarget) {
+            Machine target =
+                scenario.getLeader(
+                    scenario.cluster.getNewestMetadata().getMoves(0).getTargetPartitionId());
+            target.stop(Termination.KILL);
+            target.start();
+          }
+          scenario.network.removeFilter(filter);
+          scenario.waitForConvergence();
+
+          List<TimeOffsets> reported = new ArrayList<>();
+          scenario.network.addFilter((_, _, envelope) -> {
+            if (envelope.getResponses().getPartitionTimeMillis() != 0) {
+              reported.add(new TimeOffsets(envelope.getResponses().getTimeOffsetsList()));
+            }
+            return 0;
+          });
+          scenario.cluster.getMachines().forEach(scenario::createRegister);
+          assertThat(IntStream.range(0, Slots.COUNT).mapToLong(reported.getLast()::getOffsetMillis).distinct())
+              .allMatch(offsetMillis -> Math.abs(offsetMillis + step.toMillis()) <= 1_000);
+        },
+        Duration.ofSeconds(120));
   }
 
   /** The follower with the right clock cannot know whether a clock that is behind is wrong. */

@@ -164,6 +164,16 @@ class RecoveryCommandTest {
   }
 
   @Test
+  void preferredLeaderDoesNotReturnWhileAPlannedStopAwaitsADemotion() {
+    stopGracefully(nodeA);
+    nodeA.start();
+    scenario.runForMillis(1_000);
+    int failedIndex = scenario.getLeader(PARTITION_ID).equals(nodeB) ? 2 : 1;
+
+    plannedRestartDirectlyAfterAFailureNeedsNoOperator(failedIndex, 3 - failedIndex);
+  }
+
+  @Test
   void plannedStopOfAReplacedReplicaDoesNotAffectLaterStops() {
     stopGracefully(nodeC);
     nodeC.getDisk().wipe();

@@ -77,7 +77,8 @@ final class LeadershipTransfer {
       return false;
     } else if (!replica.getConfiguration().getVotersList().contains(replica.id)) {
       startTransfer("this replica is being removed", peer -> peer.health.isCaughtUp());
-    } else {
+    } else if (!replica.demotionPending) {
+      // A successor would restart the timeout of a demotion, for which planned stops wait.
       long requiredTicks =
           Math.max(1, replica.settings.toTicks(replica.settings.preferredLeaderDelayMillis()));
       startTransfer(

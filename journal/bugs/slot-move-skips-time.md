@@ -1,0 +1,12 @@
+# A slot move turned a step of the calendar into elapsed time
+
+- **Found by** an independent model tester of client histories, with `move-from-unconfirmed-time-expires-messages.py` and `clock-correction-in-resize-expires-messages.py` in `scripts/history/`.
+- **Symptom.** Clocks were corrected forward during a resize. Messages in the moved slots expired, and timers fired early.
+- **Cause.** The target counted its lead as elapsed, less a lag that the source had measured by comparing calendars. The source measured none without agreeing clocks,
+  without an acknowledgement, or if the step came after the last one.
+- **Fix.** The target bounds the age of the source's header by its own monotonic clock, and counts no more than that. Each acknowledgement carries a reading, which the source
+  shifts to the instant of its header and returns. A reading of another term bounds nothing, so a header that is more than 2 s behind then waits for a resend.
+- **Rejected.** Continuing a slot at exactly the header's time: an outage of the target during a move would prolong each TTL.
+- **Cost.** One more resend, up to 1 s, if the target changes its leader beside such a header.
+- **Limit.** If an acknowledgement is delayed and the calendars also differ, the delay counts as elapsed, up to that difference.
+- **Test.** `ClockErrorTest.durationsContinueWhileTheLastChunkOfAMoveIsDelayed`.
