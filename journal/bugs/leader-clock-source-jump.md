@@ -10,3 +10,5 @@
   Beside a slow clock and a stopped voter, such a stall no longer counts toward durations.
 - **Limit.** A jump of up to 2 s still counts, as does any jump on a partition's only voter.
 - **Test.** `ClockErrorTest.stepOfTheLeadersClockSourceShortensNoDuration`.
+- **A changed test.** `RecoveryTest.leaderThatIsDeposedDuringItsEngineStartRunsNoEngine` requires that one of its 13 stalls, after 0 to 3 ms, follows an engine's start.
+  Starts take 1.4 to 3.5 ms, so that held by chance, and ended with the new order of events. It keeps those stalls and adds 8 more, up to 5 ms.

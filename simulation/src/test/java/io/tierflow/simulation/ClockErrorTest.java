@@ -194,7 +194,10 @@ class ClockErrorTest {
             return 0;
           });
           scenario.cluster.getMachines().forEach(scenario::createRegister);
-          assertThat(IntStream.range(0, Slots.COUNT).mapToLong(reported.getLast()::getOffsetMillis).distinct())
+          assertThat(
+                  IntStream.range(0, Slots.COUNT)
+                      .mapToLong(reported.getLast()::getOffsetMillis)
+                      .distinct())
               .allMatch(offsetMillis -> Math.abs(offsetMillis + step.toMillis()) <= 1_000);
         },
         Duration.ofSeconds(120));

@@ -48,7 +48,8 @@ class RecoveryTest {
   void leaderThatIsDeposedDuringItsEngineStartRunsNoEngine() {
     Scenario scenario = new Scenario(1, 3, 1).startLoad(10);
     int interruptedStartCount = 0;
-    for (int delayMicros = 0; delayMicros <= 3_000; delayMicros += 250) {
+    // A start takes up to about 3.5 ms, and the last delays must outlast it.
+    for (int delayMicros = 0; delayMicros <= 5_000; delayMicros += 250) {
       Machine oldLeader = scenario.getLeader(PARTITION_ID);
       oldLeader.getNode().process().setPaused(true);
       scenario.scheduler.waitUntil(
@@ -66,7 +67,7 @@ class RecoveryTest {
     }
 
     scenario.finishAndVerify();
-    assertThat(interruptedStartCount).isBetween(2, 12);
+    assertThat(interruptedStartCount).isBetween(2, 20);
   }
 
   @Test
