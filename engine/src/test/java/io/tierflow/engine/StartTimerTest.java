@@ -123,18 +123,24 @@ class StartTimerTest extends EngineFixture {
   }
 
   private void deleteAndRestoreFirstVersion(int deletedVersion) {
+    deleteAndRestoreFirstVersion(cluster, PROCESS, deletedVersion);
+  }
+
+  static void deleteAndRestoreFirstVersion(
+      MemoryCluster cluster, String processId, int deletedVersion) {
     Deployment.Builder deployment = Deployment.newBuilder();
     deployment
         .getDeletionBuilder()
-        .setDefinition(getDefinition(deletedVersion))
-        .setRestored(getDefinition(1))
+        .setDefinition(getDefinition(cluster, processId, deletedVersion))
+        .setRestored(getDefinition(cluster, processId, 1))
         .setRestoredSequence(1);
     cluster.installDeployment(deployment.build());
   }
 
-  private ProcessDefinition getDefinition(int version) {
+  private static ProcessDefinition getDefinition(
+      MemoryCluster cluster, String processId, int version) {
     return Records.parseRecord(
         ProcessDefinition.parser(),
-        cluster.values.get(Definitions.createVersionKey(PROCESS, version)));
+        cluster.values.get(Definitions.createVersionKey(processId, version)));
   }
 }

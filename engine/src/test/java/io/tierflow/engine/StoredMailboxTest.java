@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
  *       which ends at "stop", and a buffered one will start its successor.
  *   <li>{@code late} was created after a message with TTL 0 for its wait had been acknowledged, in
  *       the same millisecond. Its open is in the outbox.
+ *   <li>A signal has started an instance with the main key "signalled".
+ *   <li>Version 1 of "cycle" has started its three instances, and version 2 has replaced it.
  * </ul>
  */
 class StoredMailboxTest {
@@ -61,6 +63,27 @@ class StoredMailboxTest {
 
     assertThat(client.findInstances("k")).hasSize(2);
     assertThat(confirmHits(page)).as("confirmed hits").hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "instances with the main key")
+  void searchFindsAnInstanceThatASignalStarted() {
+    assertThat(client.activateJobs("idle")).hasSize(1);
+    assertThat(client.findInstances("signalled")).as("instances with the main key").hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "further instances")
+  void restoredVersionDoesNotRepeatItsFinishedCycle() {
+    assertThat(client.activateJobs("tick")).hasSize(3);
+
+    StartTimerTest.deleteAndRestoreFirstVersion(cluster, "cycle", 2);
+    // The fixture has no summaries of its deployments, so only a new term finds the start timer.
+    cluster.restartPartition(0);
+    cluster.restartPartition(1);
+    cluster.runFor(10_000);
+
+    assertThat(client.activateJobs("tick")).as("further instances").isEmpty();
   }
 
   private Page scanKey() {
