@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,6 +40,31 @@ class KeySearchTest extends EngineFixture {
     long thirdKey = client.createInstance(PROCESS, "remote", MessageClient.formatVariables("k", 1));
 
     assertThat(client.findInstances("k", 3)).containsExactlyInAnyOrder(manyKey, otherKey, thirdKey);
+  }
+
+  @Test
+  void continuedSearchReplacesItsRefutedHits() {
+    client.deployResource(MessageClient.createReceiver(PROCESS));
+    for (int count = 0; count < 4; count++) {
+      client.createInstance(PROCESS, "remote", MessageClient.formatVariables("k", 1));
+    }
+    List<Long> keys = client.findInstances("k");
+    Request.Builder search =
+        client.startRequest(Slots.getSlotOfCorrelationKey("k")).clearRequestId();
+    search
+        .getFindInstancesBuilder()
+        .setCorrelationKey("k")
+        .setLimit(2)
+        .addRefutedKeys(keys.get(0))
+        .addConfirmedKeys(keys.get(1));
+
+    Page page = client.sendAndExpectOk(search).getPage();
+
+    assertThat(page.getInstanceKeysList()).isEqualTo(keys.subList(1, 3));
+    assertThat(page.getUnconfirmedHitsList())
+        .extracting(ConfirmHit::getKey)
+        .containsExactly(keys.get(2));
+    assertThat(page.getHasMoreInstances()).isTrue();
   }
 
   @Test

@@ -9,8 +9,8 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.StartLock;
 import io.tierflow.engine.state.Subscriber;
 import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.FindInstances;
 import io.tierflow.protocol.schema.Page;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.EnumMap;
@@ -35,6 +35,7 @@ final class KeySearch {
 
   private final Execution execution;
   private final SearchCall call;
+  private final FindInstances search;
   private final Mailbox mailbox;
   private final int limit;
   private final Map<Long, ConfirmHit.Builder> hitsByInstanceKey = new TreeMap<>();
@@ -43,9 +44,9 @@ final class KeySearch {
   KeySearch(Execution execution, SearchCall call) {
     this.execution = execution;
     this.call = call;
-    Request request = call.request();
-    mailbox = execution.getState().getMailbox(request.getFindInstances().getCorrelationKey());
-    limit = SearchCall.clampLimit(request.getFindInstances().getLimit());
+    search = call.request().getFindInstances();
+    mailbox = execution.getState().getMailbox(search.getCorrelationKey());
+    limit = SearchCall.clampLimit(search.getLimit()) - search.getConfirmedKeysCount();
   }
 
   /** Reads the mailbox now, and scans for its spilled records after the transaction. */
@@ -90,6 +91,8 @@ final class KeySearch {
         remaining.put(kind, range.getRangeAfter(entries.getLast().key()));
       }
     });
+    search.getConfirmedKeysList().forEach(hitsByInstanceKey::remove);
+    search.getRefutedKeysList().forEach(hitsByInstanceKey::remove);
     if (remaining.isEmpty() || hitsByInstanceKey.size() > limit) {
       sendHits();
     } else {
@@ -107,6 +110,7 @@ final class KeySearch {
 
   private void sendHits() {
     Page.Builder page = Page.newBuilder().setHasMoreInstances(hitsByInstanceKey.size() > limit);
+    page.addAllInstanceKeys(search.getConfirmedKeysList());
     hitsByInstanceKey.values().stream()
         .limit(limit)
         .forEach(hit -> {

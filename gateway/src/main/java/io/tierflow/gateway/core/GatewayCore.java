@@ -95,7 +95,8 @@ public final class GatewayCore {
     router.submitCall(
         keyed,
         timeoutMillis,
-        HitConfirmation.wrapCallback(context, router, timeoutMillis, trackJobEnd(keyed, callback)));
+        HitConfirmation.wrapCallback(
+            context, router, keyed, timeoutMillis, trackJobEnd(keyed, callback)));
   }
 
   /** Returns {@code callback}, extended to free the lease that {@code request} ends. */

@@ -62,28 +62,53 @@ final class HitConfirmation {
     return hit.getIncidentKey() == 0 ? hit.getKey() : hit.getIncidentKey();
   }
 
-  /** Returns a callback for a call that starts now, which confirms the hits of its result first. */
+  /**
+   * Returns a callback for {@code request}, which confirms the hits of its result first. A search
+   * by key continues until further hits have replaced the refuted ones.
+   */
   static ResultCallback wrapCallback(
-      CoreContext context, RequestRouter router, long timeoutMillis, ResultCallback callback) {
+      CoreContext context,
+      RequestRouter router,
+      Request request,
+      long timeoutMillis,
+      ResultCallback callback) {
     long deadlineNanos = context.getNanos() + MILLISECONDS.toNanos(timeoutMillis);
     return callback.deriveCallback(result -> {
-      if (result.response().getPage().getUnconfirmedHitsCount() == 0) {
+      Page found = result.response().getPage();
+      if (found.getUnconfirmedHitsCount() == 0) {
         callback.accept(result);
-      } else {
-        Page found = result.response().getPage();
-        confirmHits(
-            context,
-            router,
-            deadlineNanos,
-            found.getUnconfirmedHitsList(),
-            callback,
-            refutedKeys -> {
-              Response response =
-                  result.response().toBuilder().setPage(removeItems(found, refutedKeys)).build();
-              callback.accept(new CallResult(Outcome.OK, response));
-            });
+        return;
       }
+      confirmHits(
+          context,
+          router,
+          deadlineNanos,
+          found.getUnconfirmedHitsList(),
+          callback,
+          refutedKeys -> {
+            Page page = removeItems(found, refutedKeys);
+            if (page.getHasMoreInstances() && !refutedKeys.isEmpty()) {
+              Request next = continueSearch(request, page, refutedKeys);
+              long remainingMillis = NANOSECONDS.toMillis(deadlineNanos - context.getNanos());
+              router.submitCall(
+                  next,
+                  remainingMillis,
+                  wrapCallback(context, router, next, remainingMillis, callback));
+            } else {
+              Response response = result.response().toBuilder().setPage(page).build();
+              callback.accept(new CallResult(Outcome.OK, response));
+            }
+          });
     });
+  }
+
+  private static Request continueSearch(Request request, Page confirmed, Set<Long> refutedKeys) {
+    Request.Builder next = request.toBuilder();
+    next.getFindInstancesBuilder()
+        .clearConfirmedKeys()
+        .addAllConfirmedKeys(confirmed.getInstanceKeysList())
+        .addAllRefutedKeys(refutedKeys);
+    return next.build();
   }
 
   /** The search has passed overload control, so these calls are exempt. */

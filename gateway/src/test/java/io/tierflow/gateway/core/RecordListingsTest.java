@@ -2,6 +2,7 @@ package io.tierflow.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.FindInstances;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
@@ -102,6 +103,34 @@ class RecordListingsTest {
     });
 
     assertThat(queryInstance().outcome()).isEqualTo(Outcome.NOT_FOUND);
+  }
+
+  @Test
+  void searchByKeyFillsItsLimitAfterRefutedHits() {
+    fixture.cluster.responder =
+        request -> {
+          if (request.hasConfirmHit()) {
+            boolean hasEnded = request.getConfirmHit().getKey() % 2 == 1;
+            return Response.newBuilder()
+                .setStatus(hasEnded ? Response.Status.NOT_FOUND : Response.Status.OK);
+          }
+          FindInstances search = request.getFindInstances();
+          Page.Builder page = Page.newBuilder().addAllInstanceKeys(search.getConfirmedKeysList());
+          long key = search.getConfirmedKeysCount() + search.getRefutedKeysCount();
+          while (page.getInstanceKeysCount() < search.getLimit()) {
+            page.addInstanceKeys(++key).addUnconfirmedHitsBuilder().setKey(key);
+          }
+          return Response.newBuilder().setPage(page.setHasMoreInstances(true));
+        };
+    Request search =
+        Request.newBuilder().setFindInstances(FindInstances.newBuilder().setLimit(3)).build();
+
+    core.submitRequest(search, 1_000, null, results::add);
+    fixture.runMillis(900);
+
+    assertThat(results).hasSize(1);
+    assertThat(results.getFirst().response().getPage().getInstanceKeysList())
+        .containsExactly(2L, 4L, 6L);
   }
 
   private CallResult queryInstance() {
