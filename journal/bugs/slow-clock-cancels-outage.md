@@ -12,3 +12,5 @@
 - **Rejected.** Adding the outage when the agreement arrives: durations may have begun by then, and would end early.
 - **Cost.** About 3 bytes per log entry. After an outage, a partition whose running voters disagree on the time starts after 2 s instead of 0.2 s.
   A voter that answers later still leaves the outage uncounted, as [the manual](../../docs/time.md) says.
+- **Side effect.** The larger header changed the run of `LoadTrafficTest.fewEnvelopesCarryOnlyJobDemand`, which then counted 784 envelopes for 718 jobs and failed.
+  Its bound had held by chance: before this fix it held with seeds 1 and 2, by 4% or less, and not with seed 3.
