@@ -44,4 +44,4 @@ a poll can be answered before the lease has been read. A lease counts only until
 
 **Cost.** 18 bytes per lease of a subscription with streams. After a kill, a worker that only polls, for one or two jobs, and shares a streaming worker's name, can wait for a job timeout.
 
-**Tests.** `smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled` and `smallWorkerPollsAgainOnceTheJobOfALostStreamHasEnded`.
+**Tests.** `smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled` and `smallWorkerPollsAgainOnceTheJobOfALostStreamHasEnded`. The extended lease and the reopened stream have expected failures.

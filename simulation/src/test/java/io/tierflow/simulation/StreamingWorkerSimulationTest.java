@@ -1,8 +1,10 @@
 package io.tierflow.simulation;
 
+import static io.tierflow.gateway.api.Commands.updateJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Slots;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
@@ -155,6 +157,38 @@ class StreamingWorkerSimulationTest {
 
     getMachine(1).stop(Termination.KILL);
     scenario.runForMillis(30_000);
+
+    assertThat(worker.maxJobs).as("jobs in a worker with one permit").isOne();
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs in a worker with one permit")
+  void smallWorkerKeepsTheExtendedJobOfAStreamWhoseNodeIsKilled() {
+    StockWorkerModel worker = startWorker(1, Duration.ofSeconds(20), 100_000);
+    waitForLongPause(worker);
+    createInstances(2);
+    long jobKey = worker.receivedJobKeys.getFirst();
+    scenario.callGateway(
+        getMachine(0), updateJob(jobKey, null, DEFAULT_TIMEOUT.toMillis()).toBuilder());
+
+    getMachine(1).stop(Termination.KILL);
+    scenario.runForMillis(60_000);
+
+    assertThat(worker.receivedJobKeys).doesNotHaveDuplicates();
+    assertThat(worker.maxJobs).as("jobs in a worker with one permit").isOne();
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs in a worker with one permit")
+  void reopenedStreamAddsNoJobBesideTheLostOne() {
+    StockWorkerModel worker = startWorker(1, DEFAULT_TIMEOUT, 100_000);
+    waitForLongPause(worker);
+    createInstances(2);
+
+    getMachine(1).stop(Termination.KILL);
+    scenario.runForMillis(100);
+    worker.openStream(() -> getMachine(2));
+    scenario.runForMillis(60_000);
 
     assertThat(worker.maxJobs).as("jobs in a worker with one permit").isOne();
   }
