@@ -29,6 +29,7 @@ public final class ControlPlane {
 
   private final ControlSettings settings;
   private final Consumer<Metadata> listener;
+  private final Consumer<Metadata> routingListener;
   private final ControlChannel channel;
   private final MetadataCopy copy;
   private final ClusterBootstrap bootstrap;
@@ -45,6 +46,8 @@ public final class ControlPlane {
   /**
    * @param listener receives the metadata in index order, each version after it is durable. It may
    *     skip versions.
+   * @param routingListener periodically receives the newest committed version while it is not yet
+   *     durable on this node. It must store nothing on that basis.
    * @param evidenceListener learns why the last version that {@code listener} received is current
    */
   public ControlPlane(
@@ -54,10 +57,12 @@ public final class ControlPlane {
       long diskId,
       DiskOrigin origin,
       Consumer<Metadata> listener,
+      Consumer<Metadata> routingListener,
       Consumer<RecordEvidence> evidenceListener) {
     this.origin = origin;
     this.settings = settings;
     this.listener = listener;
+    this.routingListener = routingListener;
     Member localMember =
         settings.localMember().toBuilder()
             .setNodeId(context.nodeId())
@@ -241,6 +246,10 @@ public final class ControlPlane {
     calls.onTick();
     if (!addressCheck.hasConflict()) {
       recordCheck.advanceCheck();
+      long publishedIndex = copy.getPublished().getIndex();
+      if (publishedIndex != 0 && copy.getNewest().getIndex() > publishedIndex) {
+        routingListener.accept(copy.getNewest());
+      }
     }
   }
 

@@ -76,6 +76,7 @@ final class TestNode implements Network.Listener, ReplicaObserver {
             log.getDiskId(),
             DiskOrigin.ORIGINAL,
             this::onMetadata,
+            _ -> {},
             this::onRecordConfirmed);
     endpoint.setListener(this);
     process.runTask(() -> {

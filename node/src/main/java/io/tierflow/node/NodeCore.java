@@ -89,6 +89,7 @@ public final class NodeCore implements Network.Listener {
             disk.log().getDiskId(),
             disk.origin(),
             this::onMetadata,
+            gateway::updateRouting,
             this::onRecordConfirmed);
     SnapshotRateLimiter snapshotRate =
         new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());

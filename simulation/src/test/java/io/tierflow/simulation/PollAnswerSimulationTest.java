@@ -221,6 +221,20 @@ class PollAnswerSimulationTest {
   }
 
   @Test
+  void longPollOfANodeWithAStalledDiskNeedsNoRetiredPartition() {
+    scenario = new Scenario(1, 3, 2);
+    Machine stalled = scenario.getFollowers(Scenario.CONTROL_GROUP_ID).getFirst();
+    stalled.getNode().process().setDiskStalled(true);
+    scenario.runForMillis(15_000);
+    scenario.startResize(1);
+    scenario.cluster.waitUntil(
+        "the retirement", () -> scenario.getGroup(2).getRetired(), Scenario.TIMEOUT);
+    scenario.runForMillis(5_000);
+
+    assertThat(pollJobs(stalled, 20_000)).isEqualTo(Answer.NO_JOBS);
+  }
+
+  @Test
   void killedGatewayDelaysAnEmptyAnswerOnlyBriefly() {
     Machine killed = scenario.getFollowers(1).getFirst();
     startInstances(1);

@@ -96,6 +96,24 @@ class TopologyChangeTest {
   }
 
   @Test
+  void nodeWithAStalledDiskServesTheSlotsOfARetiredPartition() {
+    Scenario scenario = new Scenario(1, 3, 2);
+    Machine stalled = scenario.getFollowers(CONTROL_GROUP_ID).getFirst();
+    long registerKey = scenario.createRegister(stalled, Slots.COUNT - 1);
+    stalled.getNode().process().setDiskStalled(true);
+    scenario.runForMillis(15_000);
+    scenario.startResize(1);
+    waitForResize(scenario);
+    scenario.runForMillis(5_000);
+
+    scenario.writeRegister(stalled, registerKey, 1);
+
+    stalled.getNode().process().setDiskStalled(false);
+    scenario.waitForConvergence();
+    assertThat(scenario.readRegister(stalled, registerKey)).isEqualTo(1);
+  }
+
+  @Test
   void chunksOfAnEarlierAttemptDoNotDisturbALaterOne() {
     Scenario scenario = new Scenario(1, 3, 1).startLoad(20);
     List<Envelope> oldChunks = new ArrayList<>();

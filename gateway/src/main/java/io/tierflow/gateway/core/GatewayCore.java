@@ -39,6 +39,9 @@ public final class GatewayCore {
   private final JobBroker jobs;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
+  /** The index of the version that the router has, which may be ahead of {@link #metadata}. */
+  private long routingIndex;
+
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
     router = new RequestRouter(context, this::handleLinkChange);
@@ -56,7 +59,15 @@ public final class GatewayCore {
   public void onMetadata(Metadata newMetadata) {
     if (newMetadata.getIndex() >= metadata.getIndex()) {
       metadata = newMetadata;
-      router.mergeMetadata(newMetadata);
+      updateRouting(newMetadata);
+    }
+  }
+
+  /** Adopts only the slot map and the groups, which need not be durable on this node. */
+  public void updateRouting(Metadata committed) {
+    if (committed.getIndex() >= routingIndex) {
+      routingIndex = committed.getIndex();
+      router.mergeMetadata(committed);
     }
   }
 
