@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An inclusive join waits for each branch that can still deliver a missing token, and no other. */
@@ -201,6 +202,44 @@ class InclusiveJoinTest extends EngineFixture {
     Stream.of("book", "taken").forEach(type -> client.completeJob(type, "{}"));
 
     assertThat(client.getActiveElementIds(key)).as("active elements").containsExactly("check");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "parallelGateway, label, false", "inclusiveGateway, label, false",
+        "parallelGateway, merge, false",
+    "inclusiveGateway, merge, false", "parallelGateway, label, true",
+        "inclusiveGateway, label, true"
+  })
+  void doesNotWaitForAnOuterBranchIfALoopReturnsIntoItsOwn(
+      String outerJoinType, String secondReturnId, boolean hasBypass) {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START,
+                MERGE,
+                SPLIT,
+                createNode("exclusiveGateway", "isNeeded"),
+                "=true",
+                createNode("inclusiveGateway", "choice"),
+                "=true",
+                createTask("label"),
+                JOIN,
+                createTask("book"),
+                createNode(outerJoinType, "outerJoin"),
+                createNode("exclusiveGateway", "check"),
+                "=true",
+                END),
+            connectItems("isNeeded", "=false", hasBypass ? "book" : "end"),
+            connectItems("choice", "=false", createTask("papers"), "join"),
+            connectItems("check", "=false", "papers"),
+            connectItems("check", "=false", secondReturnId),
+            connectItems("split", createTask("confirm"), "outerJoin"));
+
+    client.completeJob("label", "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactlyInAnyOrder("book", "confirm");
   }
 
   @Test

@@ -41,6 +41,13 @@ class RandomJoinTest {
     runModel(905, 4, 1);
   }
 
+  /** Jumps make a branch of the join look like a loop from behind it. */
+  @Test
+  @ExpectedFailure(message = "active tasks of seed 205")
+  void joinWaitsForABranchThatJumpsEnterAndLeave() {
+    runModel(205, 4, 1);
+  }
+
   /** Returns the active tasks before each completion. */
   private static List<List<String>> runModel(long seed, int jumpCount, long documentSeed) {
     JoinModel model = new JoinModel(seed, jumpCount);

@@ -11,6 +11,7 @@ public final class InclusiveGateway extends ConditionalGateway {
   Map<Integer, BitSet> upstreamIndexes = Map.of();
 
   BitSet downstreamIndexes = new BitSet(0);
+  BitSet branchIndexes = new BitSet(0);
 
   /** The elements that a start event reaches without passing this gateway. */
   BitSet undominatedIndexes = new BitSet(0);
@@ -24,12 +25,20 @@ public final class InclusiveGateway extends ConditionalGateway {
 
   /**
    * Returns whether a token at {@code element}, a node or flow of this gateway's flow scope, can
-   * arrive on {@code incomingFlow} in this iteration: without passing this gateway, and without
-   * returning from behind it to one of its dominators. Paths include boundary events and links, and
-   * a flow reaches itself.
+   * arrive on {@code incomingFlow} in this iteration: without passing this gateway or a join that
+   * needs its token, and without returning from behind it to one of its dominators. Paths include
+   * boundary events and links, and a flow reaches itself.
    */
   public boolean canReach(BpmnElement element, SequenceFlow incomingFlow) {
     return requireNonNull(upstreamIndexes.get(incomingFlow.getIndex())).get(element.getIndex());
+  }
+
+  /**
+   * Returns false if {@code node} reaches this gateway only through a loop into several of its
+   * branches.
+   */
+  public boolean isOnBranch(FlowNode node) {
+    return branchIndexes.get(node.getIndex());
   }
 
   /** Returns whether a token that leaves this gateway can arrive on {@code flow}. */

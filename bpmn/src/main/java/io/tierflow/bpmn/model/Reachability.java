@@ -17,6 +17,7 @@ final class Reachability {
 
   private final List<StartEvent> startEvents;
   private final List<FlowNode> endNodes;
+  private final List<FlowNode> joins;
   private final Dominators dominators;
 
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
@@ -30,20 +31,16 @@ final class Reachability {
     startEvents = container.getStartEvents();
     endNodes =
         container.getChildren().stream().filter(node -> listSuccessors(node).isEmpty()).toList();
+    joins =
+        container.getChildren().stream()
+            .filter(node -> node instanceof ParallelGateway || node instanceof InclusiveGateway)
+            .filter(node -> node.getIncoming().size() > 1)
+            .toList();
     dominators = new Dominators(listPostorder(), this::listPredecessors);
   }
 
   /** Sets the indexes of {@code gateway}, none of which depends on the order of the document. */
   void linkGateway(InclusiveGateway gateway) {
-    BitSet excluded = findLoopReturns(gateway);
-    excluded.set(gateway.getIndex());
-    Map<Integer, BitSet> upstreamIndexes = new HashMap<>();
-    for (SequenceFlow flow : gateway.getIncoming()) {
-      upstreamIndexes.put(
-          flow.getIndex(), searchGraph(List.of(flow), excluded, this::listPredecessors));
-    }
-    gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
-
     BitSet ownIndex = new BitSet();
     ownIndex.set(gateway.getIndex());
     gateway.downstreamIndexes =
@@ -54,6 +51,54 @@ final class Reachability {
             endNodes,
             ownIndex,
             element -> element instanceof BoundaryEvent ? List.of() : listPredecessors(element));
+
+    BitSet excluded = findLoopReturns(gateway);
+    excluded.set(gateway.getIndex());
+    BitSet loopIndexes = searchGraph(gateway.getOutgoing(), excluded, Reachability::listSuccessors);
+    excluded.or(findDependentJoins(gateway));
+    Map<Integer, BitSet> upstreamIndexes = new HashMap<>();
+    for (SequenceFlow flow : gateway.getIncoming()) {
+      upstreamIndexes.put(
+          flow.getIndex(), searchGraph(List.of(flow), excluded, this::listPredecessors));
+    }
+    gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
+
+    // What remains are the elements behind the gateway that can return into several branches.
+    loopIndexes.and(findSharedIndexes(upstreamIndexes.values()));
+    loopIndexes.and(gateway.bypassingIndexes);
+    excluded.or(loopIndexes);
+    gateway.branchIndexes = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
+  }
+
+  /** Returns the indexes that are in at least two of {@code sets}. */
+  private static BitSet findSharedIndexes(Iterable<BitSet> sets) {
+    BitSet union = new BitSet();
+    BitSet shared = new BitSet();
+    for (BitSet set : sets) {
+      BitSet intersection = (BitSet) set.clone();
+      intersection.and(union);
+      shared.or(intersection);
+      union.or(set);
+    }
+    return shared;
+  }
+
+  /**
+   * Returns the joins behind {@code gateway} that have a flow which it alone supplies. No token
+   * passes one while {@code gateway} waits. A join to which a loop returns is not behind it.
+   */
+  private BitSet findDependentJoins(InclusiveGateway gateway) {
+    BitSet indexes = new BitSet();
+    for (FlowNode join : joins) {
+      if (join.getIncoming().stream().anyMatch(gateway::dominatesFlow)
+          && !gateway.postdominatesNode(join)) {
+        indexes.set(join.getIndex());
+      }
+    }
+    for (SequenceFlow flow : gateway.getIncoming()) {
+      dominators.listDominators(flow).forEach(dominator -> indexes.clear(dominator.getIndex()));
+    }
+    return indexes;
   }
 
   /**

@@ -75,15 +75,28 @@ public final class Joins {
     return false;
   }
 
-  /** A token is awaited if it can reach an incoming flow without a token. */
+  /**
+   * A token is awaited if it can reach an incoming flow without a token. A loop into the gateway's
+   * branches lets unrelated tokens reach it too. As in BPMN 2.0, those must not also reach a flow
+   * with a token.
+   */
   private static boolean isAwaited(Element scope, InclusiveGateway gateway, FlowNode position) {
     chargeTokenSearch(scope, gateway);
+    boolean reachesEmptyFlow = false;
+    boolean reachesToken = false;
     for (SequenceFlow flow : gateway.getIncoming()) {
-      if (gateway.canReach(position, flow) && !hasToken(scope, flow)) {
+      if (!gateway.canReach(position, flow)) {
+        continue;
+      }
+      if (hasToken(scope, flow)) {
+        reachesToken = true;
+      } else if (gateway.isOnBranch(position)) {
         return true;
+      } else {
+        reachesEmptyFlow = true;
       }
     }
-    return false;
+    return reachesEmptyFlow && !reachesToken;
   }
 
   /** Charges for one pass over the gateway's incoming flows, each of which searches the tokens. */
