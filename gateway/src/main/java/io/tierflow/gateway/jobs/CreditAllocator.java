@@ -51,17 +51,31 @@ final class CreditAllocator {
   private static boolean splitCapacity(
       List<JobSession.Credit> credits, long capacity, boolean mayKeepExcess) {
     credits.sort(REMAINDER_ORDER);
-    boolean hasExcess = false;
+    long totalUnused = 0;
     for (int index = 0; index < credits.size(); index++) {
       JobSession.Credit credit = credits.get(index);
-      long target = capacity / credits.size() + (index < capacity % credits.size() ? 1 : 0);
-      long unused = Math.max(0, credit.getUnusedCount());
-      if (unused > target && mayKeepExcess) {
-        hasExcess = true;
-      } else if (unused > target || (unused < target && unused <= target / 2)) {
-        credit.setUnusedCount(target);
+      long share = getShare(capacity, credits.size(), index);
+      if (2 * Math.max(0, credit.getUnusedCount()) < share) {
+        credit.setUnusedCount(share);
+      }
+      totalUnused += Math.max(0, credit.getUnusedCount());
+    }
+    // Each revocation costs a demand, so credit above a share stays while the total fits.
+    if (totalUnused <= capacity || mayKeepExcess) {
+      return totalUnused > capacity;
+    }
+    for (int index = credits.size() - 1; totalUnused > capacity; index--) {
+      JobSession.Credit credit = credits.get(index);
+      long share = getShare(capacity, credits.size(), index);
+      if (credit.getUnusedCount() > share) {
+        totalUnused -= credit.getUnusedCount() - share;
+        credit.setUnusedCount(share);
       }
     }
-    return hasExcess;
+    return false;
+  }
+
+  private static long getShare(long capacity, int partitionCount, int index) {
+    return capacity / partitionCount + (index < capacity % partitionCount ? 1 : 0);
   }
 }
