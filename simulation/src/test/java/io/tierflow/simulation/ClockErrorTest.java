@@ -476,6 +476,10 @@ class ClockErrorTest {
   }
 
   private void restartMachines(List<Machine> machines, Duration skew) {
+    restartMachines(scenario, machines, skew);
+  }
+
+  static void restartMachines(Scenario scenario, List<Machine> machines, Duration skew) {
     machines.forEach(machine -> machine.stop(Termination.KILL));
     machines.forEach(machine -> machine.getClock().setSkewMillis(skew.toMillis()));
     machines.forEach(Machine::start);
