@@ -7,3 +7,5 @@
 - **Rejected.** An expiry of notices: it adds a threshold, and leaves the fault until then.
 - **Cost.** None.
 - **Test.** `RecoveryCommandTest.plannedStopOfAReplacedReplicaDoesNotAffectLaterStops`.
+- **Open.** A second tester's `scripts/core/paused-replica-keeps-stop-notice.py` shows a demoted replica that gets a peer's notice, but misses its restart. Followers exchange no messages,
+  so the sender's incarnation would not reveal it. A notice that is repeated and expires would; that was not tried. `missedRestartOfAPeerDoesNotAffectLaterStops` is expected to fail.

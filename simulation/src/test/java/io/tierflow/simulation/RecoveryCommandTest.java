@@ -7,6 +7,7 @@ import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
@@ -182,6 +183,27 @@ class RecoveryCommandTest {
     scenario.waitForConvergence();
 
     plannedRestartDirectlyAfterAFailureNeedsNoOperator(2, 1);
+  }
+
+  /** C is demoted, so B is admitted without it, and C sees B's stop but not its restart. */
+  @Test
+  @ExpectedFailure(message = "admitted=false")
+  void missedRestartOfAPeerDoesNotAffectLaterStops() {
+    SimulatedNetwork.Filter filter =
+        (_, to, envelope) ->
+            to == nodeC.getNodeId() && !envelope.getRaft().hasStopNotice()
+                ? SimulatedNetwork.Filter.DROP
+                : SimulatedNetwork.Filter.PASS;
+    scenario.network.addFilter(filter);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    stopGracefully(nodeB);
+    nodeB.start();
+    scenario.runForMillis(8_000);
+    scenario.network.removeFilter(filter);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.waitForConvergence();
+
+    plannedRestartDirectlyAfterAFailureNeedsNoOperator(0, 2);
   }
 
   @ParameterizedTest
