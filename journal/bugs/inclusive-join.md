@@ -26,12 +26,12 @@ Three earlier versions took a loop's return from a depth-first search. Independe
 | A return is an edge whose target dominates its source | Not built. A loop with two entries has no such edge |
 | The rule of BPMN 2.0, section 13.3.2 | It is the original fault: it ignores a branch that shares an error handler with a finished one |
 | The exception for tokens that the join's immediate dominator does not reach | The loop into the branches makes the outer fork that dominator |
-| The exception whenever a loop enters the missing branch | 9 of the 1,000 random models with four jumps fired early |
+| The exception whenever a loop enters the missing branch | 9 of the 1,000 random models with four jumps failed |
 | One static order of all joins, and no wait for a later one | Not built. A wrong guess fires a join while its branch is active. At a deadlock, a wrong guess replaces only a hang |
 
 **What remains.** If jumps enter and leave a cycle on both sides of two joins, the graph is symmetric in them, and only conditions that have not been evaluated say which is
 the inner one. The id decides, so the outer join can fire first, and then again. Of 1,000 random models each with 0, 1, 2 and 4 jumps between arbitrary elements,
-a join fired early in six, all with four jumps. Seeds 665 and 905 are such deadlocks. Seeds 205, 228, 444 and 595 are the price of the exception, which was kept because the
+six ran a task early or did not end, all with four jumps. Seeds 665 and 905 are such deadlocks. Seeds 205, 228, 444 and 595 are the price of the exception, which was kept because the
 rework model is the likelier one. Seeds 905 and 205 are expected failures.
 
 **Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps one set of elements per incoming flow, and three more.

@@ -43,7 +43,7 @@ class RandomJoinTest {
 
   /** Jumps make a branch of the join look like a loop from behind it. */
   @Test
-  @ExpectedFailure(message = "active tasks of seed 205")
+  @ExpectedFailure(message = "instance of seed 205 is running")
   void joinWaitsForABranchThatJumpsEnterAndLeave() {
     runModel(205, 4, 1);
   }

@@ -91,6 +91,18 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
   }
 
+  @Test
+  void signalDoesNotWaitForTheStepsOfAProcessWithoutASignalEvent() {
+    deployAndStart(
+        "{'items':" + formatRange(2_000) + "}", connectItems(START, DELAY, STEPS, RECEIVED));
+    cluster.nowMillis += 20_000;
+    cluster.pauseTasks();
+
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+
+    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+  }
+
   private long startSteps(int count) {
     return deployAndStart(
         "{'items':" + formatRange(count) + "}", connectItems(START, DELAY, STEPS, WAIT, RECEIVED));

@@ -14,6 +14,7 @@ public final class ExecutableProcess extends FlowContainer {
   private IndexTable indexTable = new IndexTable("", List.of(), List.of());
   private final Map<String, Integer> referencedIndexesByName = new HashMap<>();
   @Nullable Expression mainCorrelationKey;
+  boolean mayWaitForSignal;
 
   ExecutableProcess(ElementHeader header) {
     super(header);
@@ -57,6 +58,11 @@ public final class ExecutableProcess extends FlowContainer {
    */
   public @Nullable Expression getMainCorrelationKey() {
     return mainCorrelationKey;
+  }
+
+  /** Returns whether the process has a signal catch event or a call activity. */
+  public boolean mayWaitForSignal() {
+    return mayWaitForSignal;
   }
 
   void setIndexTable(IndexTable table) {

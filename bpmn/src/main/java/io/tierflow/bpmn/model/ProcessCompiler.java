@@ -88,6 +88,12 @@ public final class ProcessCompiler {
     }
     elements.sort(Comparator.comparingInt(BpmnElement::getIndex));
     process.elements = List.copyOf(elements);
+    process.mayWaitForSignal =
+        elements.stream()
+            .anyMatch(element ->
+                element instanceof CallActivity
+                    || (element instanceof CatchEvent event
+                        && event.getDefinition() instanceof EventDefinition.Signal));
     process.elementsById = Map.copyOf(elementsById);
     process.setIndexTable(
         new IndexTable(

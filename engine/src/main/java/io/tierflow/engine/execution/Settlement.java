@@ -6,6 +6,7 @@ import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,12 +184,17 @@ public final class Settlement {
     }
   }
 
+  private static boolean mayWaitForSignal(Instance instance) {
+    Element root = instance.findElement(instance.getKey());
+    return root != null && root.getDefinition().process().mayWaitForSignal();
+  }
+
   private void reportUnsettled(Instance instance) {
     TimerProgress progress = execution.getServices().timerProgress();
     // An ended instance begins no wait, and its successor may be long-running.
     if (Agenda.isLongRunning(instance) || instance.getAttributes().hasSuccession()) {
       execution.getTransaction().runAfterSuccess(() -> progress.onLongRunning(instance.getKey()));
-    } else if (timerDueMillis != 0) {
+    } else if (timerDueMillis != 0 && mayWaitForSignal(instance)) {
       execution
           .getTransaction()
           .runAfterSuccess(() -> progress.onUnsettledByTimer(instance.getKey(), timerDueMillis));
