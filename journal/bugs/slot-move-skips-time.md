@@ -10,3 +10,5 @@
 - **Cost.** One more resend, up to 1 s, if the target changes its leader beside such a header.
 - **Limit.** If an acknowledgement is delayed and the calendars also differ, the delay counts as elapsed, up to that difference.
 - **Test.** `ClockErrorTest.durationsContinueWhileTheLastChunkOfAMoveIsDelayed`.
+- **The last move.** Another independent model tester found that a source's new leader did not count released copies as slots, and so gave them no offset
+  (`scripts/core/emptied-source-counts-clock-step.py`). It now does; see `durationsContinueInASourceThatHasReleasedItsLastSlots`.

@@ -64,8 +64,7 @@ final class PartitionLeader implements LeaderSession.Listener {
     }
     if (state == null
         || !state.clock.tryStart(
-            state.directory.getServingSlotCount() > 0,
-            environment.metadata.getPurgeWatermarkMillis())) {
+            state.directory.hasSlots(), environment.metadata.getPurgeWatermarkMillis())) {
       return;
     }
     if (storedRecords.get(1) == null) {

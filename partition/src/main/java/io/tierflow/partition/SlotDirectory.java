@@ -74,6 +74,11 @@ final class SlotDirectory {
     return servingSlots.cardinality();
   }
 
+  /** A released copy counts, because its target still takes the slots' time from here. */
+  boolean hasSlots() {
+    return !servingSlots.isEmpty() || !releasedCopies.isEmpty();
+  }
+
   List<SlotRange> getServingRanges() {
     List<SlotRange> ranges = new ArrayList<>();
     for (int start = servingSlots.nextSetBit(0); start >= 0; ) {

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.gateway.core.CallResult;
-import io.tierflow.protocol.Slots;
-import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -186,19 +184,7 @@ class ClockErrorTest {
           scenario.network.removeFilter(filter);
           scenario.waitForConvergence();
 
-          List<TimeOffsets> reported = new ArrayList<>();
-          scenario.network.addFilter((_, _, envelope) -> {
-            if (envelope.getResponses().getPartitionTimeMillis() != 0) {
-              reported.add(new TimeOffsets(envelope.getResponses().getTimeOffsetsList()));
-            }
-            return 0;
-          });
-          scenario.cluster.getMachines().forEach(scenario::createRegister);
-          assertThat(
-                  IntStream.range(0, Slots.COUNT)
-                      .mapToLong(reported.getLast()::getOffsetMillis)
-                      .distinct())
-              .allMatch(offsetMillis -> Math.abs(offsetMillis + step.toMillis()) <= 1_000);
+          MovedSlotTimeTest.assertAllSlotsOmitStep(scenario, step);
         },
         Duration.ofSeconds(120));
   }
