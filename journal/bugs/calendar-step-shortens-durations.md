@@ -59,7 +59,7 @@ Extending only the earlier messages would spare those six, and remains wrong in 
 Timers take the later end, because a late timer is no wrong answer. A lease or backoff could too, but does not record whether it began before the error, and ends early.
 That fix was reasoned about, not built. `JobRecord` would store the calendar start and offset of the wait, and the expiry would postpone it as `Timers.tryPostpone` does.
 This suffices for a backoff. A lease's deadline also has copies that would have to follow: in the gateway's ledger, which forgets a delivered lease at its deadline,
-in `StreamedLeases`, and in the original deadline of a shortened lease.
+and in the original deadline of a shortened lease.
 
 ## Tests
 

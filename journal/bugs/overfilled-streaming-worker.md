@@ -30,7 +30,7 @@ It also stopped all streams of a name for one small poll, which itself waited fo
 
 **Cause.** Nobody knew what a stream had delivered once its node was dead. Half a poll has room for those jobs, but a poll for one or two jobs has none.
 
-**Fix.** Each lease stores the names of its subscription's streams. While such a lease of a lost gateway lasts, its leader reports those workers as having a streamed job,
+**Not fixed.** Commit be4ec1a4 tried the following, and was reverted. Each lease stores the names of its subscription's streams. While such a lease of a lost gateway lasts, its leader reports those workers as having a streamed job,
 so their small polls wait. The killed node may have led that partition too, so after a stream's loss these polls also wait until every partition's leader has read its leases.
 
 | Attempt or option | Why not |
@@ -38,10 +38,14 @@ so their small polls wait. The killed node may have led that partition too, so a
 | Block the small polls for as long as leaders remember a lost stream's name | They would get nothing for a whole job timeout, even after the job's end |
 | Wait for every partition whenever a small poller also streams | Tried. Each election then moved the worker to its stream's single job, and `JobDeliveryTest` left 223 of 300 jobs undone |
 | Also stop the reopened streams | A job that was lost on its way would idle all workers of the name until its timeout |
+| Also match the lease's timeout and variables | Not built. It would cover the tester's script, but two workers with default settings are equal in those too |
 
-**What remains.** A reopened stream can add one job beside the lost one; it waits in the client, and is no poll's answer. If all leaders restart together, as in a cluster of one node,
-a poll can be answered before the lease has been read. A lease counts only until its first deadline, and a new leader does not see one that was extended or cancelled.
+**What the attempt left open.** A reopened stream could add one job beside the lost one. If all leaders restarted together, as in a cluster of one node,
+a poll could be answered before the lease had been read. A lease counted only until its first deadline, and a new leader did not see one that was extended or cancelled.
 
-**Cost.** 18 bytes per lease of a subscription with streams. After a kill, a worker that only polls, for one or two jobs, and shares a streaming worker's name, can wait for a job timeout.
+**Why it was reverted.** An independent model tester of clients showed its cost. After a kill or a planned stop of the stream's node, another worker that only polled,
+with the default name and `maxJobsActive` 2, got 0 of 20 jobs in 45 s. Release 0.2.0 gave it all within 0.5 s. A poll does not say whether its worker also streams,
+so every rule that blocks one worker's polls blocks the other's. The older bug needs a streaming worker with `maxJobsActive` 1 or 2, and 4 or more avoids it.
 
-**Tests.** `smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled` and `smallWorkerPollsAgainOnceTheJobOfALostStreamHasEnded`. The extended lease and the reopened stream have expected failures.
+**Tests.** `smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled` is expected to fail, as are the tests of the extended lease and the reopened stream.
+`workerThatOnlyPollsDoesNotWaitForTheJobOfALostStream` and `scripts/clients/lost-stream-stalls-polling-worker.py` fail with the attempt.

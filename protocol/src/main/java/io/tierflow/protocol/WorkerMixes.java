@@ -17,18 +17,8 @@ public final class WorkerMixes {
         .setConcurrentStreamerNames(
             total.getConcurrentStreamerNames() | mix.getConcurrentStreamerNames())
         .setBusyStreamerNames(total.getBusyStreamerNames() | mix.getBusyStreamerNames())
-        .setHasUnreadLeases(total.getHasUnreadLeases() || mix.getHasUnreadLeases())
-        .setDepartedStreamerNames(total.getDepartedStreamerNames() | mix.getDepartedStreamerNames())
         .setPollerNames(total.getPollerNames() | mix.getPollerNames())
         .setExclusivePollerNames(total.getExclusivePollerNames() | mix.getExclusivePollerNames());
-  }
-
-  /** Records in {@code total} that the workers {@code names} may have a job of a lost stream. */
-  public static void addLostStreamers(WorkerMix.Builder total, long names) {
-    total
-        .setStreamerNames(total.getStreamerNames() | names)
-        .setActiveStreamerNames(total.getActiveStreamerNames() | names)
-        .setBusyStreamerNames(total.getBusyStreamerNames() | names);
   }
 
   /** Returns whether a worker that has not polled for {@code idleMillis} may poll again. */

@@ -302,7 +302,10 @@ public final class Jobs {
     pushedBytes += byteCount;
     execution.getState().getBudget().chargeBytes(byteCount);
     LeaseRecord.Builder lease =
-        consumer.createLeaseRecord().setLeaseId(execution.getTransaction().generateKey());
+        LeaseRecord.newBuilder()
+            .setLeaseId(execution.getTransaction().generateKey())
+            .setGatewayNodeId(consumer.getGateway().nodeId())
+            .setGatewayIncarnation(consumer.getGateway().incarnation());
     changeState(element, JobRecord.State.LEASED);
     putLease(element, lease, subscription.getTimeoutMillis());
     job.getLeaseBuilder()

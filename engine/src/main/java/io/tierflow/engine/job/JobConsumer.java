@@ -1,7 +1,6 @@
 package io.tierflow.engine.job;
 
 import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.schema.LeaseRecord;
 import io.tierflow.protocol.PayloadLimits;
 import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobBacklog;
@@ -35,7 +34,6 @@ public final class JobConsumer {
   /** The submitted lease tasks for this consumer. */
   int reservedCount;
 
-  private final long typeHash;
   private long issuedCount;
   private boolean hasReportedBacklog;
   private long reportedOldestMillis;
@@ -44,22 +42,6 @@ public final class JobConsumer {
   JobConsumer(GatewayRegistration registration, JobSubscription subscription) {
     this.registration = registration;
     this.subscription = subscription;
-    typeHash = JobQueue.hashType(subscription.getJobType());
-  }
-
-  /** Returns a record that names the receiver of a new lease. */
-  public LeaseRecord.Builder createLeaseRecord() {
-    long names = subscription.getMix().getStreamerNames();
-    return LeaseRecord.newBuilder()
-        .setGatewayNodeId(getGateway().nodeId())
-        .setGatewayIncarnation(getGateway().incarnation())
-        .setStreamerNames(names)
-        .setJobTypeHash(names == 0 ? 0 : typeHash);
-  }
-
-  StreamedLeases.Streams getStreams() {
-    return new StreamedLeases.Streams(
-        typeHash, getGateway(), subscription.getMix().getStreamerNames());
   }
 
   public GatewayId getGateway() {

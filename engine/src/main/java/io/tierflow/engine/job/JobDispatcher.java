@@ -60,7 +60,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final JobQueues queues = new JobQueues(this::createQueue);
   private final BacklogBudget budget = new BacklogBudget();
   private final PushedJobs pushedJobs = new PushedJobs();
-  private final StreamedLeases streamedLeases = new StreamedLeases();
 
   /** The queues that are dispatched again at the next tick, or when their wait may have ended. */
   private final Set<JobQueue> waitingQueues = new LinkedHashSet<>();
@@ -82,8 +81,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     this.handler = handler;
     this.revocationHandler = revocationHandler;
     this.revocations = new TaskQueue(host);
-    this.leaseOffers =
-        new LeaseOffers(host, leases, registrations, streamedLeases, this::dispatchWaitingQueues);
+    this.leaseOffers = new LeaseOffers(host, leases, registrations, this::dispatchWaitingQueues);
     this.directory = new BacklogDirectory(host, this::addDiscoveredSlots);
   }
 
@@ -104,8 +102,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     job.setTimeOffsetMillis(host.getTimeOffsetMillis(transaction.getSlot()));
     transaction.runAfterSuccess(() -> {
       pushedJobs.addJob(job.getLease(), instance, consumer.registration);
-      long deadlineMillis = job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis();
-      streamedLeases.addLease(job.getLease().getJobKey(), deadlineMillis, consumer.getStreams());
       queues.getQueue(consumer).pushJob(consumer, job);
     });
   }
@@ -117,10 +113,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   /** Tells the job's gateway that its lease has ended, once {@code transaction} has succeeded. */
   public void endLease(Transaction transaction, long jobKey) {
-    transaction.runAfterSuccess(() -> {
-      streamedLeases.removeLease(jobKey);
-      pushedJobs.endLease(jobKey);
-    });
+    transaction.runAfterSuccess(() -> pushedJobs.endLease(jobKey));
   }
 
   /**
@@ -129,7 +122,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
    */
   public void reportLateResult(Transaction transaction, long jobKey) {
     transaction.runAfterSuccess(() -> {
-      streamedLeases.removeLease(jobKey);
       if (!pushedJobs.endLease(jobKey)) {
         registrations.values().stream()
             .filter(registration -> !registration.isExpired)
@@ -267,7 +259,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   public void releaseSlots(SlotRange slots) {
     ownedSlots.clear(slots.getStart(), slots.getEnd());
     directory.releaseSlots(slots);
-    streamedLeases.releaseSlots(slots);
     revocations.releaseSlots(slots);
     unprobedSlots.clear(slots.getStart(), slots.getEnd());
     queues.getQueues().forEach(queue -> queue.releaseSlots(slots));
@@ -288,8 +279,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
       }
     }
     queues.getQueues().forEach(queue -> queue.removeOutdatedWorkers(nowMillis));
-    streamedLeases.removeExpiredLeases(host.getTimeMillis());
-    queues.getQueues().forEach(JobQueue::reportLostStreams);
     updateBudget();
     dispatchWaitingQueues();
     answerSyncRequests();
@@ -383,7 +372,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   private JobQueue createQueue(String type) {
     budget.addWindow();
-    JobQueue queue = new JobQueue(host, type, budget, handler, streamedLeases, progress);
+    JobQueue queue = new JobQueue(host, type, budget, handler, progress);
     directory.findSlots(queue.typeHash).stream().forEach(queue::addSlot);
     return queue;
   }
@@ -429,11 +418,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
     @Override
     public void onQueueWaiting(JobQueue queue) {
       waitingQueues.add(queue);
-    }
-
-    @Override
-    public boolean hasUnreadLeases() {
-      return leaseOffers.isPassRequired();
     }
 
     @Override

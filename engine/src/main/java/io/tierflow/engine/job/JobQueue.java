@@ -37,9 +37,6 @@ final class JobQueue {
      * Returns the owned slots, or null while they may have jobs of any type that no queue knows of.
      */
     @Nullable List<SlotRange> findSettledSlots();
-
-    /** Returns whether {@link StreamedLeases} may still lack stored leases. */
-    boolean hasUnreadLeases();
   }
 
   final long typeHash;
@@ -59,9 +56,6 @@ final class JobQueue {
 
   private final Map<GatewayId, LeaseReceipt> lastPushes = new LinkedHashMap<>();
   private final RecentWorkers recentWorkers = new RecentWorkers();
-  private final StreamedLeases streamedLeases;
-  private long lostStreamerNames;
-  private boolean hasUnreadLeases;
   private boolean hasMixChanged;
 
   JobQueue(
@@ -69,13 +63,11 @@ final class JobQueue {
       String type,
       BacklogBudget budget,
       JobDispatcher.BacklogHandler handler,
-      StreamedLeases streamedLeases,
       Listener listener) {
-    this.streamedLeases = streamedLeases;
     this.host = host;
     this.handler = handler;
     this.listener = listener;
-    typeHash = hashType(type);
+    typeHash = SlotTypeFilter.hashType(BacklogKeys.encodeType(type));
     window =
         new BacklogWindow(
             host,
@@ -85,11 +77,6 @@ final class JobQueue {
               dispatchJobs();
               listener.onScanFinished();
             });
-  }
-
-  /** The result is part of the disk format. */
-  static long hashType(String type) {
-    return SlotTypeFilter.hashType(BacklogKeys.encodeType(type));
   }
 
   boolean hasConsumers() {
@@ -160,29 +147,6 @@ final class JobQueue {
     hasMixChanged |= recentWorkers.removeOutdatedNames(nowMillis);
   }
 
-  /** Call periodically. */
-  void reportLostStreams() {
-    if (hasConsumers() && updateLostStreams()) {
-      hasMixChanged = true;
-      dispatchJobs();
-    }
-  }
-
-  /** Returns whether the workers that may have a job of a lost stream have changed. */
-  private boolean updateLostStreams() {
-    long previousNames = lostStreamerNames;
-    boolean hadUnreadLeases = hasUnreadLeases;
-    lostStreamerNames =
-        streamedLeases.findNames(
-            typeHash,
-            gateway -> consumers.stream().noneMatch(each -> each.getGateway().equals(gateway)));
-    hasUnreadLeases =
-        listener.hasUnreadLeases()
-            && consumers.stream()
-                .anyMatch(each -> each.subscription.getMix().getExclusivePollerNames() != 0);
-    return lostStreamerNames != previousNames || hasUnreadLeases != hadUnreadLeases;
-  }
-
   /** Returns the consumer for a new job, or null if the job must join the backlog. */
   @Nullable JobConsumer selectConsumer(List<JobConsumer> reserved) {
     long nowMillis = host.getMonotonicMillis();
@@ -243,7 +207,6 @@ final class JobQueue {
     }
     if (hasMixChanged) {
       hasMixChanged = false;
-      updateLostStreams();
       consumers.forEach(consumer -> consumer.reportOtherWorkers(describeOtherWorkers(consumer)));
     }
     long nowMillis = host.getMonotonicMillis();
@@ -308,7 +271,6 @@ final class JobQueue {
 
   private WorkerMix describeOtherWorkers(JobConsumer asking) {
     WorkerMix.Builder total = recentWorkers.describeWorkers(asking.subscription);
-    WorkerMixes.addLostStreamers(total.setHasUnreadLeases(hasUnreadLeases), lostStreamerNames);
     for (JobConsumer consumer : consumers) {
       if (!consumer.equals(asking) && consumer.hasSelectionOf(asking)) {
         WorkerMixes.addNames(total, consumer.subscription.getMix());

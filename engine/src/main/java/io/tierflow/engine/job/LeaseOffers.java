@@ -29,7 +29,6 @@ final class LeaseOffers {
   private final EngineHost host;
   private final LeaseScanner scanner;
   private final Map<GatewayId, GatewayRegistration> registrations;
-  private final StreamedLeases streamedLeases;
   private final Runnable onPassFinished;
   private final Map<GatewayId, GatewayRegistration> waitingRegistrations = new LinkedHashMap<>();
   private final BitSet waitingSlots = new BitSet();
@@ -54,9 +53,7 @@ final class LeaseOffers {
       EngineHost host,
       DueIndex leases,
       Map<GatewayId, GatewayRegistration> registrations,
-      StreamedLeases streamedLeases,
       Runnable onPassFinished) {
-    this.streamedLeases = streamedLeases;
     this.host = host;
     this.registrations = registrations;
     this.onPassFinished = onPassFinished;
@@ -86,7 +83,8 @@ final class LeaseOffers {
   boolean checkOffersSettled() {
     long nowMillis = host.getMonotonicMillis();
     absentDeadlinesMillis.values().removeIf(deadlineMillis -> deadlineMillis < nowMillis);
-    boolean isSettled = !isPassRequired() && absentDeadlinesMillis.isEmpty();
+    boolean isSettled =
+        !isNextPassRequired && !isRunningPassRequired && absentDeadlinesMillis.isEmpty();
     for (GatewayRegistration registration : registrations.values()) {
       if (registration.lastOffer != null && registration.lastOffer.mayReturnJob()) {
         registration.events.addPing();
@@ -94,10 +92,6 @@ final class LeaseOffers {
       }
     }
     return isSettled;
-  }
-
-  boolean isPassRequired() {
-    return isNextPassRequired || isRunningPassRequired;
   }
 
   /** An idle gateway sends no demand, and does not know that its leases have moved here. */
@@ -183,15 +177,8 @@ final class LeaseOffers {
       for (GatewayLease lease : leases) {
         long offsetMillis =
             host.getTimeOffsetMillis(Keys.getSlot(lease.record().getJob().getElementKey()));
-        long deadlineMillis = DueIndex.getDueMillis(lease.entry().key()) - offsetMillis;
-        lastDeadlinesMillis.merge(lease.gateway(), deadlineMillis, Math::max);
-        streamedLeases.addLease(
-            lease.record().getJob().getElementKey(),
-            deadlineMillis,
-            new StreamedLeases.Streams(
-                lease.record().getJobTypeHash(),
-                lease.gateway(),
-                lease.record().getStreamerNames()));
+        lastDeadlinesMillis.merge(
+            lease.gateway(), DueIndex.getDueMillis(lease.entry().key()) - offsetMillis, Math::max);
       }
       leases.stream().map(GatewayLease::gateway).distinct().forEach(this::recordAbsentGateway);
     }

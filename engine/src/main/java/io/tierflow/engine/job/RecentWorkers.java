@@ -44,11 +44,9 @@ final class RecentWorkers {
   }
 
   WorkerMix.Builder describeWorkers(JobSubscription subscription) {
-    long streamerNames = getNames(new SetId(subscription, true));
     return WorkerMix.newBuilder()
         .setPollerNames(getNames(new SetId(subscription, false)))
-        .setStreamerNames(streamerNames)
-        .setDepartedStreamerNames(streamerNames);
+        .setStreamerNames(getNames(new SetId(subscription, true)));
   }
 
   /** Returns whether a name was removed. */

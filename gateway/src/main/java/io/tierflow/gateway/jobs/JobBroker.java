@@ -205,18 +205,9 @@ public final class JobBroker {
     for (JobSession session : sessions.values()) {
       if (!session.link.isRetired()) {
         WorkerMixes.addNames(total, session.getCredit(subscription).otherWorkers);
-        if (!session.isServing() || session.syncedSequence < subscription.firstSequence) {
-          total.setHasUnreadLeases(true);
-        }
       }
     }
-    // Any partition may have the lease of a lost stream, for which an exclusive poll has no room.
-    long unverifiedNames =
-        total.getHasUnreadLeases()
-            ? total.getDepartedStreamerNames() & total.getExclusivePollerNames()
-            : 0;
-    WorkerMixes.addLostStreamers(total, unverifiedNames);
-    return total.setHasUnreadLeases(unverifiedNames != 0).build();
+    return total.build();
   }
 
   void recordBufferedBytes(Worker worker, long sizeBytes) {
@@ -290,7 +281,6 @@ public final class JobBroker {
     // The confirmation reveals any event that was lost while the link was suspended.
     session.requestUpdate(true);
     changed.addAll(subscriptions.values());
-    subscriptions.values().forEach(Subscription::updateLostStreams);
     requestUpdate();
   }
 
@@ -356,9 +346,6 @@ public final class JobBroker {
         }
       }
     }
-    affected.stream()
-        .filter(subscription -> subscription.getTotalMix().getHasUnreadLeases())
-        .forEach(Subscription::updateTotalMix);
     affected.forEach(Subscription::dispatchJobs);
     if (session.needsRegistration()) {
       requestUpdate();

@@ -234,13 +234,6 @@ final class Subscription {
     }
   }
 
-  /** Call when a partition may have started or stopped serving. */
-  void updateLostStreams() {
-    if (totalMix.getExclusivePollerNames() != 0) {
-      updateTotalMix();
-    }
-  }
-
   /** Call periodically, so that the streams forget workers that do not poll any more. */
   void recordPolls() {
     for (StreamWorker stream : streams) {
