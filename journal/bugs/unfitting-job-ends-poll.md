@@ -20,3 +20,17 @@ Only a job above 750 KB then starts a search.
 **Cost.** Such a poll reads the instance of each waiting job of its type, for at most 700 ms. The skipped jobs reach no other worker meanwhile.
 
 **Tests.** `LargeJobPollTest.getsTheSmallJobsBehindOneThatDoesNotFit`, `JobDispatchTest.jobsAboveThePayloadLimitWaitUntilTheLimitEnds`, and `scripts/operator/unfitting-job-ends-poll.py`.
+
+## The fix let a paused node withhold jobs
+
+**Found by** an independent model tester of clients, before the release.
+
+**Symptom.** If the poll's node was paused meanwhile, long polls through other nodes got none of the skipped jobs for 8 s.
+
+**Cause.** The limit of 700 ms is the gateway's own timer. For a silent gateway, the leader put the jobs back only when its registration expired.
+
+**Fix.** At each tick, the leader pings a gateway for which it has skipped jobs. It puts them back once a ping times out, as it does with unsent pushes.
+
+**Cost.** At most one ping per tick while jobs are skipped.
+
+**Tests.** `JobDispatchTest.jobsSkippedForASilentGatewayGoToAnotherAfterThePingTimeout` and `scripts/clients/paused-node-withholds-skipped-jobs.py`.

@@ -286,6 +286,21 @@ class JobDispatchTest extends EngineFixture {
   }
 
   @Test
+  void jobsSkippedForASilentGatewayGoToAnotherAfterThePingTimeout() {
+    createJobs(WORK, 1, "x".repeat(50_000));
+    createJobs(WORK, 1, "x".repeat(50_000));
+    client.sendDemand(
+        OTHER, 1, createSubscription(WORK, 9).setHasShortPoll(true).setMaxPayloadBytes(1_000));
+    cluster.silentGateways.add(OTHER);
+    client.sendDemand(GATEWAY, 1, createSubscription(WORK, 9));
+    assertThat(client.takePushedJobs()).isEmpty();
+
+    cluster.runFor(200);
+
+    assertThat(client.takePushedJobs()).extracting(JobDispatchTest::getIndex).containsExactly(0, 1);
+  }
+
+  @Test
   void shortPollLearnsOfAJobThatAnotherGatewayMayReturn() {
     createJobs(WORK, 1, "");
     client.sendDemand(OTHER, 1, createSubscription(WORK, 1));

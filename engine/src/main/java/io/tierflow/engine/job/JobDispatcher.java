@@ -279,6 +279,7 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
       }
     }
     queues.getQueues().forEach(queue -> queue.removeOutdatedWorkers(nowMillis));
+    queues.getQueues().forEach(queue -> queue.checkSkippedJobs(nowMillis));
     updateBudget();
     dispatchWaitingQueues();
     answerSyncRequests();

@@ -122,6 +122,18 @@ final class JobQueue {
     restoreSkippedJobs(consumer);
   }
 
+  /** Call periodically. A skipped job waits for a gateway only while that answers pings. */
+  void checkSkippedJobs(long nowMillis) {
+    for (JobConsumer consumer : consumers) {
+      if (!consumer.skippedEntries.isEmpty()) {
+        pingGateway(consumer.registration);
+        if (consumer.registration.liveness.isSuspect(nowMillis)) {
+          restoreSkippedJobs(consumer);
+        }
+      }
+    }
+  }
+
   private void restoreSkippedJobs(JobConsumer consumer) {
     if (!consumer.skippedEntries.isEmpty()) {
       consumer.skippedEntries.forEach(window::addEntry);
