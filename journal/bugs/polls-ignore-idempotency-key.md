@@ -16,3 +16,22 @@ Only polls with a key pay, and calls that share a key are one caller.
 If the client has gone by then, the jobs wait for a repeat or their timeout. Job streams still ignore the key, since they have no result.
 
 **Test.** `IdempotentPollTest`.
+
+## The fix delivered expired jobs
+
+**Found by** an independent model tester of clients, before the release.
+
+**Symptom.** While the key's partition was paused for 6 s, 4 and 8 of 24 polls waited, and then got a job 4 s after its deadline. Another worker had completed it.
+
+**Cause.** The gateway checked the deadlines before the commit, which can take 9.5 s, or 60 s with gRPC.
+
+**Fix.** The poll notes on the monotonic clock when its first lease expires. If the commit ends later, the call fails with an unknown outcome.
+
+| Option | Why not |
+| --- | --- |
+| Omit the expired jobs | A repeat would get another answer than the first call |
+| Fail with `UNAVAILABLE` | That promises no effect, but the result is stored |
+
+**Cost.** The answer's other jobs wait for their own deadlines, which are close. A repeat still gets the expired jobs, as documented.
+
+**Tests.** `IdempotentPollExpiryTest` and `scripts/clients/idempotent-poll-delivers-expired-job.py`.

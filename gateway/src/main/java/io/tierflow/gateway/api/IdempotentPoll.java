@@ -16,6 +16,13 @@ import java.util.function.Consumer;
  * with the key gets the first stored result. A lease that may be in that result is never returned.
  */
 final class IdempotentPoll implements JobListener {
+  /** Not {@code UNAVAILABLE}, which would promise that no result was stored for the key. */
+  private static final CallResult EXPIRED_LEASE =
+      CallResult.createFailure(
+          Outcome.UNKNOWN,
+          "The outcome is unknown: the partition did not confirm the poll's result within the job"
+              + " timeout. Poll with a new idempotency-key");
+
   private final ClientApi api;
   private final String jobType;
   private final CallOptions options;
@@ -54,6 +61,10 @@ final class IdempotentPoll implements JobListener {
             if (!result.response().getPollResult().equals(ownResult)) {
               // A concurrent call with the same key has stored its result first.
               worker.returnJobs(jobs);
+            } else if (worker.hasExpiredLease()) {
+              // Omitting only the expired jobs would make a repeat's answer differ from this one.
+              client.onFailure(EXPIRED_LEASE);
+              return;
             }
             writeStoredJobs(result, worker);
           } else if (result.outcome() == Outcome.UNAVAILABLE

@@ -54,6 +54,11 @@ public final class WorkerCall {
   private long bufferedBytes;
   private boolean isResultStored;
 
+  /**
+   * Relative to {@link #startNanos}. The core's loop writes it before it queues the jobs' reply.
+   */
+  private long firstLeaseExpiryMillis = Long.MAX_VALUE;
+
   /** Confined to the core's loop. */
   private @Nullable JobHandle handle;
 
@@ -123,6 +128,17 @@ public final class WorkerCall {
     isResultStored = true;
   }
 
+  /**
+   * Returns whether a job of this poll has reached its deadline. Call once the jobs have arrived.
+   */
+  boolean hasExpiredLease() {
+    return getElapsedMillis() >= firstLeaseExpiryMillis;
+  }
+
+  private long getElapsedMillis() {
+    return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
   /** Fails the poll after {@code jobs} have been returned, so that a retry finds them. */
   void returnJobsAndFail(List<LeasedJob> jobs, CallResult failure) {
     if (jobs.isEmpty()) {
@@ -143,10 +159,15 @@ public final class WorkerCall {
 
   private final class Receiver implements JobReceiver {
     @Override
+    public void onLeaseAssigned(long remainingMillis) {
+      firstLeaseExpiryMillis =
+          Math.min(firstLeaseExpiryMillis, getElapsedMillis() + remainingMillis);
+    }
+
+    @Override
     public void onJobs(List<LeasedJob> jobs) {
       replies.addReply(() -> {
-        long durationMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-        if (!jobs.isEmpty() && durationMillis - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
+        if (!jobs.isEmpty() && getElapsedMillis() - MAX_ANSWER_DELAY_MILLIS > maxDurationMillis) {
           // Jobs in an answer that the client no longer reads would wait for their timeout.
           returnJobsAndFail(jobs, LATE_ANSWER);
         } else {

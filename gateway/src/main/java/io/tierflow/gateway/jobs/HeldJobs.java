@@ -134,22 +134,25 @@ final class HeldJobs {
   /**
    * Removes the jobs for one response, and returns the leases of those whose deadline has passed.
    */
-  List<LeasedJob> takeJobs(int maxJobs, boolean needsAllJobs) {
+  List<LeasedJob> takeJobs(int maxJobs, Worker worker) {
     List<LeasedJob> taken = new ArrayList<>();
     long sizeBytes = 0;
     while (taken.size() < maxJobs && !jobs.isEmpty()) {
       HeldJob held = jobs.getFirst();
-      if (!held.fitsAfter(sizeBytes, needsAllJobs ? MAX_RESPONSE_BYTES : FULL_RESPONSE_BYTES)) {
+      if (!held.fitsAfter(
+          sizeBytes, worker.needsAllJobs() ? MAX_RESPONSE_BYTES : FULL_RESPONSE_BYTES)) {
         break;
       }
       long slotTimeMillis =
           held.credit().session.link.getPartitionTimeMillis() + held.job().getTimeOffsetMillis();
-      if (held.job().getLease().getDeadlineMillis() <= slotTimeMillis) {
+      long remainingMillis = held.job().getLease().getDeadlineMillis() - slotTimeMillis;
+      if (remainingMillis <= 0) {
         // The estimate may be ahead of the partition, which then still has a valid lease.
         returnOldestJob();
       } else {
         ledger.settleLease(removeOldestJob().job().getLease());
         taken.add(held.job());
+        worker.receiver.onLeaseAssigned(remainingMillis);
         sizeBytes += held.getSizeBytes();
       }
     }

@@ -12,6 +12,9 @@ public interface JobReceiver {
    */
   void onJobs(List<LeasedJob> jobs);
 
+  /** Precedes {@link #onJobs} for each job. Its lease expires in {@code remainingMillis}. */
+  default void onLeaseAssigned(long remainingMillis) {}
+
   /** Replaces {@link #onJobs} if a poll has got no job, but some may exist. */
   default void onUnconfirmedBacklog() {
     onJobs(List.of());

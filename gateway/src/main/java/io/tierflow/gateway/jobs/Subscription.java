@@ -335,7 +335,7 @@ final class Subscription {
   /** Removes held jobs for one response to {@code worker}. */
   List<LeasedJob> takeHeldJobs(int maxJobs, Worker worker) {
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
-    List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs, worker.needsAllJobs());
+    List<LeasedJob> jobs = heldJobs.takeJobs(maxJobs, worker);
     jobs.forEach(job -> broker.deliveries.addDelivery(job.getLease(), worker));
     return jobs;
   }
