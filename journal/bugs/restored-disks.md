@@ -34,3 +34,9 @@ nodes, the control replica restarts only with both. A restored or copied one-nod
 A restored or discarded partition can issue keys again that its lost writes had used.
 
 **Test.** `RestoreTest`, `OriginMarkerTest`; the patches `record-check`, `slot-map-check` and `timelines`.
+
+## A refusal for a disk that has caught up
+
+One seed, on a build with an [attempt that was removed](pause-in-election.md), ended without progress. A node's disk had been rolled back, and its replicas had caught up between further crashes.
+All nodes then lost power, and another never returned. `confirm-disk` refused the first disk as older than the node's last run, probably because no later process had run long enough to record it as current.
+That errs on the safe side, and the refusal names `--accept-data-loss`, which the simulated operator never uses. Nothing was changed, and it has no test.
