@@ -20,6 +20,9 @@ class TableMetadataCacheTest {
   private static final StateSettings SETTINGS = new StateSettings(16 << 20, 1, 0);
   private static final int RECORD_COUNT = 15_000;
 
+  /** Permits no compaction, whose new tables would add misses to the counts at any time. */
+  private static final Volume FULL_VOLUME = new Volume(() -> 0, 0);
+
   @TempDir Path directory;
 
   /** The reads of the led group turn the cache of 8 MiB over several times. */
@@ -37,8 +40,7 @@ class TableMetadataCacheTest {
     try (Statistics statistics = new Statistics()) {
       options.database.setStatistics(statistics);
       try (RocksStateStorage storage =
-          new RocksStateStorage(
-              DatabaseOpener.openDatabase(directory, options), Volume.ofDirectory(directory))) {
+          new RocksStateStorage(DatabaseOpener.openDatabase(directory, options), FULL_VOLUME)) {
         BufferedStore led = (BufferedStore) storage.openStore(1);
         BufferedStore followed = (BufferedStore) storage.openStore(2);
         for (int round = 0; round < 30; round++) {
