@@ -19,6 +19,7 @@ up to 100,000, so a step whose timer fired before a change of leader or a slot m
 **Cost.** A signal waits for the backlog of due timers in every partition, and for the buffered messages that their steps take. Beyond its deadline the outcome is unknown, as for a large fan-out.
 
 An independent model tester found that 20 costly instances of a process without any signal delayed broadcasts by 24 s. The steps of such a process are no longer awaited.
+Another found that the timers which those steps hold still were (`scripts/bpmn/held-timer-blocks-signals.py`), so they are exempt too.
 
 **Test.** `SignalAfterTimerTest`. Seeds 901 to 1,200 of `BudgetIndependenceTest` pass, and the script finds no missed instance.
 

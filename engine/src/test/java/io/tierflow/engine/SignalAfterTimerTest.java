@@ -103,6 +103,22 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
   }
 
+  @Test
+  void signalDoesNotWaitForATimerThatThoseStepsHold() {
+    deployAndStart(
+        "{'items':" + formatRange(4_000) + "}",
+        connectItems(START, DELAY, STEPS, RECEIVED),
+        connectItems(createBoundary("timeout", "each", false, TIMER), createTask("remind")));
+    cluster.nowMillis += 20_000;
+    cluster.pauseTasks();
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    cluster.nowMillis += 20_000;
+
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+
+    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+  }
+
   private long startSteps(int count) {
     return deployAndStart(
         "{'items':" + formatRange(count) + "}", connectItems(START, DELAY, STEPS, WAIT, RECEIVED));

@@ -192,7 +192,9 @@ public final class Settlement {
   private void reportUnsettled(Instance instance) {
     TimerProgress progress = execution.getServices().timerProgress();
     // An ended instance begins no wait, and its successor may be long-running.
-    if (Agenda.isLongRunning(instance) || instance.getAttributes().hasSuccession()) {
+    if (Agenda.isLongRunning(instance)
+        || instance.getAttributes().hasSuccession()
+        || (Agenda.hasStoredSteps(instance) && !mayWaitForSignal(instance))) {
       execution.getTransaction().runAfterSuccess(() -> progress.onLongRunning(instance.getKey()));
     } else if (timerDueMillis != 0 && mayWaitForSignal(instance)) {
       execution
