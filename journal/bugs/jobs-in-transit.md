@@ -14,7 +14,7 @@ A claim by the gateway before each write would only move the window. The promise
 
 **Test.** `WorkerSimulationTest.jobOnItsWayToAKilledGatewayGoesToAnotherWorker`, an expected failure.
 
-## A kill delays more jobs than in 0.2.0
+## A kill delayed more jobs than in 0.2.0
 
 **Measured** with `bin/worker-faults --signals KILL`, changed to 34 handler threads per worker. Both versions ran at once on four saturated cores, with the C1 compiler only,
 at about 200 jobs/s. So the counts compare the versions, and do not predict a real cluster's.
@@ -31,9 +31,37 @@ at about 200 jobs/s. So the counts compare the versions, and do not predict a re
 | 3, with a backlog | Jobs that waited for their timeout, in 6 kills; the backlog did not drain | At least 23 | At least 20 |
 | | Median time from a lease to its handler | 25 ms | 27 ms |
 
-**Likely cause with streams.** The gateway's limits have not risen: a job waits 25 ms for a worker, and a long poll gathers for 50 ms at most. But a stock worker's stream
-[now holds one job](overfilled-streaming-worker.md), so its polls carry the others. A poll gathers, and its answer ends its capacity while further leases are on their way, which are then held and returned.
+**Method.** A few kills say little: the counts depend on the batches in flight. So both versions were patched to log each lease's creation, push, arrival,
+delivery and return. The time that leases spend in a state, times the job rate, is what a kill strands on average.
+Six kills left 23 leases unfinished: 5 were not yet pushed, 8 pushed and not received, and 10 in a response. In 0.2.0 they left 16: 6, 2 and 1, and 7 in the gateway.
 
-**Not explained.** The two worst kills with polling workers. They may be chance, since the count depends on the batches in flight, or a second cause.
+**Cause.** A stock worker's stream [holds one job](overfilled-streaming-worker.md), so its polls carry the others. A poll's answer ended its capacity, but its credit lasted another 10 ms,
+and each job that then arrived was held for 25 ms before its return.
 
-**Not changed.** A larger stream window would bring back the worker's deadlock. Shorter holding or gathering was not tried.
+**Wrong guess:** a second cause for workers that only poll. With those, a lease spent 29 ms in these states in 0.2.0 and 27 ms in 0.3.0, on saturated cores. The difference above was probably chance.
+
+**Fix.** A job without a worker is returned at once, and credit ends with the last capacity, except after an empty long poll. A gateway that recovers from a pause gives no credit, since it would return each job.
+
+Milliseconds of lease time per delivered job, with `--workers 20 --threads 34 --rate 200`, one run each on four cores of a busy machine. The time in the response and the socket is not included.
+
+| Build | Committing at the gateway's own node, or being pushed | Gathered | Held, then returned | Being returned | Returned leases |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 1.3 | 0.03 | 0 | 0 | 0% |
+| Before the fix | 2.9 | 3.1 | 3.6 | 0.2 | 14% |
+| **The fix** | 2.3 | 0.9 | 0.02 | 0.2 | 15% |
+| Rejected: also gather only the backlogs that preceded the poll | 3.9 | 0.6 | 0.01 | 0.5 | 33% |
+| Rejected: no gathering of a backlog by long polls | 2.9 | 0.05 | 0.02 | 0.5 | 37% |
+
+Less gathering only returns more leases, each of which is exposed while it commits. The totals with the default of one thread, both versions at once:
+
+| Options | 0.2.0 | The fix |
+| --- | --- | --- |
+| `--workers 20 --rate 80` | 19.1 | 15.8 |
+| `--workers 12 --rate 240 --backlog 480` | 15.3 | 14.3 |
+| None: 200 workers at 60 jobs/s | 9.5, of which 0.1 in the gateway | 15.1, of which 0.25 in the gateway |
+
+**What remains.** Streaming workers with many threads still expose more lease time than in 0.2.0, whose larger stream windows overfilled them.
+
+**Cost.** A poll that follows its predecessor within 25 ms no longer finds a held job, and waits for one commit. A gateway's only poller costs each partition two demands per answer.
+
+**Tests.** `UndeliveredLeaseTest`.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** What happened to the one job of each instance. Thread-safe. */
 final class JobLog {
@@ -35,6 +36,10 @@ final class JobLog {
           isDirect || event.isDirect);
     }
 
+    int countWaiting() {
+      return createdNanos != 0 && startCount == 0 ? 1 : 0;
+    }
+
     Duration getWait() {
       long endNanos = startCount == 0 ? System.nanoTime() : startedNanos;
       return Duration.ofNanos(Math.max(0, endNanos - createdNanos));
@@ -42,18 +47,33 @@ final class JobLog {
   }
 
   private final Map<Long, Job> jobsByInstanceKey = new ConcurrentHashMap<>();
+  private final AtomicInteger backlog = new AtomicInteger();
+
+  /** Returns the number of acknowledged jobs that no handler has started. */
+  int getBacklog() {
+    return backlog.get();
+  }
 
   void recordCreation(long instanceKey, long sentNanos) {
-    jobsByInstanceKey.merge(instanceKey, new Job(sentNanos, 0, 0, false, false), Job::mergeEvent);
+    recordEvent(instanceKey, new Job(sentNanos, 0, 0, false, false));
   }
 
   void recordStart(long instanceKey, boolean isDirect) {
-    jobsByInstanceKey.merge(
-        instanceKey, new Job(0, System.nanoTime(), 1, false, isDirect), Job::mergeEvent);
+    recordEvent(instanceKey, new Job(0, System.nanoTime(), 1, false, isDirect));
   }
 
   void recordCompletion(long instanceKey) {
-    jobsByInstanceKey.merge(instanceKey, new Job(0, 0, 0, true, false), Job::mergeEvent);
+    recordEvent(instanceKey, new Job(0, 0, 0, true, false));
+  }
+
+  private void recordEvent(long instanceKey, Job event) {
+    jobsByInstanceKey.compute(
+        instanceKey,
+        (_, previous) -> {
+          Job job = previous == null ? event : previous.mergeEvent(event);
+          backlog.addAndGet(job.countWaiting() - (previous == null ? 0 : previous.countWaiting()));
+          return job;
+        });
   }
 
   Summary summarizeJobs(long fromNanos, long toNanos, Duration waitLimit) {

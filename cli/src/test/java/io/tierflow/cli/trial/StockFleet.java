@@ -23,16 +23,18 @@ final class StockFleet {
   private static final Duration COMPLETION_RETRY_DELAY = Duration.ofMillis(500);
   private static final int CREATOR_COUNT = 12;
 
+  record Options(int threadCount, boolean isPollOnly, boolean retriesCompletions) {}
+
   private final BalancedCluster cluster;
   private final JobLog log;
-  private final boolean retriesCompletions;
+  private final Options options;
   private final List<CamundaClient> clients = new ArrayList<>();
   private final ScheduledExecutorService creators = Executors.newScheduledThreadPool(CREATOR_COUNT);
 
-  StockFleet(BalancedCluster cluster, JobLog log, boolean retriesCompletions) {
+  StockFleet(BalancedCluster cluster, JobLog log, Options options) {
     this.cluster = cluster;
     this.log = log;
-    this.retriesCompletions = retriesCompletions;
+    this.options = options;
   }
 
   void deployProcess() {
@@ -44,25 +46,25 @@ final class StockFleet {
     openClient(0).newDeployResourceCommand().addProcessModel(model, "trial.bpmn").execute();
   }
 
-  /** Every second worker streams. {@code nodeId} is the only address that they know. */
+  /** {@code nodeId} is the only address that the workers know. */
   void startWorkers(int workerCount, int nodeId) {
     for (int index = 0; index < workerCount; index++) {
       openClient(nodeId)
           .newWorker()
           .jobType(NAME)
           .handler((client, job) -> handleJob(client, job, nodeId != BalancedCluster.BALANCER_ID))
-          .streamEnabled(index % 2 == 0)
+          .streamEnabled(!options.isPollOnly() && index % 2 == 0)
           .open();
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The tasks catch their failures.
-  void startCreating(int jobsPerSecond) {
+  void startCreating(int jobsPerSecond, int maxBacklog) {
     long periodMicros = 1_000_000L * CREATOR_COUNT / jobsPerSecond;
     for (int index = 0; index < CREATOR_COUNT; index++) {
       CamundaClient client = openClient(BalancedCluster.BALANCER_ID);
       creators.scheduleAtFixedRate(
-          () -> createInstance(client),
+          () -> createInstance(client, maxBacklog),
           periodMicros * index / CREATOR_COUNT,
           periodMicros,
           TimeUnit.MICROSECONDS);
@@ -73,7 +75,10 @@ final class StockFleet {
     creators.close();
   }
 
-  private void createInstance(CamundaClient client) {
+  private void createInstance(CamundaClient client, int maxBacklog) {
+    if (log.getBacklog() >= maxBacklog) {
+      return;
+    }
     long sentNanos = System.nanoTime();
     try {
       var instance =
@@ -98,7 +103,7 @@ final class StockFleet {
           break;
         }
         LOG.info("The completion of instance {} failed: {}", instanceKey, failure.toString());
-        if (!retriesCompletions) {
+        if (!options.retriesCompletions()) {
           throw failure;
         }
         Thread.sleep(COMPLETION_RETRY_DELAY);
@@ -112,6 +117,7 @@ final class StockFleet {
         CamundaClient.newClientBuilder()
             .grpcAddress(cluster.getGrpcAddress(nodeId))
             .restAddress(cluster.getRestAddress(nodeId))
+            .numJobWorkerExecutionThreads(options.threadCount())
             .build());
     return clients.getLast();
   }

@@ -60,6 +60,18 @@ public final class WorkerFaultTrial implements Callable<Integer> {
   @Option(names = "--rate", description = "Jobs per second, of 200 ms each.")
   int jobsPerSecond = 60;
 
+  @Option(
+      names = "--backlog",
+      description =
+          "Creation pauses while this many jobs have not started. Use a --rate above the workers'.")
+  int maxBacklog = Integer.MAX_VALUE;
+
+  @Option(names = "--threads", description = "Handler threads per worker.")
+  int threadCount = 1;
+
+  @Option(names = "--poll-only", description = "No worker streams.")
+  boolean isPollOnly;
+
   @Option(names = "--retry-completions", description = "Handlers repeat a failed completion.")
   boolean retriesCompletions;
 
@@ -97,13 +109,15 @@ public final class WorkerFaultTrial implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.start(settings, HOME.resolve("examples/haproxy.cfg"));
       JobLog log = new JobLog();
-      StockFleet fleet = new StockFleet(cluster, log, retriesCompletions);
+      StockFleet fleet =
+          new StockFleet(
+              cluster, log, new StockFleet.Options(threadCount, isPollOnly, retriesCompletions));
       fleet.deployProcess();
       fleet.startWorkers(workerCount, BalancedCluster.BALANCER_ID);
       for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
         fleet.startWorkers(directWorkerCount, nodeId);
       }
-      fleet.startCreating(jobsPerSecond);
+      fleet.startCreating(jobsPerSecond, maxBacklog);
       Thread.sleep(Duration.ofSeconds(settleSeconds));
 
       List<Fault> faults = new ArrayList<>();

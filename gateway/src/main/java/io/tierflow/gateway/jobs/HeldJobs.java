@@ -9,7 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The pushed jobs of one subscription that wait briefly for a worker. */
+/** The pushed jobs of one subscription that are not yet in a response. */
 final class HeldJobs {
   /** Below the 4 MiB that gRPC clients accept by default. A larger job is sent alone. */
   private static final int MAX_RESPONSE_BYTES = (4 << 20) - (256 << 10);
@@ -164,10 +164,8 @@ final class HeldJobs {
     jobs.forEach(held -> ledger.settleLease(held.job().getLease()));
   }
 
-  /** Returns the jobs that are {@code maxHoldNanos} old, and those beyond two responses. */
-  void returnSurplusJobs(long maxHoldNanos) {
-    while (!jobs.isEmpty()
-        && (getOldestHoldNanos() >= maxHoldNanos || totalBytes > 2L * FULL_RESPONSE_BYTES)) {
+  void returnAllJobs() {
+    while (!jobs.isEmpty()) {
       returnOldestJob();
     }
   }

@@ -26,6 +26,10 @@ final class StallDetector {
     return nowNanos < recoveredNanos;
   }
 
+  long getRecoveredNanos() {
+    return recoveredNanos;
+  }
+
   private void detectStall(long nowNanos) {
     if (lastTickNanos != NEVER && nowNanos - lastTickNanos >= MIN_STALL_NANOS) {
       lastTickNanos = nowNanos;

@@ -12,15 +12,12 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 
-/** The workers that have one selection, and the jobs that are briefly held for them. */
+/** The workers that have one selection, and the jobs that a poll of theirs is gathering. */
 final class Subscription {
-  /** A job without a worker waits this long for a poller's next call, and is then returned. */
-  private static final long HOLD_NANOS = MILLISECONDS.toNanos(25);
-
-  /** Standing credit outlasts its capacity by this much, to span the gap between polls. */
+  /** Standing credit may exceed the capacity for this long, unless the capacity is 0. */
   private static final long LINGER_NANOS = MILLISECONDS.toNanos(10);
 
-  /** The same after a long poll without a job, so that its renewal sends no partition a demand. */
+  /** Credit outlasts an empty long poll by this much, so that its renewal sends no demand. */
   private static final long IDLE_LINGER_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long NO_EXCESS = Long.MAX_VALUE;
@@ -61,6 +58,9 @@ final class Subscription {
   private boolean isLocalMixOutdated;
 
   private long excessUntilNanos = NO_EXCESS;
+
+  /** Whether a long poll has ended empty since the last job arrived. */
+  private boolean isIdle;
 
   /** The unanswered returns of leases that were reported as assigned to a worker. */
   private int unexpectedReturnCount;
@@ -253,8 +253,12 @@ final class Subscription {
         host.getNanos());
   }
 
-  /** Passes held jobs to workers, returns those held too long, and ends short polls. */
+  /** Passes held jobs to workers, returns those without one, and ends short polls. */
   void dispatchJobs() {
+    if (isIdle && !heldJobs.isEmpty()) {
+      isIdle = false;
+      excessUntilNanos = NO_EXCESS;
+    }
     if (!streamsAwaitingBacklog.isEmpty() && !broker.mayHaveBacklog(this, firstSequence)) {
       for (StreamWorker stream : streamsAwaitingBacklog) {
         stream.window.recordEmptyBacklog();
@@ -283,10 +287,8 @@ final class Subscription {
       worker.takeJobs();
     }
     setMaxPayloadBytes(PayloadLimits.UNLIMITED);
-    heldJobs.returnSurplusJobs(HOLD_NANOS);
-    if (!heldJobs.isEmpty()) {
-      deadlineTimer.runWithin(HOLD_NANOS - heldJobs.getOldestHoldNanos());
-    }
+    // If this node were killed, a held job would wait for its timeout.
+    heldJobs.returnAllJobs();
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
@@ -322,6 +324,7 @@ final class Subscription {
 
   /** Call when a long poll has ended without a job. Its worker will poll again at once. */
   void keepIdleCredit() {
+    isIdle = true;
     excessUntilNanos = host.getNanos() + IDLE_LINGER_NANOS;
   }
 
@@ -342,11 +345,9 @@ final class Subscription {
 
   void allocateCredit(List<JobSession.Credit> credits) {
     long nowNanos = host.getNanos();
-    if (excessUntilNanos == NO_EXCESS || !heldJobs.isEmpty()) {
-      // A job without a worker ends an idle period.
-      excessUntilNanos = Math.min(excessUntilNanos, nowNanos + LINGER_NANOS);
+    if (excessUntilNanos == NO_EXCESS) {
+      excessUntilNanos = nowNanos + LINGER_NANOS;
     }
-    boolean mayKeepExcess = nowNanos < excessUntilNanos;
     long fittingCount = pool.getWorkerCount() * heldJobs.getJobsPerResponse();
     if (!shortPolls.isEmpty() && heldJobs.hasFreeResponseBytes()) {
       // The estimate may stem from one large job, and must not stop a poll that is gathering.
@@ -354,6 +355,11 @@ final class Subscription {
     }
     long capacity = Math.min(pool.getTotalCapacity(), fittingCount);
     long totalCredit = Math.clamp(capacity - heldJobs.getCount(), 0, heldJobs.getMaxCredit());
+    if (broker.stalls.isRecovering(nowNanos)) {
+      totalCredit = 0;
+      deadlineTimer.runWithin(broker.stalls.getRecoveredNanos() - nowNanos);
+    }
+    boolean mayKeepExcess = nowNanos < excessUntilNanos && (totalCredit > 0 || isIdle);
     if (!CreditAllocator.allocateCredit(credits, totalCredit, mayKeepExcess)) {
       excessUntilNanos = NO_EXCESS;
       return;
@@ -363,6 +369,6 @@ final class Subscription {
 
   void shutDown() {
     List.copyOf(workers).forEach(Worker::shutDown);
-    heldJobs.returnSurplusJobs(0);
+    heldJobs.returnAllJobs();
   }
 }
