@@ -11,6 +11,9 @@ import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,6 +245,32 @@ class InclusiveJoinTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactlyInAnyOrder("book", "confirm");
   }
 
+  /**
+   * Both runs are equal until a join fires, and need opposite orders, so no rule passes this test.
+   * By the rule of BPMN 2.0, neither join ever fires.
+   */
+  @Test
+  @ExpectedFailure(message = "completed tasks")
+  void symmetricJoinsFireOnceWhicheverTaskContinuesToTheOther() {
+    client.deployResource(
+        Models.createProcess(
+            PROCESS,
+            connectItems(START, SPLIT),
+            END,
+            createSymmetricBranch("left", "right"),
+            createSymmetricBranch("right", "left")));
+    for (String continuingId : List.of("left", "right")) {
+      long key = client.createInstance(PROCESS, "k", "{}");
+      List<String> completedIds = new ArrayList<>();
+      while (client.isRunning(key)) {
+        String id = client.getActiveElementIds(key).getFirst();
+        client.completeJob(id, "{'continues':" + id.equals(continuingId) + "}");
+        completedIds.add(id);
+      }
+      assertThat(completedIds).as("completed tasks").containsExactlyInAnyOrder("left", "right");
+    }
+  }
+
   @Test
   void incidentAtOneJoinDoesNotStallAnother() {
     long key =
@@ -262,5 +291,16 @@ class InclusiveJoinTest extends EngineFixture {
 
     assertThat(client.getIncident(key).getElementId()).isEqualTo("join");
     assertThat(client.getActiveElementIds(key)).contains("ship");
+  }
+
+  private static String createSymmetricBranch(String id, String otherId) {
+    return connectItems(
+            "split",
+            createNode("inclusiveGateway", id + "Join"),
+            createTask(id),
+            createNode("exclusiveGateway", id + "Check"),
+            "=continues",
+            otherId + "Join")
+        + connectItems(id + "Check", "=not(continues)", "end");
   }
 }

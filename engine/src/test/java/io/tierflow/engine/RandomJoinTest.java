@@ -1,8 +1,13 @@
 package io.tierflow.engine;
 
 import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createJobType;
+import static io.tierflow.engine.Models.createLoop;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createSubProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,9 +17,11 @@ import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -23,6 +30,15 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RandomJoinTest {
   private static final int SEED_COUNT = Integer.getInteger("engine.joinSeeds", 200);
+  private static final String INNER_SUFFIX = "Inner";
+
+  /** The elements that represent a model's tasks and jumps. */
+  enum Variant {
+    PLAIN,
+    SUB_PROCESS,
+    MULTI_INSTANCE,
+    LINK_EVENTS
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 4})
@@ -42,22 +58,37 @@ class RandomJoinTest {
   }
 
   /** Jumps make a branch of the join look like a loop from behind it. */
-  @Test
-  @ExpectedFailure(message = "instance of seed 205 is running")
-  void joinWaitsForABranchThatJumpsEnterAndLeave() {
-    runModel(205, 4, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {205, 228, 444, 595})
+  void joinWaitsForABranchThatJumpsEnterAndLeave(int seed) {
+    runModel(seed, 4, 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "PLAIN")
+  void joinsFireAtTheSameTimesInAnEquivalentModel(Variant variant) {
+    for (int seed = 1; seed <= SEED_COUNT / 2; seed++) {
+      assertThat(runModel(seed, 2, 1, variant))
+          .as("active tasks of seed %d", seed)
+          .isEqualTo(runModel(seed, 2, 1));
+    }
+  }
+
+  private static List<List<String>> runModel(long seed, int jumpCount, long documentSeed) {
+    return runModel(seed, jumpCount, documentSeed, Variant.PLAIN);
   }
 
   /** Returns the active tasks before each completion. */
-  private static List<List<String>> runModel(long seed, int jumpCount, long documentSeed) {
+  private static List<List<String>> runModel(
+      long seed, int jumpCount, long documentSeed, Variant variant) {
     JoinModel model = new JoinModel(seed, jumpCount);
     TestClient client = new TestClient(new MemoryCluster(seed));
-    client.deployResource(formatModel(model, documentSeed));
-    long key = client.createInstance("process", "k", "{}");
+    client.deployResource(formatModel(model, documentSeed, variant));
+    long key = client.createInstance("process", "k", "{'items':[1]}");
     SplittableRandom random = new SplittableRandom(-seed);
     List<List<String>> trace = new ArrayList<>();
     while (!model.getActiveTaskIds().isEmpty()) {
-      List<String> taskIds = client.getActiveElementIds(key).stream().sorted().toList();
+      List<String> taskIds = listActiveTaskIds(client, key, variant);
       assertThat(taskIds)
           .as("active tasks of seed %d", seed)
           .isNotEmpty()
@@ -74,12 +105,43 @@ class RandomJoinTest {
     return trace;
   }
 
-  private static String formatModel(JoinModel model, long documentSeed) {
+  private static List<String> listActiveTaskIds(TestClient client, long key, Variant variant) {
+    List<String> ids = new ArrayList<>(client.getActiveElementIds(key));
+    ids.removeIf(id -> id.endsWith(INNER_SUFFIX));
+    if (variant == Variant.MULTI_INSTANCE) {
+      // A body and its only instance have the same id.
+      Set.copyOf(ids).forEach(ids::remove);
+    }
+    return ids.stream().sorted().toList();
+  }
+
+  private static String formatTask(String id, Variant variant) {
+    String extensions = createExtensions(createJobType(id));
+    return switch (variant) {
+      case PLAIN, LINK_EVENTS -> createTask(id);
+      case MULTI_INSTANCE -> createNode(JoinModel.TASK, id, extensions, createLoop(false, "", ""));
+      case SUB_PROCESS ->
+          createSubProcess(id, createNode(JoinModel.TASK, id + INNER_SUFFIX, extensions));
+    };
+  }
+
+  private static String formatJump(Vertex source, Vertex target, Variant variant) {
+    if (variant != Variant.LINK_EVENTS) {
+      return connectItems(source.id, "=false", target.id);
+    }
+    String name = source.id + target.id;
+    String link = "<linkEventDefinition name='" + name + "'/>";
+    String throwEvent = createNode("intermediateThrowEvent", name + "Throw", link);
+    return connectItems(source.id, "=false", throwEvent)
+        + connectItems(createCatch(name + "Catch", link), target.id);
+  }
+
+  private static String formatModel(JoinModel model, long documentSeed, Variant variant) {
     List<String> parts = new ArrayList<>();
     for (Vertex vertex : model.getVertices()) {
       parts.add(
           vertex.type.equals(JoinModel.TASK)
-              ? createTask(vertex.id)
+              ? formatTask(vertex.id, variant)
               : createNode(vertex.type, vertex.id));
       for (Vertex target : vertex.successors) {
         if (vertex.isDecision()) {
@@ -91,7 +153,7 @@ class RandomJoinTest {
           parts.add(connectItems(vertex.id, "=true", target.id));
         }
       }
-      vertex.jumpTargets.forEach(target -> parts.add(connectItems(vertex.id, "=false", target.id)));
+      vertex.jumpTargets.forEach(target -> parts.add(formatJump(vertex, target, variant)));
     }
     Collections.shuffle(parts, new SplittableRandom(documentSeed));
     return createProcess("process", parts.toArray(String[]::new));
