@@ -30,7 +30,21 @@ Two promises conflict there: a finite run takes no input, and an endless one doe
 | Also count a cycle as endless if it has no exit | Not built. The usual endless loop has an exit whose condition is wrong, and its boundary timer would never fire |
 | A higher bound | Not built. It moves the fault, and a costly endless loop takes inputs even later |
 
-**Cost.** A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
+## Taking inputs without acknowledging
+
+The wrong guess was that taking inputs and acknowledging the call are one decision. Only the first needs a bound. An instance in such a loop is still settled, so queries, timers and messages reach it.
+But it is not *quiescent* until its agenda is empty, and the answers that promise waits now need that: those of commands, of live deliveries, of closes that confirm a message, and of start messages.
+Nothing new is stored. A process without a condition, multi-instance or call activity repeats the same flows, so its loop is certainly endless, and is acknowledged as before.
+
+Two calls are still acknowledged early, and are expected failures:
+
+| Call | Why it does not wait |
+| --- | --- |
+| One that ends an instance whose successor loops | The attempt kept the start lock in transition. The next message arrived, but a search named only the ended instance, so an endless successor could not be found and cancelled |
+| A broadcast | Not built. One endless instance would stop every throw event of that signal, and after 256 signals every broadcast of its name |
+
+**Cost.** A call that advances an instance with a truly endless loop and a condition now times out, although it takes effect. After a publication to it, its process gets no further message of that name and key
+until the loop ends or is cancelled, and the delivery is repeated meanwhile. A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
 out. An endless loop whose iterations change variables and cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
 
-**Test.** `LongRunTest`.
+**Test.** `LongRunTest` and `LongCycleTest`. `LongRunTest` also has an expected failure for steps that outlast the deadline of 10 s: an earlier success would be false.

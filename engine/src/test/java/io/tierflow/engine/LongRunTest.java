@@ -40,7 +40,6 @@ class LongRunTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "variables after the last repetition")
   void costlyCycleOfOverAThousandRepetitionsIsAcknowledgedAfterItsWaitsExist() {
     cluster.missProbability = 0;
     long key = deployAndStart("{'key':'k','count':0}", createCostlyCycle(1_100));
@@ -52,6 +51,22 @@ class LongRunTest extends EngineFixture {
         client.isRunning(key) ? client.getVariables(key) : client.awaitResult(key);
     assertThat(variables).containsEntry("count", "1100");
     assertThat(variables).as("variables after the last repetition").containsKey("isReceived");
+  }
+
+  @Test
+  @ExpectedFailure(message = "responses within a call's deadline")
+  void largeCostlyMultiInstanceIsAcknowledgedWithinTenSeconds() {
+    cluster.missProbability = 0;
+    String expression = "=count(for i in 1..10000 return i)";
+    String script = createScript("sum", "count", expression, createLoop(false, "", ""));
+    client.deployResource(createProcess(PROCESS, connectItems(START, script, WAIT)));
+    String variables = "{'key':'k','items':" + formatRange(2_000) + "}";
+    long callId = client.submitHeldRequest(client.createInstanceRequest(PROCESS, "k", variables));
+
+    cluster.runFor(10_000);
+
+    assertThat(cluster.heldNotices.get(callId).getKey()).isPositive();
+    assertThat(cluster.responses).as("responses within a call's deadline").containsKey(callId);
   }
 
   @Test

@@ -15,6 +15,7 @@ public final class ExecutableProcess extends FlowContainer {
   private final Map<String, Integer> referencedIndexesByName = new HashMap<>();
   @Nullable Expression mainCorrelationKey;
   boolean mayWaitForSignal;
+  boolean hasDataDependentFlow;
 
   ExecutableProcess(ElementHeader header) {
     super(header);
@@ -63,6 +64,14 @@ public final class ExecutableProcess extends FlowContainer {
   /** Returns whether the process has a signal catch event or a call activity. */
   public boolean mayWaitForSignal() {
     return mayWaitForSignal;
+  }
+
+  /**
+   * Returns whether the process has a conditional flow, a multi-instance or a call activity.
+   * Without them, all repetitions of a cycle take the same flows.
+   */
+  public boolean hasDataDependentFlow() {
+    return hasDataDependentFlow;
   }
 
   void setIndexTable(IndexTable table) {

@@ -94,6 +94,7 @@ public final class ProcessCompiler {
                 element instanceof CallActivity
                     || (element instanceof CatchEvent event
                         && event.getDefinition() instanceof EventDefinition.Signal));
+    process.hasDataDependentFlow = elements.stream().anyMatch(ProcessCompiler::isDataDependent);
     process.elementsById = Map.copyOf(elementsById);
     process.setIndexTable(
         new IndexTable(
@@ -199,5 +200,11 @@ public final class ProcessCompiler {
     elements.add(element);
     elementsById.putIfAbsent(element.getId(), element);
     return element;
+  }
+
+  private static boolean isDataDependent(BpmnElement element) {
+    return element instanceof CallActivity
+        || element instanceof MultiInstanceBody
+        || (element instanceof SequenceFlow flow && flow.getCondition() != null);
   }
 }

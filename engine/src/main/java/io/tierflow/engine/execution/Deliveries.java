@@ -233,7 +233,7 @@ final class Deliveries {
         .applyMessage(instance, subscription, delivered, delivered.getMatchTimeMillis())) {
       return Outcome.DELIVERED;
     }
-    if (isLive && !settlement.isSettled(instance)) {
+    if (isLive && !settlement.mayConfirmMessages(instance, channel.getName())) {
       holdAnswer(cursor, subscriber, delivered, instance);
       return Outcome.WAITING;
     }
@@ -274,7 +274,8 @@ final class Deliveries {
     execution
         .getSettlement()
         .holdLocalAnswer(
-            new Settlement.LocalAnswer(instance, subscriber.getKey(), onSettled, onUnsettled));
+            new Settlement.LocalAnswer(
+                instance, channel.getName(), subscriber.getKey(), onSettled, onUnsettled));
   }
 
   private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {

@@ -60,6 +60,19 @@ public final class Interpreter {
     return agenda == null ? Agenda.hasStoredSteps(instance) : agenda.hasSteps();
   }
 
+  /**
+   * Returns whether {@code instance} is in a loop that counts as endless, but whose variables may
+   * still end it or lead it to a wait.
+   */
+  boolean isInUndecidedLoop(Instance instance) {
+    if (!Agenda.isEndless(instance)) {
+      return false;
+    }
+    Agenda agenda = findAgenda(instance);
+    return (agenda == null || !agenda.isEmpty())
+        && instance.getRoot().getDefinition().process().hasDataDependentFlow();
+  }
+
   /** Returns whether a cancellation need not wait for the remaining steps of {@code instance}. */
   public boolean acceptsCancellation(Instance instance) {
     return Agenda.isLongRunning(instance);

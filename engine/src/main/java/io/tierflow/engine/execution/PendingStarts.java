@@ -85,7 +85,9 @@ public final class PendingStarts {
   /** Must follow {@link Execution#runUntilIdle}. */
   void countLocalStarts() {
     for (LocalStart start : uncountedStarts) {
-      if (!execution.getSettlement().isSettled(start.instance())) {
+      if (!execution
+          .getSettlement()
+          .mayConfirmMessages(start.instance(), start.channel().getName())) {
         start.instance().getAttributes().setStartMessageKey(start.messageKey());
         addStart(start.channel(), start.messageKey());
         extendHeldAnswers(start);
@@ -109,7 +111,11 @@ public final class PendingStarts {
 
   void onInstanceSettled(Instance instance) {
     long messageKey = instance.getAttributes().getStartMessageKey();
-    if (messageKey != 0) {
+    if (messageKey == 0) {
+      return;
+    }
+    String channelName = requireNonNull(findRecord(messageKey)).getChannel().getName();
+    if (execution.getSettlement().mayConfirmMessages(instance, channelName)) {
       instance.getAttributes().clearStartMessageKey();
       removeStart(messageKey);
     }

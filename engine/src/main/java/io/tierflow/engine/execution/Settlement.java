@@ -6,6 +6,7 @@ import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Draining waits only for answers to buffered deliveries, which never wait, so there is no
  * deadlock.
+ *
+ * <p>An instance in an endless loop is settled, so that an input can end it. Since that loop may be
+ * finite, a call that promises the waits of its steps needs more: a <em>quiescent</em> instance.
  */
 public final class Settlement {
   private final Execution execution;
@@ -36,7 +40,11 @@ public final class Settlement {
    * @param onUnsettled runs otherwise, and makes the delivery durable
    */
   record LocalAnswer(
-      Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
+      Instance instance,
+      String channelName,
+      long subscriptionKey,
+      Runnable onSettled,
+      Runnable onUnsettled) {}
 
   Settlement(Execution execution) {
     this.execution = execution;
@@ -47,6 +55,19 @@ public final class Settlement {
     return instance.getAttributes().getUndrainedSubscriptionCount() == 0
         && !instance.getAttributes().hasSuccession()
         && !execution.getInterpreter().hasDeferredSteps(instance);
+  }
+
+  /** Returns whether the instance is settled, and no loop of it can still come to a wait. */
+  public boolean isQuiescent(Instance instance) {
+    return isSettled(instance) && !execution.getInterpreter().isInUndecidedLoop(instance);
+  }
+
+  /**
+   * Returns whether the instance may confirm what it has applied from the channel. A signal does
+   * not wait for quiescence, or one endless loop would block each instance that throws it.
+   */
+  boolean mayConfirmMessages(Instance instance, String channelName) {
+    return channelName.equals(Channel.SIGNAL_NAME) ? isSettled(instance) : isQuiescent(instance);
   }
 
   /**
@@ -134,7 +155,8 @@ public final class Settlement {
       }
     }
     for (int index = 0; index < localAnswers.size(); index++) {
-      if (isSettled(localAnswers.get(index).instance())) {
+      LocalAnswer answer = localAnswers.get(index);
+      if (mayConfirmMessages(answer.instance(), answer.channelName())) {
         localAnswers.remove(index--).onSettled().run();
       }
     }
@@ -175,11 +197,12 @@ public final class Settlement {
       if (!execution.getSuccessions().isStarting(instance)) {
         execution.getPendingStarts().onInstanceSettled(instance);
       }
+      boolean isQuiescent = isQuiescent(instance);
       execution
           .getTransaction()
           .runAfterSuccess(() -> {
             execution.getServices().timerProgress().onSettled(instance.getKey());
-            holds.onInstanceSettled(instance.getKey());
+            holds.onInstanceSettled(instance.getKey(), isQuiescent);
           });
     }
   }

@@ -187,7 +187,13 @@ final class SubscriptionCommands {
       holdDelivery(instance);
       return;
     }
-    if (!unapplied.isEmpty() && unapplied.size() < command.getDelivery().getMessagesCount()) {
+    boolean hasApplied = unapplied.size() < command.getDelivery().getMessagesCount();
+    if (hasApplied && !settlement.mayConfirmMessages(instance, address.getName())) {
+      // A held delivery would block the loop's task. The channel repeats it instead.
+      answerDeferred();
+      return;
+    }
+    if (hasApplied && !unapplied.isEmpty()) {
       // The next message may leave the instance unsettled, which must not delay this answer.
       answerAccepted(subscription);
     }
@@ -200,6 +206,10 @@ final class SubscriptionCommands {
       }
       if (!settlement.isSettled(instance)) {
         holdDelivery(instance);
+        return;
+      }
+      if (!settlement.mayConfirmMessages(instance, address.getName())) {
+        answerDeferred();
         return;
       }
       if (!execution.getState().getBudget().allowsDelivery()

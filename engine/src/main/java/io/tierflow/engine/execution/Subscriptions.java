@@ -193,13 +193,22 @@ public final class Subscriptions {
     detached.addAll(kept);
   }
 
-  /** Sends the held closes of the instances that are settled. */
+  /** Sends the held closes of the instances that are settled. A close confirms its messages. */
   void releaseCloses() {
+    Settlement settlement = execution.getSettlement();
     for (Instance instance : execution.getState().getLoadedInstances()) {
       InstanceAttributes.Builder attributes = instance.getAttributes();
-      if (attributes.getHeldClosesCount() > 0 && execution.getSettlement().isSettled(instance)) {
-        attributes.getHeldClosesList().forEach(close -> sendClose(close, true));
-        attributes.clearHeldCloses();
+      if (attributes.getHeldClosesCount() > 0 && settlement.isSettled(instance)) {
+        List<HeldClose> kept = new ArrayList<>(0);
+        for (HeldClose close : attributes.getHeldClosesList()) {
+          if (close.getLastAppliedMessageKey() == 0
+              || settlement.mayConfirmMessages(instance, close.getSubscription().getName())) {
+            sendClose(close, true);
+          } else {
+            kept.add(close);
+          }
+        }
+        attributes.clearHeldCloses().addAllHeldCloses(kept);
       }
     }
   }

@@ -24,6 +24,9 @@ public final class HeldAnswers {
   /** The instance with this key is settled. */
   public record InstanceSettled(long key) implements Condition {}
 
+  /** The instance with this key is quiescent. Unlike settling, this delays no input. */
+  public record InstanceQuiescent(long key) implements Condition {}
+
   /** The instances that the message with this key started are settled. */
   public record StartsSettled(long key) implements Condition {}
 
@@ -53,7 +56,7 @@ public final class HeldAnswers {
       this.conditions = new LinkedHashSet<>(conditions);
       long instanceKey =
           conditions.stream()
-              .filter(InstanceSettled.class::isInstance)
+              .filter(next -> next instanceof InstanceSettled || next instanceof InstanceQuiescent)
               .mapToLong(Condition::key)
               .findFirst()
               .orElse(0);

@@ -28,7 +28,10 @@ public final class Holds {
   }
 
   /** The responses leave before the instance's next input runs. */
-  public void onInstanceSettled(long instanceKey) {
+  public void onInstanceSettled(long instanceKey, boolean isQuiescent) {
+    if (isQuiescent) {
+      answers.releaseCondition(new HeldAnswers.InstanceQuiescent(instanceKey));
+    }
     answers.releaseCondition(new HeldAnswers.InstanceSettled(instanceKey));
     inputs.resumeInputs(instanceKey);
   }

@@ -76,9 +76,8 @@ final class RequestGate {
     Instance shown = request.hasCreateInstance() ? findOwner(response.getKey()) : target;
     for (Instance instance : execution.getState().getLoadedInstances()) {
       // The end of an instance can start the next one for its correlation key.
-      if ((instance.equals(shown) || instance.isNew())
-          && !execution.getSettlement().isSettled(instance)) {
-        conditions.add(new HeldAnswers.InstanceSettled(instance.getKey()));
+      if (instance.equals(shown) || instance.isNew()) {
+        addInstanceConditions(conditions, instance, response);
       }
     }
     long key = response.getKey();
@@ -90,6 +89,30 @@ final class RequestGate {
       conditions.add(new HeldAnswers.OutcomeKnown(key));
     }
     return conditions;
+  }
+
+  private void addInstanceConditions(
+      List<Condition> conditions, Instance instance, Response response) {
+    if (!execution.getSettlement().isSettled(instance)) {
+      conditions.add(new HeldAnswers.InstanceSettled(instance.getKey()));
+    }
+    if (promisesWaits(response) && !execution.getSettlement().isQuiescent(instance)) {
+      conditions.add(new HeldAnswers.InstanceQuiescent(instance.getKey()));
+    }
+  }
+
+  /** Returns whether the response says that the request's tokens have reached their next waits. */
+  private boolean promisesWaits(Response response) {
+    return switch (request.getCommandCase()) {
+      case CREATE_INSTANCE,
+          PUBLISH_MESSAGE,
+          COMPLETE_JOB,
+          THROW_ERROR,
+          COMPLETE_USER_TASK,
+          RESOLVE_INCIDENT ->
+          response.getStatus() == Response.Status.OK;
+      default -> false;
+    };
   }
 
   private void addPublicationConditions(

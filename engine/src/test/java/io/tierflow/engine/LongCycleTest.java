@@ -1,0 +1,229 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createEventSubProcess;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cycle that counts as endless takes inputs, but its call is answered only after its end. */
+class LongCycleTest extends EngineFixture {
+  /** The cycle counts as endless after at most 40,000 repetitions. */
+  private static final int FINITE_LIMIT = 50_000;
+
+  private static final int UNREACHABLE_LIMIT = -1;
+  private static final String MESSAGE_START =
+      createNode("startEvent", "start", createMessage("order"));
+
+  private static final String CYCLE =
+      createNode(
+          "subProcess",
+          "cycle",
+          connectItems(
+              createNode("startEvent", "cycleStart"),
+              createScript("add", "count", "=count + 1"),
+              createNode("exclusiveGateway", "again"),
+              "=count != limit",
+              "add"),
+          connectItems("again", "=count = limit", createNode("endEvent", "cycleEnd")));
+
+  private static final String WAIT_AFTER_CYCLE =
+      connectItems(CYCLE, createCatch("wait", createMessage("scan")), createTask("received"));
+
+  @BeforeEach
+  void disableStateMisses() {
+    cluster.missProbability = 0;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completionIsAnsweredAfterTheLaterWaitExists(boolean isRetried) {
+    deployAndStart(
+        formatVariables("remote", FINITE_LIMIT),
+        connectItems(START, createTask("begin"), "cycle"),
+        WAIT_AFTER_CYCLE);
+    long jobKey = client.activateJob("begin").getLease().getJobKey();
+    Request.Builder completion = client.createCompleteRequest(jobKey, "{}");
+    if (isRetried) {
+      client.submitHeldRequest(completion);
+      restartPartitions();
+    }
+
+    client.sendAndExpectOk(completion.setIsRetry(isRetried));
+
+    assertNextMessageArrives("remote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "remote"})
+  void publicationIsAnsweredAfterTheLaterWaitExistsDespiteANewTerm(String key) {
+    deployAndStart(
+        formatVariables(key, FINITE_LIMIT),
+        connectItems(START, createCatch("begin", createMessage("scan")), "cycle"),
+        WAIT_AFTER_CYCLE);
+    Request.Builder publication = client.createPublishRequest("scan", key, 0, "{}");
+    client.submitHeldRequest(publication);
+    restartPartitions();
+
+    client.sendAndExpectOk(publication.setIsRetry(true));
+
+    assertNextMessageArrives(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "remote"})
+  void publicationToAnOpenSubscriptionIsAnsweredAfterTheLaterWaitExists(String key) {
+    deployAndStart(
+        formatVariables(key, FINITE_LIMIT),
+        connectItems(START, createTask("work")),
+        connectItems(createBoundary("begin", "work", false, createMessage("stop")), "cycle"),
+        WAIT_AFTER_CYCLE);
+
+    client.publishMessage("stop", key, 0, "{}");
+
+    assertNextMessageArrives(key);
+  }
+
+  @Test
+  void startMessageIsAnsweredAfterTheLaterWaitExists() {
+    deployModel(connectItems(MESSAGE_START, "cycle"), WAIT_AFTER_CYCLE);
+
+    client.publishMessage("order", "k", 0, formatVariables("k", FINITE_LIMIT));
+
+    assertNextMessageArrives("k");
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs after the next message")
+  void endOfAnInstanceIsAnsweredAfterTheLaterWaitOfItsSuccessorExists() {
+    deployModel(
+        connectItems(MESSAGE_START, "cycle"),
+        WAIT_AFTER_CYCLE,
+        createEventSubProcess("abort", true, createMessage("stop"), createNode("task", "log")));
+    client.publishMessage("order", "k", 0, formatVariables("remote", 1));
+    client.publishMessage("order", "k", TestClient.TTL_MILLIS, formatVariables("k", FINITE_LIMIT));
+
+    client.publishMessage("stop", "remote", 0, "{}");
+
+    assertNextMessageArrives("k");
+  }
+
+  @Test
+  void searchFindsAnEndlessSuccessorWhoseCancellationAnswersItsPredecessor() {
+    deployModel(connectItems(MESSAGE_START, CYCLE, createTask("last")));
+    client.publishMessage("order", "k", 0, formatVariables("k", 1));
+    String variables = formatVariables("k", UNREACHABLE_LIMIT);
+    client.publishMessage("order", "k", TestClient.TTL_MILLIS, variables);
+    long jobKey = client.activateJob("last").getLease().getJobKey();
+    long callId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
+
+    client.findInstances("k").forEach(client::cancelInstance);
+
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(client.findInstances("k")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs after the next message")
+  void broadcastIsAnsweredAfterTheLaterWaitExists() {
+    deployAndStart(
+        formatVariables("k", FINITE_LIMIT),
+        connectItems(START, createCatch("begin", Models.SIGNAL), "cycle"),
+        WAIT_AFTER_CYCLE);
+
+    client.broadcastSignal("alert", "{}");
+
+    assertNextMessageArrives("k");
+  }
+
+  @Test
+  void unansweredCreationNamesItsInstanceWhichATimerInterrupts() {
+    deployModel(
+        connectItems(START, CYCLE),
+        connectItems(
+            createBoundary("timeout", "cycle", true, createTimer("timeDuration", "PT12S")),
+            createTask("escalate")));
+    Request.Builder creation =
+        client.createInstanceRequest(PROCESS, "k", formatVariables("k", UNREACHABLE_LIMIT));
+    long callId = client.submitHeldRequest(creation);
+
+    cluster.runFor(11_000);
+    long key = cluster.heldNotices.get(callId).getKey();
+    assertThat(client.getActiveElementIds(key)).contains("cycle");
+    assertThat(cluster.responses).doesNotContainKey(callId);
+
+    assertThat(client.sendAndExpectOk(creation.setIsRetry(true)).getKey()).isEqualTo(key);
+    assertThat(client.getActiveElementIds(key)).containsExactly("escalate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "remote"})
+  void unansweredPublicationDelaysNoOtherInstanceAndEndsWithACancellation(String key) {
+    client.deployResource(
+        createProcess(
+            "other",
+            connectItems(START, createCatch("signal", Models.SIGNAL), createTask("signaled"))));
+    long instanceKey =
+        deployAndStart(
+            formatVariables(key, UNREACHABLE_LIMIT),
+            connectItems(START, createCatch("begin", createMessage("scan")), CYCLE),
+            createEventSubProcess("note", false, Models.SIGNAL, createNode("task", "log")));
+    long callId = client.submitHeldRequest(client.createPublishRequest("scan", key, 0, "{}"));
+    cluster.runFor(1_000);
+
+    client.createInstance("other", "k", "{}");
+    client.broadcastSignal("alert", "{}");
+    client.completeJob("signaled", "{}");
+    client.cancelInstance(client.createInstance(PROCESS, "k", formatVariables(key, 1)));
+    assertThat(cluster.responses).doesNotContainKey(callId);
+
+    assertThat(client.cancelInstance(instanceKey).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "remote"})
+  void messageInterruptsTheCycleThatAnotherMessageBegan(String key) {
+    long instanceKey =
+        deployAndStart(
+            formatVariables(key, UNREACHABLE_LIMIT),
+            connectItems(START, createCatch("begin", createMessage("scan")), CYCLE),
+            createBoundary("abort", "cycle", true, createMessage("stop")));
+    long callId = client.submitHeldRequest(client.createPublishRequest("scan", key, 0, "{}"));
+
+    client.publishMessage("stop", key, 0, "{}");
+
+    assertThat(client.isRunning(instanceKey)).isFalse();
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.assertNoRecordRemains();
+  }
+
+  private void deployModel(String... parts) {
+    client.deployResource(createProcess(PROCESS, parts));
+  }
+
+  private void assertNextMessageArrives(String key) {
+    client.publishMessage("scan", key, 0, "{}");
+    assertThat(client.activateJobs("received")).as("jobs after the next message").hasSize(1);
+  }
+
+  private static String formatVariables(String key, int limit) {
+    return "{'key':'%s','count':0,'limit':%d}".formatted(key, limit);
+  }
+}
