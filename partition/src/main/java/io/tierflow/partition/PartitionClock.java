@@ -50,7 +50,6 @@ final class PartitionClock {
   private final LeaderSession session;
   private final WallClock wallClock;
   private final PartitionCounters counters;
-  private final long creationMillis;
   private Runnable offsetListener = () -> {};
   private long lastAdvanceMillis;
   private long lastUptimeMillis;
@@ -75,9 +74,8 @@ final class PartitionClock {
     this.session = session;
     this.wallClock = wallClock;
     this.counters = counters;
-    this.creationMillis = wallClock.getUptimeMillis();
-    this.lastAdvanceMillis = creationMillis;
-    this.lastUptimeMillis = creationMillis;
+    this.lastAdvanceMillis = wallClock.getUptimeMillis();
+    this.lastUptimeMillis = lastAdvanceMillis;
   }
 
   /** {@code listener} runs after each change of an offset, and outside any transaction. */
@@ -93,7 +91,9 @@ final class PartitionClock {
    * @param lowerBoundMillis a time that has passed, for a new partition without slots
    */
   boolean tryStart(boolean ownsSlots, long lowerBoundMillis) {
-    long waitedMillis = readUptimeMillis() - creationMillis;
+    long uptimeMillis = readUptimeMillis();
+    // This excludes the gaps, in which no sample could arrive.
+    long waitedMillis = uptimeMillis - lastAdvanceMillis;
     OptionalLong agreed = session.getAgreedWallClockMillis();
     hasSlotTimes = ownsSlots && counters.timeMillis != 0;
     if (agreed.isEmpty()) {
@@ -284,10 +284,12 @@ final class PartitionClock {
 
   /**
    * Downtime that the start of a term omits never counts. If a long downtime may count, the start
-   * therefore waits for every voter that can still bring an agreement.
+   * therefore waits for every voter that can still bring an agreement. So it does while no majority
+   * has a recent sample, because no downtime at all would count.
    */
   private long getAgreementTimeoutMillis() {
-    if (!counters.isTimeUnconfirmed && findEndOfFailover().isEmpty()) {
+    if (!counters.isTimeUnconfirmed
+        && (findEndOfFailover().isEmpty() || session.getWallClockLowerBoundMillis() == 0)) {
       return MAX_ROUND_TRIP_MILLIS;
     }
     return agreesWithOwnClock(counters.timeMillis) ? 0 : MAX_START_DELAY_MILLIS;

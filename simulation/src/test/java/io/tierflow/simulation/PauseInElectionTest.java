@@ -3,11 +3,11 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.raft.api.Role;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The samples of clocks that a new leader reads first may have waited through a pause. */
 class PauseInElectionTest {
@@ -15,9 +15,10 @@ class PauseInElectionTest {
 
   private final Scenario scenario = new Scenario(1, 3, 1);
 
-  @Test
-  @ExpectedFailure(message = "the time offset after a pause")
-  void pauseOfAllNodesDuringAnEngineStartCountsTowardDurations() {
+  @ParameterizedTest
+  @CsvSource({"10000,300", "10000,0", "10000,1500", "3000,300", "40000,300"})
+  void pauseOfAllNodesDuringAnEngineStartCountsTowardDurations(
+      long pauseMillis, long resumeDelayMillis) {
     for (int delayMicros = 0; delayMicros <= 3_000; delayMicros += 250) {
       Machine leader = electNewLeader();
       List<Machine> others =
@@ -29,9 +30,9 @@ class PauseInElectionTest {
       setPaused(leader, true);
       scenario.runForMillis(100);
       others.forEach(machine -> setPaused(machine, true));
-      scenario.runForMillis(10_000);
+      scenario.runForMillis(pauseMillis);
       setPaused(leader, false);
-      scenario.runForMillis(300);
+      scenario.runForMillis(resumeDelayMillis);
       others.forEach(machine -> setPaused(machine, false));
       scenario.runForMillis(5_000);
       scenario.waitForConvergence();

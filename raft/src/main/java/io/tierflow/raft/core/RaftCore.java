@@ -7,7 +7,6 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
-import io.tierflow.protocol.schema.RaftMessage.StopNotice;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.CatchUpStatus;
 import io.tierflow.raft.api.RaftSettings;
@@ -38,6 +37,7 @@ public final class RaftCore {
   private final VoterRecovery recovery;
   private final Election election;
   private final CatchUpTracker catchUp;
+  private final StopNotices stopNotices;
 
   /** Belongs to the newest term in which a leader's message arrived. */
   private LogReceiver logReceiver;
@@ -68,6 +68,7 @@ public final class RaftCore {
     output = replica.output;
     roles = new RoleMachine(replica);
     catchUp = new CatchUpTracker(replica);
+    stopNotices = new StopNotices(replica);
     recovery = new VoterRecovery(replica, roles, admitted);
     election = new Election(replica, roles, recovery, catchUp, random);
     logReceiver = new LogReceiver(replica, recovery, election);
@@ -214,6 +215,7 @@ public final class RaftCore {
 
   public void onTick() {
     replica.tickCount++;
+    stopNotices.onTick();
     advanceRecovery(recovery::onTick);
     if (roles.getRole() instanceof Leader leader) {
       if (leader.hasSession()) {
@@ -253,12 +255,7 @@ public final class RaftCore {
 
   /** Tells the other members of a planned stop, so that they do not take it for a failure. */
   public void announceStop() {
-    replica.stoppingReplicas.add(replica.id);
-    for (ReplicaId member : Configurations.getAllMembers(getConfiguration())) {
-      if (!member.equals(replica.id)) {
-        output.sendMessage(createMessage(member).setStopNotice(StopNotice.getDefaultInstance()));
-      }
-    }
+    stopNotices.announceStop();
   }
 
   /**
@@ -395,7 +392,8 @@ public final class RaftCore {
           leader.onPeerMessage(message);
         }
       }
-      case STOP_NOTICE -> replica.stoppingReplicas.add(sender);
+      case STOP_NOTICE -> stopNotices.onNotice(sender, message.getStopNotice());
+      case STOP_QUERY -> stopNotices.onQuery(sender);
       case ABSENCE -> election.onAbsence(sender, message.getAbsence());
       case ADMISSION_QUERY, RESUMPTION, BODY_NOT_SET -> {}
     }

@@ -7,7 +7,7 @@ import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.RaftSettings;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ final class ReplicaState {
   final Map<ReplicaId, Long> storedIndexByPeer = new HashMap<>();
 
   /** The replicas, this one included, that have begun a planned stop and not restarted. */
-  final Set<ReplicaId> stoppingReplicas = new HashSet<>();
+  final Set<ReplicaId> stoppingReplicas = new LinkedHashSet<>();
 
   /** See {@link MembershipChange#isDemotionPending}. The leader's heartbeats copy it. */
   boolean demotionPending;

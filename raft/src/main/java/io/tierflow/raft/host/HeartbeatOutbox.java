@@ -10,10 +10,12 @@ import java.util.TreeMap;
 /** Combines the heartbeats or heartbeat responses of all groups into one message per node. */
 final class HeartbeatOutbox {
   private final LoopContext context;
+  private final PeerClocks peerClocks;
   private final Map<Integer, NodeHeartbeat.Builder> heartbeatsByNodeId = new TreeMap<>();
 
-  HeartbeatOutbox(LoopContext context) {
+  HeartbeatOutbox(LoopContext context, PeerClocks peerClocks) {
     this.context = context;
+    this.peerClocks = peerClocks;
   }
 
   void addMessage(RaftMessage.Builder message) {
@@ -24,7 +26,7 @@ final class HeartbeatOutbox {
 
   void sendHeartbeats() {
     heartbeatsByNodeId.forEach((nodeId, heartbeat) -> {
-      heartbeat.setWallClockMillis(context.loop().getWallClockMillis());
+      heartbeat.setClockSample(peerClocks.createSample(nodeId));
       context.network().send(nodeId, Envelope.newBuilder().setHeartbeat(heartbeat).build());
     });
     heartbeatsByNodeId.clear();

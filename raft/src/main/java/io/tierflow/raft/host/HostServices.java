@@ -49,14 +49,14 @@ final class HostServices {
     ticker = new Ticker(context.loop(), settings);
     syncBatcher = new SyncBatcher(context.loop(), logSession, ticker);
     applyBatcher = new ApplyBatcher(context, settings, ticker);
-    heartbeatOutbox = new HeartbeatOutbox(context);
     peerClocks = new PeerClocks(context);
+    heartbeatOutbox = new HeartbeatOutbox(context, peerClocks);
     snapshotServices = new SnapshotServices(context, settings, stateStorage, snapshotPacer);
   }
 
   void sendMessage(RaftMessage.Builder message) {
-    if (message.hasVoteResponse()) {
-      message.getVoteResponseBuilder().setWallClockMillis(context.loop().getWallClockMillis());
+    if (message.hasVoteRequest() || message.hasVoteResponse()) {
+      message.setClockSample(peerClocks.createSample(message.getReceiver().getNodeId()));
     }
     context
         .network()

@@ -1,29 +1,56 @@
 package io.tierflow.raft.host;
 
+import io.tierflow.protocol.schema.ClockSample;
 import io.tierflow.runtime.LoopContext;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 
-/** The wall clocks of other nodes, extrapolated from their last samples by the monotonic clock. */
+/**
+ * The wall clocks of other nodes. A sample is extrapolated from its receipt, so it never overstates
+ * a clock. Its age counts from the message that it echoes, so a sample that has waited through a
+ * pause of this node has expired when it is read.
+ */
 final class PeerClocks {
   private static final long MAX_SAMPLE_AGE_MILLIS = 2_000;
   private static final long AGREEMENT_MILLIS = 1_000;
 
   private final LoopContext context;
   private final Map<Integer, Sample> samplesByNodeId = new HashMap<>();
+  private final Map<Integer, Long> uptimeMillisByNodeId = new HashMap<>();
 
-  private record Sample(long wallClockMillis, long receivedNanos) {}
+  /** The peer read its clock between this node's two uptimes. */
+  private record Sample(long wallClockMillis, long requestedMillis, long receivedMillis) {}
 
   PeerClocks(LoopContext context) {
     this.context = context;
   }
 
-  void recordSample(int nodeId, long wallClockMillis) {
-    samplesByNodeId.put(nodeId, new Sample(wallClockMillis, context.loop().getMonotonicNanos()));
+  ClockSample.Builder createSample(int receiverNodeId) {
+    ClockSample.Builder sample =
+        ClockSample.newBuilder()
+            .setWallClockMillis(context.loop().getWallClockMillis())
+            .setUptimeMillis(getUptimeMillis());
+    Long echoedMillis = uptimeMillisByNodeId.get(receiverNodeId);
+    return echoedMillis == null ? sample : sample.setEchoedUptimeMillis(echoedMillis);
+  }
+
+  void recordSample(int nodeId, ClockSample sample) {
+    uptimeMillisByNodeId.put(nodeId, sample.getUptimeMillis());
+    long nowMillis = getUptimeMillis();
+    // An echo in the future belongs to an earlier process of this node.
+    if (sample.hasEchoedUptimeMillis() && sample.getEchoedUptimeMillis() <= nowMillis) {
+      samplesByNodeId.merge(
+          nodeId,
+          new Sample(sample.getWallClockMillis(), sample.getEchoedUptimeMillis(), nowMillis),
+          (stored, added) -> added.requestedMillis() >= stored.requestedMillis() ? added : stored);
+    }
+  }
+
+  private long getUptimeMillis() {
+    return context.loop().getWallClock().getUptimeMillis();
   }
 
   /**
@@ -67,19 +94,16 @@ final class PeerClocks {
 
   /** Omits the nodes without a recent sample. */
   private long[] readSortedClocks(List<Integer> nodeIds) {
-    long nowNanos = context.loop().getMonotonicNanos();
+    long nowMillis = getUptimeMillis();
     long[] clocks = new long[nodeIds.size()];
     int count = 0;
     for (int nodeId : nodeIds) {
       Sample sample =
           nodeId == context.nodeId()
-              ? new Sample(context.loop().getWallClockMillis(), nowNanos)
+              ? new Sample(context.loop().getWallClockMillis(), nowMillis, nowMillis)
               : samplesByNodeId.get(nodeId);
-      if (sample != null) {
-        long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - sample.receivedNanos());
-        if (ageMillis <= MAX_SAMPLE_AGE_MILLIS) {
-          clocks[count++] = sample.wallClockMillis() + ageMillis;
-        }
+      if (sample != null && nowMillis - sample.requestedMillis() <= MAX_SAMPLE_AGE_MILLIS) {
+        clocks[count++] = sample.wallClockMillis() + nowMillis - sample.receivedMillis();
       }
     }
     Arrays.sort(clocks, 0, count);

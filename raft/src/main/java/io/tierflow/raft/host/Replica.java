@@ -125,9 +125,10 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
 
   /** {@code message} is addressed to this replica, and is not an admission query. */
   void onMessage(RaftMessage message) {
+    if (message.hasClockSample()) {
+      host.peerClocks.recordSample(message.getSender().getNodeId(), message.getClockSample());
+    }
     if (message.hasVoteResponse()) {
-      host.peerClocks.recordSample(
-          message.getSender().getNodeId(), message.getVoteResponse().getWallClockMillis());
       clockWitnesses.recordResponse(message.getSender().getNodeId(), message.getVoteResponse());
     }
     core.onMessage(message);

@@ -145,7 +145,7 @@ public final class ReplicaHost {
   }
 
   public void onHeartbeat(int fromNodeId, NodeHeartbeat heartbeat) {
-    host.peerClocks.recordSample(fromNodeId, heartbeat.getWallClockMillis());
+    host.peerClocks.recordSample(fromNodeId, heartbeat.getClockSample());
     for (RaftMessage message : heartbeat.getMessagesList()) {
       onRaftMessage(fromNodeId, message);
     }
