@@ -6,6 +6,7 @@ import io.tierflow.control.state.Groups;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -185,10 +186,32 @@ class RecoveryCommandTest {
     plannedRestartDirectlyAfterAFailureNeedsNoOperator(2, 1);
   }
 
-  /** C is demoted, so B is admitted without it, and C sees B's stop but not its restart. */
   @Test
-  @ExpectedFailure(message = "admitted=false")
   void missedRestartOfAPeerDoesNotAffectLaterStops() {
+    restartPeerOfDemotedReplica();
+    plannedRestartDirectlyAfterAFailureNeedsNoOperator(0, 2);
+  }
+
+  @Test
+  void leaderThatMissedTheRestartOfAPeerReportsItsFailure() {
+    restartPeerOfDemotedReplica();
+    scenario.dropMessages(envelope ->
+        envelope.getRaft().hasTimeoutNow()
+            || (envelope.getRaft().hasVoteRequest()
+                && envelope.getRaft().getSender().getNodeId() != nodeC.getNodeId()));
+    for (Machine machine : List.of(nodeA, nodeB)) {
+      machine.getNode().process().setPaused(true);
+      scenario.runForMillis(2_000);
+      machine.getNode().process().setPaused(false);
+      scenario.runForMillis(500);
+    }
+    assertThat(nodeC.getNode().getReplicas()).allMatch(replica -> replica.role() == Role.LEADER);
+
+    plannedRestartDirectlyAfterAFailureNeedsNoOperator(1, 0);
+  }
+
+  /** C is demoted, so B is admitted without it, and C sees B's stop but not its restart. */
+  private void restartPeerOfDemotedReplica() {
     SimulatedNetwork.Filter filter =
         (_, to, envelope) ->
             to == nodeC.getNodeId() && !envelope.getRaft().hasStopNotice()
@@ -202,8 +225,6 @@ class RecoveryCommandTest {
     scenario.network.removeFilter(filter);
     scenario.runForMillis(DEMOTION_MILLIS);
     scenario.waitForConvergence();
-
-    plannedRestartDirectlyAfterAFailureNeedsNoOperator(0, 2);
   }
 
   @ParameterizedTest
