@@ -16,6 +16,7 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
+import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
@@ -66,6 +67,21 @@ class JavaClientTest {
 
   private static InstanceView.Builder createInstanceView() {
     return InstanceView.newBuilder().setInstanceKey(LARGE_KEY).setDefinition(FakeJobs.DEFINITION);
+  }
+
+  @Test
+  void topologyShowsAVersionThatIsNotYetDurable() throws Exception {
+    Metadata stored = fixture.core.getMetadata();
+    Metadata committed =
+        stored.toBuilder()
+            .setIndex(stored.getIndex() + 1)
+            .addMembers(stored.getMembers(0).toBuilder().setNodeId(99))
+            .build();
+
+    fixture.execute(() -> fixture.core.updateRouting(committed));
+
+    assertThat(client.newTopologyRequest().send().join().getClusterSize())
+        .isEqualTo(committed.getMembersCount());
   }
 
   @Test

@@ -30,7 +30,7 @@ final class Topologies {
    * and in a total outage. The health checks of clients treat any list of brokers as healthy.
    */
   static @Nullable TopologyResponse describeCluster(GatewayCore core) {
-    Metadata metadata = core.getMetadata();
+    Metadata metadata = core.getRoutingMetadata();
     ClusterHealth health = core.getClusterHealth();
     if (core.isWarmingUp()
         || core.isJobDeliveryStopped()

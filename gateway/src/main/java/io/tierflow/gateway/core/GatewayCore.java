@@ -39,8 +39,8 @@ public final class GatewayCore {
   private final JobBroker jobs;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
-  /** The index of the version that the router has, which may be ahead of {@link #metadata}. */
-  private long routingIndex;
+  /** The version that the router has, which may be ahead of {@link #metadata}. */
+  private Metadata routingMetadata = Metadata.getDefaultInstance();
 
   public GatewayCore(LoopContext loopContext, GatewaySettings settings) {
     context = new CoreContext(loopContext, settings, this::flushRequests);
@@ -65,8 +65,8 @@ public final class GatewayCore {
 
   /** Adopts only the slot map and the groups, which need not be durable on this node. */
   public void updateRouting(Metadata committed) {
-    if (committed.getIndex() >= routingIndex) {
-      routingIndex = committed.getIndex();
+    if (committed.getIndex() >= routingMetadata.getIndex()) {
+      routingMetadata = committed;
       router.mergeMetadata(committed);
     }
   }
@@ -269,6 +269,11 @@ public final class GatewayCore {
   /** Returns the newest metadata. Thread-safe. */
   public Metadata getMetadata() {
     return metadata;
+  }
+
+  /** Returns the newest committed members, groups and slot map. It may lack the deployments. */
+  public Metadata getRoutingMetadata() {
+    return routingMetadata;
   }
 
   /** Thread-safe. */
