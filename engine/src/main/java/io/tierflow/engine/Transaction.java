@@ -2,6 +2,7 @@ package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Function;
@@ -32,6 +33,11 @@ public interface Transaction {
   /** Returns by how much {@link #getTimeMillis} is ahead of the calendar. */
   default TimeOffset getTimeOffset() {
     return TimeOffset.getDefaultInstance();
+  }
+
+  /** Returns the part of {@link #getTimeMillis} that may have been an error of restarted clocks. */
+  default UnverifiedDowntime getUnverifiedDowntime() {
+    return UnverifiedDowntime.getDefaultInstance();
   }
 
   /**

@@ -10,6 +10,7 @@ import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,6 +82,11 @@ final class OverlayTransaction implements Transaction {
   @Override
   public TimeOffset getTimeOffset() {
     return counters.timeOffsets.getOffset(slot);
+  }
+
+  @Override
+  public UnverifiedDowntime getUnverifiedDowntime() {
+    return counters.unverifiedDowntime;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.LeaderUptime;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.WallClock;
 import java.util.BitSet;
@@ -222,6 +223,7 @@ final class PartitionClock {
       moveCalendarForward(source.getTimeMillis(), leadMillis);
     }
     hasSlotTimes = true;
+    mergeUnverifiedDowntime(source.getUnverifiedDowntime());
     long differenceMillis =
         isSourceAhead ? leadMillis : Math.clamp(leadMillis, -sourceLagMillis, 0);
     TimeOffsets sourceOffsets = new TimeOffsets(source.getTimeOffsetsList());
@@ -275,9 +277,7 @@ final class PartitionClock {
    * Returns the earliest clock that has run since the stored time and shows an ordinary failover.
    */
   private OptionalLong findEndOfFailover() {
-    return session
-        .findEarliestWallClockMillis(counters.timeMillis - TOLERANCE_MILLIS, counters.timeTerm)
-        .stream()
+    return findEarliestWitnessMillis().stream()
         .filter(clockMillis -> clockMillis <= counters.timeMillis + MAX_FAILOVER_MILLIS)
         .findFirst();
   }
@@ -305,6 +305,9 @@ final class PartitionClock {
     if (stepMillis <= TOLERANCE_MILLIS) {
       return;
     }
+    if (hasSlotTimes) {
+      addUnverifiedDowntime(nowMillis, stepMillis);
+    }
     counters.timeMillis = nowMillis;
     lastAdvanceMillis = uptimeMillis;
     TimeOffsets offsets = counters.timeOffsets;
@@ -314,6 +317,38 @@ final class PartitionClock {
           ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
           : offset;
     });
+  }
+
+  /** Returns the earliest clock that has run since the stored time. */
+  private OptionalLong findEarliestWitnessMillis() {
+    return session.findEarliestWallClockMillis(
+        counters.timeMillis - TOLERANCE_MILLIS, counters.timeTerm);
+  }
+
+  /** Records the part of a step to {@code nowMillis} that no clock has run through. */
+  private void addUnverifiedDowntime(long nowMillis, long stepMillis) {
+    long unverifiedMillis = Math.min(stepMillis, nowMillis - findEarliestWitnessMillis().orElse(0));
+    if (unverifiedMillis > TOLERANCE_MILLIS) {
+      setUnverifiedDowntime(
+          counters.unverifiedDowntime.getTotalMillis() + unverifiedMillis, nowMillis);
+    }
+  }
+
+  private void mergeUnverifiedDowntime(UnverifiedDowntime source) {
+    UnverifiedDowntime own = counters.unverifiedDowntime;
+    setUnverifiedDowntime(
+        Math.max(own.getTotalMillis(), source.getTotalMillis()),
+        Math.max(own.getEndMillis(), source.getEndMillis()));
+  }
+
+  private void setUnverifiedDowntime(long totalMillis, long endMillis) {
+    if (totalMillis > 0) {
+      counters.unverifiedDowntime =
+          UnverifiedDowntime.newBuilder()
+              .setTotalMillis(totalMillis)
+              .setEndMillis(endMillis)
+              .build();
+    }
   }
 
   private TimeOffset addToOffset(TimeOffset offset, long changeMillis) {
@@ -341,6 +376,8 @@ final class PartitionClock {
             Math.abs(exact.getOffsetMillis(slot)) <= AGREEMENT_MILLIS
                 ? TimeOffset.getDefaultInstance()
                 : exact.getOffset(slot));
+    // With other offsets, the former end would stand for another slot time.
+    setUnverifiedDowntime(counters.unverifiedDowntime.getTotalMillis(), counters.timeMillis);
     offsetListener.run();
   }
 

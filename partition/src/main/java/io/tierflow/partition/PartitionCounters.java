@@ -6,6 +6,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
 
 /** The values of the partition header, including the effects of uncommitted transactions. */
 final class PartitionCounters {
@@ -25,6 +26,8 @@ final class PartitionCounters {
   /** The calendar time may lack a period in which the partition had no leader. */
   boolean isTimeUnconfirmed;
 
+  UnverifiedDowntime unverifiedDowntime = UnverifiedDowntime.getDefaultInstance();
+
   long deploymentSequence;
   int deploymentPosition;
 
@@ -36,6 +39,7 @@ final class PartitionCounters {
     timeTerm = stored.getTimeTerm();
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
     isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
+    unverifiedDowntime = stored.getUnverifiedDowntime();
   }
 
   /** Merges what may only grow, except the deployments, from a stored or foreign header. */
@@ -46,7 +50,11 @@ final class PartitionCounters {
   }
 
   PartitionHeader toHeader() {
-    return PartitionHeader.newBuilder()
+    PartitionHeader.Builder header = PartitionHeader.newBuilder();
+    if (unverifiedDowntime.getTotalMillis() > 0) {
+      header.setUnverifiedDowntime(unverifiedDowntime);
+    }
+    return header
         .setNextKeyCounter(nextKeyCounter)
         .setTimeMillis(timeMillis)
         .setTimeTerm(timeTerm)

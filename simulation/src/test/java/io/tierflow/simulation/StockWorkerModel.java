@@ -178,9 +178,12 @@ final class StockWorkerModel {
 
   /** Starts an instance with three jobs in sequence. The list receives the creation's result. */
   static List<CallResult> startInstance(Scenario scenario, int nodeId) {
+    return startInstance(scenario, nodeId, scenario.scheduler.getRandom().nextInt(Slots.COUNT));
+  }
+
+  static List<CallResult> startInstance(Scenario scenario, int nodeId, int slot) {
     ObjectNode variables = Commands.createVariables("");
     variables.putArray("receipts");
-    int slot = scenario.scheduler.getRandom().nextInt(Slots.COUNT);
     Request request = Commands.createInstance("jobs", variables).setSlot(slot).build();
     List<CallResult> results = new ArrayList<>();
     callGateway(

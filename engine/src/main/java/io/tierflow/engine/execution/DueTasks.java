@@ -129,7 +129,8 @@ public final class DueTasks {
       }
       case CONTINUATION ->
           runOnElement(task.getContinuation(), execution.getInterpreter()::resumeElement);
-      case JOB_BACKOFF -> runOnLiveElement(task.getJobBackoff(), execution.getJobs()::activateJob);
+      case JOB_BACKOFF ->
+          runOnLiveElement(task.getJobBackoff(), execution.getJobs()::expireBackoff);
       case MATCH -> execution.getCorrelator().continueMatching(getChannel(task.getMatch()));
       case DEFERRED_STARTS ->
           execution.getEventStarts().resumeStarts(task.getDeferredStarts(), eventIndex);

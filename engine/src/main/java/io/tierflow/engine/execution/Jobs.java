@@ -25,6 +25,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,15 +114,28 @@ public final class Jobs {
   }
 
   public void delayJob(Element element, long backoffMillis) {
+    JobRecord.Builder job = changeState(element, JobRecord.State.BACKING_OFF);
     long dueMillis = addDuration(backoffMillis);
-    changeState(element, JobRecord.State.BACKING_OFF)
-        .setDeadlineMillis(dueMillis)
+    recordDuration(element, backoffMillis);
+    job.setDeadlineMillis(dueMillis)
         .setWaitingSinceMillis(execution.getServices().host().getTimeMillis());
     execution
         .getServices()
         .jobDispatcher()
         .addBackoff(execution.getTransaction(), element.getKey());
     execution.getDueTasks().scheduleJobBackoff(element, dueMillis);
+  }
+
+  /** Ends the due backoff of {@code element}, unless it must be postponed. */
+  void expireBackoff(Element element) {
+    long dueMillis = element.getDetails().getJob().getDeadlineMillis();
+    long postponedMillis = dueMillis + takePostponementMillis(element);
+    if (postponedMillis > execution.getTimeMillis()) {
+      element.editDetails().getJobBuilder().setDeadlineMillis(postponedMillis);
+      execution.getDueTasks().scheduleJobBackoff(element, postponedMillis);
+    } else {
+      activateJob(element);
+    }
   }
 
   public void failJob(Element element, ErrorType type, String message) {
@@ -132,6 +146,7 @@ public final class Jobs {
   /** Moves the deadline of the job's lease, which is then no longer offered to its gateway. */
   public void extendLease(Element element, long timeoutMillis) {
     long leaseId = element.getDetails().getJob().getSequence();
+    recordDuration(element, timeoutMillis);
     moveLease(element, LeaseRecord.newBuilder().setLeaseId(leaseId), timeoutMillis);
   }
 
@@ -162,10 +177,24 @@ public final class Jobs {
     }
   }
 
-  /** Makes the job of a due lease entry activatable, unless that lease has ended or changed. */
+  /**
+   * Makes the job of a due lease entry activatable, unless that lease has ended or changed, or must
+   * be postponed. A shortened lease is not postponed.
+   */
   void expireLease(KeyValue entry) {
     Element element = findLeasedJob(entry);
-    if (element != null) {
+    if (element == null) {
+      return;
+    }
+    LeaseRecord.Builder lease =
+        Records.parseRecord(LeaseRecord.parser(), entry.value()).toBuilder();
+    long postponementMillis = takePostponementMillis(element);
+    long remainingMillis =
+        DueIndex.getDueMillis(entry.key()) + postponementMillis - execution.getTimeMillis();
+    if (remainingMillis > 0 && !lease.hasOriginalDeadlineMillis()) {
+      lease.setPostponementMillis(lease.getPostponementMillis() + postponementMillis);
+      moveLease(element, lease, remainingMillis);
+    } else {
       // It queues behind the others, or a job that always times out would keep them waiting.
       activateJob(element);
     }
@@ -307,6 +336,7 @@ public final class Jobs {
             .setGatewayNodeId(consumer.getGateway().nodeId())
             .setGatewayIncarnation(consumer.getGateway().incarnation());
     changeState(element, JobRecord.State.LEASED);
+    recordDuration(element, subscription.getTimeoutMillis());
     putLease(element, lease, subscription.getTimeoutMillis());
     job.getLeaseBuilder()
         .setJobKey(element.getKey())
@@ -339,7 +369,9 @@ public final class Jobs {
         .getJobBuilder()
         .setState(state)
         .clearSequence()
-        .clearDeadlineMillis();
+        .clearDeadlineMillis()
+        .clearDurationMillis()
+        .clearUnverifiedDowntimeMillis();
   }
 
   private void deleteIndexEntry(Element element) {
@@ -373,6 +405,30 @@ public final class Jobs {
         .startKey(slot, deadlineMillis)
         .addLong(element.getKey())
         .build();
+  }
+
+  private void recordDuration(Element element, long durationMillis) {
+    element
+        .editDetails()
+        .getJobBuilder()
+        .setDurationMillis(Durations.clampMillis(durationMillis))
+        .setUnverifiedDowntimeMillis(
+            execution.getTransaction().getUnverifiedDowntime().getTotalMillis());
+  }
+
+  /**
+   * Returns the unverified downtime that the job's deadline does not allow for yet, and marks it as
+   * allowed for. A late end only delays a job, whereas an early one can give it to two workers.
+   */
+  private long takePostponementMillis(Element element) {
+    JobRecord.Builder job = element.editDetails().getJobBuilder();
+    Transaction transaction = execution.getTransaction();
+    UnverifiedDowntime downtime = transaction.getUnverifiedDowntime();
+    long addedMillis = downtime.getTotalMillis() - job.getUnverifiedDowntimeMillis();
+    long maxDeadlineMillis =
+        downtime.getEndMillis() + transaction.getTimeOffset().getMillis() + job.getDurationMillis();
+    job.setUnverifiedDowntimeMillis(downtime.getTotalMillis());
+    return Math.max(0, Math.min(addedMillis, maxDeadlineMillis - job.getDeadlineMillis()));
   }
 
   private long addDuration(long durationMillis) {

@@ -166,10 +166,7 @@ final class LeaseOffers {
             .addLeasesBuilder()
             .setJobKey(lease.record().getJob().getElementKey())
             .setLeaseId(lease.record().getLeaseId())
-            .setDeadlineMillis(
-                lease.record().hasOriginalDeadlineMillis()
-                    ? lease.record().getOriginalDeadlineMillis()
-                    : DueIndex.getDueMillis(lease.entry().key()));
+            .setDeadlineMillis(lease.getPushedDeadlineMillis());
       }
     }
     offers.forEach((gateway, offer) -> requireNonNull(recipients.get(gateway)).sendOffer(offer));

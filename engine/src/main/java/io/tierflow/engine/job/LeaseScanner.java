@@ -28,6 +28,15 @@ final class LeaseScanner {
       GatewayId gateway = new GatewayId(lease.getGatewayNodeId(), lease.getGatewayIncarnation());
       return lease.hasGatewayIncarnation() ? new GatewayLease(gateway, lease, entry) : null;
     }
+
+    /** Returns the deadline by which the gateway identifies the lease. */
+    long getPushedDeadlineMillis() {
+      long deadlineMillis =
+          record.hasOriginalDeadlineMillis()
+              ? record.getOriginalDeadlineMillis()
+              : DueIndex.getDueMillis(entry.key());
+      return deadlineMillis - record.getPostponementMillis();
+    }
   }
 
   private final EngineHost host;
