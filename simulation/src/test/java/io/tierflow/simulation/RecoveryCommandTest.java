@@ -91,6 +91,44 @@ class RecoveryCommandTest {
   }
 
   @Test
+  @ExpectedFailure(message = "is older than the node's last run")
+  void confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded() {
+    restartAfterUnrecordedCatchUp();
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage()).isEmpty();
+  }
+
+  @Test
+  void acceptingDataLossLosesNothingOnACopyThatHasCaughtUp() {
+    restartAfterUnrecordedCatchUp();
+
+    nodeB.getNode().confirmDisk(true);
+    nodeC.getNode().confirmDisk();
+
+    assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
+  }
+
+  private void restartAfterUnrecordedCatchUp() {
+    nodeB.stop(Termination.KILL);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeB.start();
+    scenario.runForMillis(5_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeB.stop(Termination.KILL);
+    nodeB.getDisk().restoreFrom(backup);
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(
+            envelope -> envelope.getControl().getHeartbeat().getMember().getProcessId() != 0);
+    nodeB.start();
+    scenario.runForMillis(2_000);
+    assertThat(nodeB.getNode().getReplicas()).allMatch(replica -> replica.catchUp().caughtUp());
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.network.removeFilter(filter);
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(2_000);
+  }
+
+  @Test
   void continueWithoutIsRefusedWhileAnotherNodeHearsTheNamedOne() {
     scenario.disableRelays();
     scenario.isolateMachine(nodeC);

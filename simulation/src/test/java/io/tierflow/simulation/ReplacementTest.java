@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
@@ -69,6 +71,33 @@ class ReplacementTest {
     List.of(appendFilter, cutFilter, splitFilter).forEach(scenario.network::removeFilter);
     assertThat(scenario.readRegister(nodeC, registerKey)).isEqualTo(1);
     scenario.finishAndVerify();
+  }
+
+  /** Release 0.1.0 appended a joint configuration without announcing its new voters. */
+  @Test
+  @ExpectedFailure(message = "one leader per term")
+  void forgottenVoteElectsNoSecondLeaderInAChangeWithoutAnAnnouncement() {
+    scenario.dropMessages(this::deliverWithoutAnnouncement);
+
+    voterThatForgotItsVoteForTheNewReplicaElectsNoSecondLeader();
+  }
+
+  /** Returns whether it has delivered a changed copy of {@code envelope}. */
+  private boolean deliverWithoutAnnouncement(Envelope envelope) {
+    RaftMessage.Builder message = envelope.getRaft().toBuilder();
+    if (message.getGroupId() != PARTITION_ID
+        || message.getAppend().getEntriesList().stream()
+            .allMatch(entry -> entry.getConfiguration().getAnnouncedCount() == 0)) {
+      return false;
+    }
+    message.getAppendBuilder().getEntriesBuilderList().stream()
+        .filter(LogEntry.Builder::hasConfiguration)
+        .forEach(entry -> entry.getConfigurationBuilder().clearAnnounced());
+    scenario.deliverMessage(
+        scenario.cluster.getMachine(message.getSender().getNodeId()),
+        scenario.cluster.getMachine(message.getReceiver().getNodeId()),
+        envelope.toBuilder().setRaft(message).build());
+    return true;
   }
 
   private SimulatedNetwork.Filter replicateJointConfigurationToNodeDOnly() {

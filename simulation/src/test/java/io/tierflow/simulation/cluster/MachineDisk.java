@@ -31,6 +31,7 @@ public final class MachineDisk {
   private final SimulatedFileStore metadataFiles;
   private final SimulatedStateStorage state;
   private boolean damageInjected;
+  private boolean isRestored;
   private DiskOrigin origin = DiskOrigin.ORIGINAL;
 
   MachineDisk(RandomGenerator random) {
@@ -85,6 +86,11 @@ public final class MachineDisk {
     metadataFiles.restoreFrom(backup.metadataFiles);
     state.restoreFrom(backup.state);
     damageInjected = backup.damageInjected;
+    isRestored = true;
+  }
+
+  public boolean isRestored() {
+    return isRestored;
   }
 
   public void wipe() {
@@ -92,6 +98,7 @@ public final class MachineDisk {
     getFileStores().forEach(SimulatedFileStore::wipeFiles);
     state.wipeStores();
     damageInjected = false;
+    isRestored = false;
   }
 
   /** A kill leaves the page cache intact, but not the key-value stores' unflushed writes. */

@@ -92,9 +92,12 @@ final class OutageOperator {
             replica.lastIndex() >= commitIndex && replica.requiredNodeIds().contains(brokenId));
   }
 
-  private static void confirmDisk(RunningNode node) {
+  /** A restored disk has caught up by now, but a crash may have preceded the record of that. */
+  private void confirmDisk(RunningNode node) {
     LOG.info("An operator confirms the disk of node {}", node.getNodeId());
-    node.confirmDisk();
+    node.confirmDisk(
+        cluster.getMachine(node.getNodeId()).getDisk().isRestored()
+            && node.core().getControlPlane().isDiskOutdated());
   }
 
   private List<ReplicaStatus> getReplicas(int groupId, int brokenId) {
