@@ -56,14 +56,10 @@ Every node has the same disk and reads the same clocks in both, so one of the an
 `messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive` passed, and `backwardErrorAfterAFullOutageDoesNotProlongATimeToLive` failed, as did six other cases.
 Extending only the earlier messages would spare those six, and remains wrong in the second history. It was not built, because it must also change each expiry bound in pages, cursors and commands.
 
-Timers take the later end, because a late timer is no wrong answer. A lease or backoff could too, but does not record whether it began before the error, and ends early.
-That fix was reasoned about, not built. `JobRecord` would store the calendar start and offset of the wait, and the expiry would postpone it as `Timers.tryPostpone` does.
-This suffices for a backoff. A lease's deadline also has copies that would have to follow: in the gateway's ledger, which forgets a delivered lease at its deadline,
-and in the original deadline of a shortened lease.
+Timers take the later end, because a late timer is no wrong answer. So do [leases and backoffs](full-start-ends-leases.md).
 
 ## Tests
 
 `ClockErrorTest`: `outageBesideOneWrongClockDoesNotShortenLaterDurations`, `outageBesideOneClockThatIsAheadLeavesTheCalendarRight`, `newLeaderDoesNotCountTheLagOfItsPredecessorAsDowntime`,
 `correctionOfClocksThatWereBehindAfterAnOutageDoesNotRepeatTheOutage` and `rollingRestartThatFollowsAForwardStepShortensNoDuration` failed before the fix.
 So did `fullOutageCountsAlthoughOneClockResumesFromItsStop` before its fix. `messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive` is expected to fail.
-So are the two cases of `JobClockErrorTest` with a clock error; those without one pass.

@@ -39,4 +39,8 @@ A restored or discarded partition can issue keys again that its lost writes had 
 
 One seed, on a build with an [attempt that was removed](pause-in-election.md), ended without progress. A node's disk had been rolled back, and its replicas had caught up between further crashes.
 All nodes then lost power, and another never returned. `confirm-disk` refused the first disk as older than the node's last run, probably because no later process had run long enough to record it as current.
-That errs on the safe side, and the refusal names `--accept-data-loss`, which the simulated operator never uses. Nothing was changed, and it has no test.
+That errs on the safe side, and the refusal names `--accept-data-loss`, which then loses nothing.
+
+It stays open. A marker on the disk would only shorten the interval: a crash can always fall between the last entry's sync and the marker, and only the absent node knows whether that entry was the last.
+`RecoveryCommandTest.confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded` is expected to fail, and `acceptingDataLossLosesNothingOnACopyThatHasCaughtUp` shows the remedy.
+The simulated operator now uses it for a disk that was rolled back and counts as outdated; all checks for lost data still apply.

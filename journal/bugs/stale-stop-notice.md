@@ -7,5 +7,14 @@
 - **Rejected.** An expiry of notices: it adds a threshold, and leaves the fault until then.
 - **Cost.** None.
 - **Test.** `RecoveryCommandTest.plannedStopOfAReplacedReplicaDoesNotAffectLaterStops`.
-- **Open.** A second tester's `scripts/core/paused-replica-keeps-stop-notice.py` shows a demoted replica that gets a peer's notice, but misses its restart. Followers exchange no messages,
-  so the sender's incarnation would not reveal it. A notice that is repeated and expires would; that was not tried. `missedRestartOfAPeerDoesNotAffectLaterStops` is expected to fail.
+
+## A replica that missed the restart
+
+- **Found by** a second such tester, with `scripts/core/paused-replica-keeps-stop-notice.py`.
+- **Cause.** A demoted replica gets a peer's notice, but not the admission query that withdraws it. Its own stop then skipped the wait.
+  As the leader, it also took that peer's crash for a planned stop, so that a third node's stop did not wait.
+- **Fix.** A replica queries the sender of each notice once per election timeout, and a process that is not stopping withdraws it (`StopNotices`).
+- **Rejected.** A notice that is repeated and expires: it must outlive its process, so that a stop of all nodes, one by one, demotes none.
+  A process id in the notice: followers exchange no messages that would reveal the next one.
+- **Cost.** Two small messages a second from each peer replica, while a node is down after a planned stop.
+- **Test.** `missedRestartOfAPeerDoesNotAffectLaterStops` and `leaderThatMissedTheRestartOfAPeerReportsItsFailure`.

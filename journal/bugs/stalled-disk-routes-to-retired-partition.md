@@ -9,13 +9,13 @@ In the simulator, the node also refused long polls that found no job, because it
 A retired partition has no leader to do so.
 
 **Fix.** Routing is a cache in memory, and needs a version to be committed, not to be on this node's disk. With each tick, `ControlPlane` passes a version that is not yet published
-to `GatewayCore.updateRouting`. The gateway keeps the highest index, so the older version that is published after the stall does not revive a partition. Replicas and engines still wait for the sync.
+to `GatewayCore.updateRouting`. The gateway keeps the highest index, so the older version that is published after the stall does not revive a partition. The topology answer uses that version too. Replicas and engines still wait for the sync.
 
 **Rejected.** Naming the slot's owner in a `NOT_LEADER` refusal would not help polls, and needs a former replica's node to be up.
 
-**Not changed.** During the stall, the node's topology answer shows the old partitions, and its health covers the syncs of its log only.
+**Not changed.** During the stall, the node's health covers the syncs of its log only.
 
 **Cost.** One comparison every 100 ms. No change of format or protocol.
 
-**Tests.** `TopologyChangeTest.nodeWithAStalledDiskServesTheSlotsOfARetiredPartition` and `PollAnswerSimulationTest.longPollOfANodeWithAStalledDiskNeedsNoRetiredPartition`.
+**Tests.** `JavaClientTest.topologyShowsAVersionThatIsNotYetDurable`, `TopologyChangeTest.nodeWithAStalledDiskServesTheSlotsOfARetiredPartition` and `PollAnswerSimulationTest.longPollOfANodeWithAStalledDiskNeedsNoRetiredPartition`.
 The script is `scripts/core/stalled-disk-routes-to-retired-partition.py`.

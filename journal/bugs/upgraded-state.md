@@ -31,7 +31,7 @@ A model that read the code noticed that 0.1.0 stored whole results in the reques
 | A start lock without a holder | Nothing leads from the lock to a holder that is not embedded, short of reading all instances of the slot. Not attempted |
 | A search misses the main key of an instance that a signal or another key started | The key is a function of the start variables, which later steps overwrite. Registering the current value would need a pass over all instances, and could list an instance under a key that it never had. Not attempted |
 | A restored version repeats its finished start cycle | Neither release stored the count or the time of a deployment. A version that was replaced before its first firing leaves the same state, and must fire |
-| A joint configuration without an announcement | The announcement must precede the entry. The upgrade steps wait for the change to end |
+| A joint configuration without an announcement | The announcement must precede the entry. The upgrade steps wait for the change to end. `ReplacementTest.forgottenVoteElectsNoSecondLeaderInAChangeWithoutAnAnnouncement` is expected to fail |
 | The quota does not count the start events of 0.1.0's resources | Counting needs the control group to compile them. Only the limit is looser. Not attempted |
 
 An independent model tester of operators' tools found the fourth and fifth, which affect 0.2.0's state too.
