@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.ExpectedFailure;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Outages of a group with the leader A and the followers B and C, and the commands that end them.
@@ -126,6 +129,88 @@ class RecoveryCommandTest {
     scenario.network.removeFilter(filter);
     Stream.of(nodeB, nodeC).forEach(Machine::start);
     scenario.runForMillis(2_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void confirmDiskIsRefusedForAnAdmittedReplicaThatStillLacksItsEntries(boolean isWiped) {
+    interruptCatchUpAfterDemotion(isWiped);
+
+    assertThat(scenario.getStatusProblems(nodeB))
+        .doesNotContain("confirm-disk --id " + nodeB.getNodeId() + "'");
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .contains("has lost entries");
+    nodeC.getNode().confirmDisk();
+    scenario.runForMillis(5_000);
+    nodeA.start();
+    assertThat(scenario.readRegister(nodeC, registerKey)).isEqualTo(1);
+  }
+
+  @Test
+  void acceptingDataLossEndsTheWaitOfAnAdmittedReplica() {
+    interruptCatchUpAfterDemotion(true);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk(true)).getErrorMessage())
+        .isEmpty();
+
+    assertThat(nodeB.getNode().getReplicas())
+        .allMatch(replica -> replica.awaitedNodeIds().isEmpty());
+  }
+
+  @Test
+  void resumedReplicaWithAPartOfItsLogStillLacksEntriesAfterARestart() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    nodeB.stop(Termination.KILL);
+    nodeB.getDisk().wipe();
+    scenario.dropMessages(this::deliverFirstEntryOnly);
+    nodeB.start();
+    scenario.runForMillis(10_000);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(3_000);
+
+    assertThat(nodeB.getNode().getReplicas())
+        .isNotEmpty()
+        .allMatch(replica -> replica.lastIndex() == 1);
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .contains("has lost entries");
+  }
+
+  /** Returns whether to drop {@code envelope}, so that B gets no other entry. */
+  private boolean deliverFirstEntryOnly(Envelope envelope) {
+    RaftMessage.Append append = envelope.getRaft().getAppend();
+    if (append.getPreviousIndex() == 0 && append.getEntriesCount() > 1) {
+      Envelope.Builder shortened = envelope.toBuilder();
+      shortened.getRaftBuilder().getAppendBuilder().clearEntries().addEntries(append.getEntries(0));
+      scenario.deliverMessage(nodeA, nodeB, shortened.build());
+    }
+    return append.getEntriesList().stream().anyMatch(entry -> entry.getIndex() > 1);
+  }
+
+  /** B returns without the last write and is admitted. A stops before B has caught up. */
+  private void interruptCatchUpAfterDemotion(boolean isWiped) {
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.runForMillis(1_000);
+    nodeB.stop(Termination.KILL);
+    if (isWiped) {
+      nodeB.getDisk().wipe();
+    } else {
+      nodeB.getDisk().restoreFrom(backup);
+    }
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(
+            envelope -> envelope.getRaft().hasAppend() || envelope.getRaft().hasSnapshotChunk());
+    nodeB.start();
+    scenario.runForMillis(10_000);
+    assertThat(nodeB.getNode().getReplicas()).isNotEmpty().allMatch(ReplicaStatus::admitted);
+    nodeA.stop(Termination.KILL);
+    scenario.network.removeFilter(filter);
+    nodeC.start();
+    scenario.runForMillis(3_000);
   }
 
   @Test

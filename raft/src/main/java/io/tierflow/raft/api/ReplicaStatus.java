@@ -11,7 +11,7 @@ import java.util.List;
  * @param requiredNodeIds the other nodes without which that configuration has no quorum
  * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
  * @param awaitsRecord whether this is the group's only replica, and needs {@link RecordEvidence}
- * @param hasLostEntries whether it cannot vote, and is known to lack entries that it once had
+ * @param hasLostEntries whether it is known to lack entries that it once had
  * @param electionCount the elections that this replica has started since it was opened, without
  *     pre-votes
  */

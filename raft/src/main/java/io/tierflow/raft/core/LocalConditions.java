@@ -6,6 +6,9 @@ import io.tierflow.protocol.schema.NodeHealth;
 public interface LocalConditions {
   long getMonotonicNanos();
 
+  /** Differs from the disk in the replica's id if the node has resumed a lost replica. */
+  long getDiskId();
+
   /** Whether the replica may become a leader. It votes and replicates regardless. */
   boolean canLead();
 

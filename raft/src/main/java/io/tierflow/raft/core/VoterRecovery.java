@@ -113,10 +113,18 @@ final class VoterRecovery {
     return !admitted && evidence == RecordEvidence.NONE && isOnlyReplica();
   }
 
-  /** A voter's log is empty only after the loss of its disk. */
+  /**
+   * A voter's log is empty, or on another disk, only after the loss of its own. Admission does not
+   * restore the entries: until they arrive, the answers stand in for them.
+   */
   boolean hasLostEntries() {
-    return !admitted
-        && isPossibleVoter()
+    if (admitted && !isBehindAnswers(log.getLastPosition())) {
+      return false;
+    }
+    if (replica.id.getDiskId() != replica.conditions.getDiskId()) {
+      return true;
+    }
+    return isPossibleVoter()
         && (isEmpty(replica.id)
             || answers.values().stream()
                 .anyMatch(answer -> answer.getAskerStoredIndex() > log.getLastIndex()));
@@ -384,7 +392,7 @@ final class VoterRecovery {
 
   /** The disk is not an old copy, so no reported log can hold an entry that this one has lost. */
   void confirmDisk() {
-    if (hasLostEntries()) {
+    if (!admitted && hasLostEntries()) {
       admitReplica("an operator accepted the loss of entries");
       return;
     }

@@ -333,6 +333,11 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     }
 
     @Override
+    public long getDiskId() {
+      return host.diskId;
+    }
+
+    @Override
     public boolean canLead() {
       return host.canLead() && !snapshotReceiver.isInstalling();
     }

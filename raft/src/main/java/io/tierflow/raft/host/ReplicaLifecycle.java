@@ -287,7 +287,7 @@ final class ReplicaLifecycle {
                   storeQueue,
                   opened.store(),
                   selectStartPosition(opened),
-                  isDiskTrusted || diskConfirmed);
+                  isDiskTrusted || (diskConfirmed && isOnThisDisk(getHardState().getReplica())));
           replica = newReplica;
           if (damage != null) {
             newReplica.onStoreDamaged(damage);
