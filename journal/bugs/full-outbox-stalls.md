@@ -29,4 +29,4 @@ The held closes were blamed next, but the closes' position in the queue mattered
 **Cost.** With more than about 57,000 unanswered commands, each repeat needs a scan, and `engine_outbox_wait_seconds` keeps growing until all of them fit again.
 A full outbox raises its purge bound up to 32 ticks later.
 
-**Test.** `ManyWaitsTest`. No test counts the work of the last two causes; profiles showed them.
+**Test.** `ManyWaitsTest`. `tickVisitsFewEntriesOfAFullOutbox` counts 50,000 entries per tick without the fourth fix, and `SubscriberGroupTest` 744 allocated bytes per key without the fifth.

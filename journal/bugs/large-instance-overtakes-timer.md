@@ -18,6 +18,20 @@ the input is held until the scans have passed its arrival. It then yields once, 
 
 **Cost.** While a timer of its slot is due, an input of such an instance can wait for a tick and a scan. In a burst, it waits until the index reaches its slot, and can time out.
 
-**What remains.** A partition holds 100,000 timers and deliveries. A timer beyond that is retried after 10 s, and an input does not wait for it.
-
 **Test.** `TimerOrderTest`, with 300 and 5,000 items.
+
+## More timers than a partition holds
+
+**Symptom.** Of 101,000 overdue timers of one instance, some fired out of order or after a later query, and a signal missed the wait behind them.
+
+**Cause.** A partition holds 100,000 timers and deliveries. A further timer was left to a scan after 10 s, and nothing knew of it meanwhile.
+An input that waited for the scans filled that limit by itself, because every timer that they found queued behind it.
+
+**Fix.** `DroppedTimers` keeps the first such timer of each large or long-running instance, and one per slot for all others, until a scan starts before it. The instance's later timers and inputs wait for it, and so do signals.
+Small instances find their timers among their elements. An input that waits for the scans lets the earlier timers pass at once, which does not count as a yield.
+
+**Rejected.** One bound per slot would let a blocked instance stop the slot's other large ones. Waiting without letting timers pass deadlocks, because the dropped timers never get capacity.
+
+**Cost.** Such an input or signal can wait 10 s longer.
+
+**Test.** `ManyTimersTest`.

@@ -17,3 +17,19 @@ The two largest bursts needed [further fixes](full-outbox-stalls.md).
 **Cost.** A command behind a burst to the same partition waits for it, and one that is lost behind many unanswered ones waits for a second per 1,000 of them.
 
 **Test.** `ManyWaitsTest`.
+
+## Waits that compete for one key (open)
+
+**Symptom.** The 20,000 waits for one key took 55 to 72 s.
+
+**Causes.** Each wait was sent a batch of 128 messages, took one, and returned the rest. Each repeated open parsed that batch again.
+Also, a channel has one pending delivery per process, so each wait takes two commits in sequence.
+
+**Fix of the first.** After a wait has ended, the next one gets as many buffered messages as that one took. The commands shrink from 40 KB per wait to under 2 KB, for messages of 500 bytes.
+A wait that takes more costs one further round trip.
+
+**Wrong guess.** The profile blamed the batches, but the script only went from 60 to 54 s, in one run each. The time is linear: 2,500 waits take 10 s.
+
+**Not built.** Concurrent deliveries. A wait can take any number of messages, or none if it has ended, so the second wait's message is known only after the first has answered. Sending it earlier would break the order of a key's messages.
+
+**Test.** `ManyWaitsTest.competingWaitsAreSentEachBufferedMessageAboutOnce`. `competingWaitsTakeTheirBufferedMessagesConcurrently` is expected to fail.

@@ -19,4 +19,4 @@ and `scripts/bpmn/sibling-waits-register-slowly.py` takes 2.4 s.
 **Cost.** A wait for several names in another slot takes one more outbox entry and two more commands. The number of commands is linear in the names.
 An instance remembers 64 keys for the order across steps.
 
-**Test.** `MessageOrderTest`, `NameOrderTest` with 250 names and a bound on commands.
+**Test.** `MessageOrderTest`, `NameOrderTest` with 250 names and a bound on commands. Without the prefetch, `ManyWaitsTest.coldSiblingsRegisterWithFewReruns` counts 396 runs of one transaction.

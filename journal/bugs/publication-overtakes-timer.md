@@ -1,4 +1,4 @@
-# A publication misses the wait that an overdue timer begins (open for messages)
+# A publication misses the wait that an overdue timer begins (open for other keys without a TTL)
 
 **Found by** seed 937 of `BudgetIndependenceTest`.
 
@@ -31,6 +31,23 @@ without any wait got no answer in 60 s. TTL 0 is the default of REST, so one par
 **Why no exact fix keeps partitions independent.** The slot of the key cannot tell whether an unavailable partition has an overdue timer that leads to this key, because the key is computed only when the timer fires.
 It must either wait for that partition, or answer and later compare the due time with the time of the publication. Those come from two clocks, so a message without a TTL could then reach a wait that began after its acknowledgement.
 
-Firing the timers of the instance that is stored with the key's mailbox would cover main keys only, and was not built.
+**Fix with a TTL.** The waits of a timer's step begin at its due time, as those of a delayed delivery begin at its match time. No publication waits, and the delay travels as a duration, so this holds for every key.
+A partition's purge bound stays below its first unhandled due task, or the message could be deleted first.
 
-**Test.** `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins` is expected to fail.
+**Fix without a TTL.** `PublicationGate` queues the publication behind the overdue timers and unfinished timer steps of the instances that its key has placed, if their process may catch its name.
+A check in memory lets it pass at once while its slot has no unfinished timer.
+
+| Option | Outcome |
+| --- | --- |
+| Let the earlier start of the wait match TTL 0 too | Not built. [The audit](../audit.md) showed that this revives a message after a correlation has got `NOT_FOUND` |
+| Wait for all timers of the slot or partition | Not built. Unrelated keys would wait for a burst, a costly step or an unavailable partition |
+| Check only the instance in the key's mailbox | Not built. It needs no scan, but misses a second process with the same main key |
+
+**Cost.** While its slot has an unfinished timer, a publication without a TTL takes a scan, a second transaction and up to 32 reads. It waits for as long as a timer's step of its own key takes.
+Expired messages stay on disk during a backlog of due tasks.
+
+**What remains.** TTL 0 for a key that has not placed the instance, or for more than 32 instances of one key. For a key in another slot, a delay under 500 ms does not count, as for any wait.
+Stored steps do not hold the purge bound, so a message can be deleted during a step that outlasts the watermark's lag of 5 to 10 s. A cycle that counts as endless ends the timer's step.
+
+**Test.** `MessageAfterTimerTest`, which also checks that other keys and names pass held, costly and numerous timers. `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins` is expected to fail for another slot's key.
+Before the fix, [the script](scripts/history/message-overtakes-overdue-timer.py) missed 2,000 of 2,000 expiring messages and 80 of 1,000 without a TTL. It now misses none.

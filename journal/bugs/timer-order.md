@@ -30,4 +30,4 @@ and a read ended at its deadline. Steps for which an input waits now have a queu
 (`TimerOrderTest.inputDoesNotWaitForTheTimersOfOtherInstances`).
 
 **What remains.** `BudgetIndependenceTest` fails on release 0.2.0 at seed 4. With the fix, seeds 1 to 936 pass. Seed 937 differs: a signal is published while a timer is overdue,
-and so misses the wait that this timer begins. That is [fixed for signals, and open for messages](publication-overtakes-timer.md).
+and so misses the wait that this timer begins. That has [its own entry](publication-overtakes-timer.md).

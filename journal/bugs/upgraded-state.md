@@ -22,20 +22,25 @@ the error. If the evaluation fails, the timer waits for its calendar time.
 A model that read the code noticed that 0.1.0 stored whole results in the request index, whose scans were limited only by count: 256 results of 4 MiB would exhaust the heap
 12 minutes after the upgrade. Those scans now end after 1 MiB. `StoredInstanceTest.largeResultsOfRequestsAreDeletedInSmallScans` shows it.
 
+## A start lock without a holder
+
+A search during a succession missed both instances, because a lock of 0.1.0 does not name its holder. It seemed that only reading all instances of the slot could find a holder outside the mailbox,
+but 0.1.0 already indexed those by their placement key. The first search by the key now reads them, 32 per transaction, and stores the holder in the lock.
+`StoredMailboxTest.searchDuringASuccessionFindsTheHolderOrItsSuccessor` shows it.
+
 ## What stays open
 
 | Subject | Reason |
 | --- | --- |
 | Messages that 0.1.0 lost or reordered before the stop | The state no longer has them |
 | A stored message with TTL 0 can be revived | Its record does not say whether an acknowledged wait was still on its way. Dropping it would lose messages |
-| A start lock without a holder | Nothing leads from the lock to a holder that is not embedded, short of reading all instances of the slot. Not attempted |
 | A search misses the main key of an instance that a signal or another key started | The key is a function of the start variables, which later steps overwrite. Registering the current value would need a pass over all instances, and could list an instance under a key that it never had. Not attempted |
 | A restored version repeats its finished start cycle | Neither release stored the count or the time of a deployment. A version that was replaced before its first firing leaves the same state, and must fire |
 | A joint configuration without an announcement | The announcement must precede the entry. The upgrade steps wait for the change to end. `ReplacementTest.forgottenVoteElectsNoSecondLeaderInAChangeWithoutAnAnnouncement` is expected to fail |
 | The quota does not count the start events of 0.1.0's resources | Counting needs the control group to compile them. Only the limit is looser. Not attempted |
 
-An independent model tester of operators' tools found the fourth and fifth, which affect 0.2.0's state too.
-`StoredMailboxTest` has expected failures for the second to the fifth, on a state that release 0.1.0 wrote. The last two have no test.
+An independent model tester of operators' tools found the third and fourth, which affect 0.2.0's state too.
+`StoredMailboxTest` has expected failures for the second to the fourth, on a state that release 0.1.0 wrote, and `DeploymentRegistryTest` has one for the last. The joint configuration has no test.
 
 ## On real processes
 

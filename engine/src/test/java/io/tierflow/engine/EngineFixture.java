@@ -2,9 +2,11 @@ package io.tierflow.engine;
 
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ThrowError;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,6 +41,33 @@ abstract class EngineFixture {
   void restartPartitions() {
     cluster.restartPartition(0);
     cluster.restartPartition(1);
+  }
+
+  /**
+   * Pauses the tasks after the first transaction of the step of a timer that is due within 20 s.
+   *
+   * @param fault "restart", "move" for the slot of the key "k", or "none"
+   */
+  void beginTimerStep(String fault) {
+    cluster.pauseTasks();
+    cluster.advanceTime(20_000);
+    runTasksSlowlyUntil(() -> cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    if (fault.equals("restart")) {
+      restartPartitions();
+    } else if (fault.equals("move")) {
+      cluster.moveSlots(Slots.getSlotOfCorrelationKey("k") / MemoryCluster.HALF);
+    }
+  }
+
+  void runTasksSlowlyUntilAnswered(long callId) {
+    runTasksSlowlyUntil(() -> cluster.responses.containsKey(callId));
+  }
+
+  private void runTasksSlowlyUntil(BooleanSupplier condition) {
+    cluster.waitUntil(() -> {
+      cluster.runPausedTasksOnce();
+      return condition.getAsBoolean();
+    });
   }
 
   Response throwError(LeasedJob job, String code, String variables) {

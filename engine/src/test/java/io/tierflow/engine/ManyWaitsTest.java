@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -141,6 +142,95 @@ class ManyWaitsTest extends EngineFixture {
     cluster.runFor(100);
 
     assertThat(cluster.countRecords()).containsEntry(RecordKind.OUTBOX, deliveryCount);
+  }
+
+  /** Computing the purge bound reads the time offset of each entry's slot. */
+  @Test
+  void tickVisitsFewEntriesOfAFullOutbox() {
+    blockPartition(1);
+    startWaits(50_000);
+    cluster.runFor(4_000);
+    List<String> keys = listKeys(0, 100);
+
+    cluster.statistics.resetCounters();
+    for (String key : keys) {
+      // The end of this wait's open makes the purge bound stale.
+      client.createInstance("single", "k", MessageClient.formatVariables(key, 1));
+      cluster.advanceTime(MemoryCluster.TICK_MILLIS);
+    }
+
+    assertThat(cluster.statistics.timeOffsetReadCount / keys.size()).isBetween(500L, 4_000L);
+  }
+
+  @Test
+  void coldSiblingsRegisterWithFewReruns() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(
+                START,
+                createNode(
+                    "subProcess",
+                    "each",
+                    createLoop(false, "", ""),
+                    connectItems(
+                        createNode("startEvent", "eachStart"),
+                        createNode("receiveTask", "receive messageRef='scan'")),
+                    Models.createBoundary(
+                        "stopped", "receive", true, Models.createMessage("stop"))))));
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    long instanceKey =
+        client.createHeldInstance(
+            PROCESS, "k", "{'key':'remote','items':" + formatRange(300) + "}");
+    cluster.runFor(1_000);
+
+    cluster.missProbability = 1;
+    cluster.statistics.resetCounters();
+    cluster.blockedSlots.clear();
+    cluster.runFor(3_000);
+
+    assertThat(cluster.statistics.maxAttemptCount).isLessThan(20);
+    assertThat(client.getActiveElementIds(instanceKey)).contains("receive");
+  }
+
+  /** A wait that ends with its first message returns all others of its delivery. */
+  @Test
+  void competingWaitsAreSentEachBufferedMessageAboutOnce() {
+    int waitCount = 300;
+    int messageBytes = 500;
+    MessageClient messages = new MessageClient(client);
+    messages.publishRange("remote", 0, waitCount, MessageClient.HOUR_MILLIS, messageBytes);
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    startCompetingWaits(waitCount);
+
+    cluster.statistics.resetCounters();
+    cluster.blockedSlots.clear();
+    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.OUTBOX));
+
+    assertThat(cluster.statistics.slotCommandBytes / waitCount)
+        .isBetween((long) messageBytes, 4L * messageBytes);
+  }
+
+  /** A channel has one pending delivery per process, so each wait takes a round trip of 20 ms. */
+  @Test
+  @ExpectedFailure(message = "the records after 50 round trips")
+  void competingWaitsTakeTheirBufferedMessagesConcurrently() {
+    new MessageClient(client).publishRange("remote", 0, 1_000, MessageClient.HOUR_MILLIS, 0);
+    cluster.minDelayMillis = 10;
+    startCompetingWaits(1_000);
+    for (int step = 0; step < 100; step++) {
+      cluster.advanceTime(10);
+    }
+
+    assertThat(cluster.countRecords())
+        .as("the records after 50 round trips")
+        .doesNotContainKey(RecordKind.OUTBOX);
+  }
+
+  private void startCompetingWaits(int count) {
+    for (int index = 0; index < count; index++) {
+      client.createHeldInstance("single", "k", MessageClient.formatVariables("remote", 1));
+    }
   }
 
   private void blockPartition(int index) {

@@ -285,7 +285,9 @@ final class MemoryCluster {
 
   /** Returns false if the transaction has missed and must be parked. */
   private boolean tryExecute(int slot, Consumer<Transaction> body, Set<ByteString> loadedKeys) {
+    int attemptCount = 0;
     do {
+      statistics.maxAttemptCount = Math.max(statistics.maxAttemptCount, ++attemptCount);
       MemoryTransaction transaction = new MemoryTransaction(this, slot, loadedKeys);
       try {
         statistics.measureAttempt(body, transaction);
@@ -350,6 +352,12 @@ final class MemoryCluster {
     @Override
     public long getTimeMillis() {
       return nowMillis;
+    }
+
+    @Override
+    public long getTimeOffsetMillis(int slot) {
+      statistics.timeOffsetReadCount++;
+      return 0;
     }
 
     @Override
@@ -474,6 +482,7 @@ final class MemoryCluster {
     @Override
     public void sendSlotCommand(int slot, ByteString payload) {
       statistics.slotCommandCount++;
+      statistics.slotCommandBytes += payload.size();
       if (blockedSlots.contains(slot)) {
         return;
       }

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,16 +80,51 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "move"})
+  void signalWaitsForAStepThatAFaultHasInterrupted(String fault) {
+    long key = startSteps(2_000);
+    beginTimerStep(fault);
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    cluster.resumeTasks();
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
+  }
+
   @Test
-  void signalDoesNotWaitForTheEndOfALongRunningStep() {
-    startSteps(200_000);
+  @ExpectedFailure(message = "received")
+  void longRunningStepDelaysOnlyTheSignalsOfItsProcess() {
+    long key = startSteps(200_000);
     cluster.nowMillis += 20_000;
     cluster.pauseTasks();
-
     long callId = submitBroadcast();
-    runTasksSlowlyUntilAnswered(callId);
-
+    runTasksSlowlyUntilAnswered(
+        client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
     assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+
+    runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  @ExpectedFailure(message = "elements after the broadcast")
+  void signalWithAComputedNameWaitsForALongRunningStep() {
+    client.deployResource(
+        createProcess(PROCESS, connectItems(START, DELAY, STEPS, WAIT, RECEIVED))
+            .replace("name='alert'", "name='=signalName'"));
+    long key =
+        client.createInstance(
+            PROCESS, "k", "{'signalName':'alert','items':" + formatRange(200_000) + "}");
+    beginTimerStep("none");
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    cluster.resumeTasks();
+
+    assertThat(client.getActiveElementIds(key))
+        .as("elements after the broadcast")
+        .containsExactly("received");
   }
 
   @Test
@@ -128,12 +164,5 @@ class SignalAfterTimerTest extends EngineFixture {
     long callId = client.submitRequest(client.createBroadcastRequest("alert", "{}"), 0);
     cluster.runPending();
     return callId;
-  }
-
-  private void runTasksSlowlyUntilAnswered(long callId) {
-    cluster.waitUntil(() -> {
-      cluster.runPausedTasksOnce();
-      return cluster.responses.containsKey(callId);
-    });
   }
 }

@@ -26,6 +26,11 @@ final class Statistics {
   long maxWork;
   long maxLoopWork;
   long maxReadBytes;
+  long timeOffsetReadCount;
+  long slotCommandBytes;
+
+  /** Of one transaction, while it is not parked. */
+  long maxAttemptCount;
 
   private long elapsedNanos;
   private long allocatedBytes;
@@ -37,6 +42,7 @@ final class Statistics {
     attemptCount = transactionCount = readCount = putCount = deleteCount = 0;
     writtenBytes = slotCommandCount = maxMutationCount = elapsedNanos = allocatedBytes = 0;
     scannedRangeCount = scannedRecordCount = totalWork = maxWork = maxLoopWork = maxReadBytes = 0;
+    timeOffsetReadCount = slotCommandBytes = maxAttemptCount = 0;
     countsByKind.clear();
   }
 

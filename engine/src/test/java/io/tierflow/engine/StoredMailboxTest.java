@@ -56,7 +56,6 @@ class StoredMailboxTest {
   }
 
   @Test
-  @ExpectedFailure(message = "confirmed hits")
   void searchDuringASuccessionFindsTheHolderOrItsSuccessor() {
     Page page = scanKey();
     client.publishMessage("stop", "k", 0, "");

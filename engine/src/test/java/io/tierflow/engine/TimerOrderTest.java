@@ -156,11 +156,10 @@ class TimerOrderTest extends EngineFixture {
     assertThat(client.getVariables(key)).containsEntry("winner", "'update'");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"k", "remote"})
+  @Test
   @ExpectedFailure(message = "elements after the publication")
-  void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins(String input) {
-    assertThat(publishAfterDueTime(input, 0, false))
+  void publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins() {
+    assertThat(publishAfterDueTime("remote", 0, false))
         .as("elements after the publication")
         .containsExactly("received");
   }
@@ -169,11 +168,12 @@ class TimerOrderTest extends EngineFixture {
   @CsvSource({
     "signal, 0, true",
     "k, 0, true",
+    "k, 0, false",
     "remote, 0, true",
     "k, 60000, false",
     "remote, 60000, false"
   })
-  void publicationReachesTheWaitIfTheTimerHasFiredOrItHasATtl(
+  void publicationReachesTheWaitIfTheTimerHasFiredOrItHasATtlOrTheMainKey(
       String input, long ttlMillis, boolean hasTimerFired) {
     assertThat(publishAfterDueTime(input, ttlMillis, hasTimerFired)).containsExactly("received");
   }

@@ -1,5 +1,8 @@
 package io.tierflow.protocol;
 
+import java.util.Map;
+import java.util.NavigableMap;
+
 /** Public keys are {@code slot << 49 | counter}, so a key stays valid when its slot moves. */
 public final class Keys {
   public static final int COUNTER_BITS = 49;
@@ -16,6 +19,11 @@ public final class Keys {
   /** Returns a valid slot for any input, so that an unknown key is answered by a partition. */
   public static int getSlot(long key) {
     return (int) (key >>> COUNTER_BITS) & (Slots.COUNT - 1);
+  }
+
+  /** Returns a view of the entries of {@code valuesByKey} whose keys are in {@code slot}. */
+  public static <V> Map<Long, V> getSlotEntries(NavigableMap<Long, V> valuesByKey, int slot) {
+    return valuesByKey.subMap(createKey(slot, 0), true, createKey(slot, getCounter(-1)), true);
   }
 
   public static long getCounter(long key) {

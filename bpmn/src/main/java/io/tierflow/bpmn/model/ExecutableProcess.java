@@ -14,8 +14,10 @@ public final class ExecutableProcess extends FlowContainer {
   private IndexTable indexTable = new IndexTable("", List.of(), List.of());
   private final Map<String, Integer> referencedIndexesByName = new HashMap<>();
   @Nullable Expression mainCorrelationKey;
-  boolean mayWaitForSignal;
+
   boolean hasDataDependentFlow;
+  CaughtNames caughtSignals = CaughtNames.NONE;
+  CaughtNames caughtMessages = CaughtNames.NONE;
 
   ExecutableProcess(ElementHeader header) {
     super(header);
@@ -61,9 +63,12 @@ public final class ExecutableProcess extends FlowContainer {
     return mainCorrelationKey;
   }
 
-  /** Returns whether the process has a signal catch event or a call activity. */
-  public boolean mayWaitForSignal() {
-    return mayWaitForSignal;
+  public CaughtNames getCaughtSignals() {
+    return caughtSignals;
+  }
+
+  public CaughtNames getCaughtMessages() {
+    return caughtMessages;
   }
 
   /**

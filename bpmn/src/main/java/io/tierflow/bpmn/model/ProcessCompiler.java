@@ -88,13 +88,16 @@ public final class ProcessCompiler {
     }
     elements.sort(Comparator.comparingInt(BpmnElement::getIndex));
     process.elements = List.copyOf(elements);
-    process.mayWaitForSignal =
-        elements.stream()
-            .anyMatch(element ->
-                element instanceof CallActivity
-                    || (element instanceof CatchEvent event
-                        && event.getDefinition() instanceof EventDefinition.Signal));
+
     process.hasDataDependentFlow = elements.stream().anyMatch(ProcessCompiler::isDataDependent);
+    process.caughtSignals =
+        CaughtNames.collectNames(
+            elements,
+            event -> event instanceof EventDefinition.Signal signal ? signal.name() : null);
+    process.caughtMessages =
+        CaughtNames.collectNames(
+            elements,
+            event -> event instanceof EventDefinition.Message message ? message.name() : null);
     process.elementsById = Map.copyOf(elementsById);
     process.setIndexTable(
         new IndexTable(

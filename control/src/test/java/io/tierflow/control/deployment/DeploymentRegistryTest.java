@@ -2,6 +2,7 @@ package io.tierflow.control.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.control.placement.RefusalException;
@@ -147,6 +148,33 @@ class DeploymentRegistryTest {
     assertThat(getVersions(createResource("p0", "second").addStartNames(name))).containsExactly(2);
     deleteDefinition(last.getResources(0).getProcesses(0));
     assertThat(getVersions(surplus)).containsExactly(1);
+  }
+
+  /** Release 0.1.0 stored a resource's start names only in its content. */
+  @Test
+  @ExpectedFailure(message = "the refusal of one process too many")
+  void countsTheStartNamesOfAnEarlierRelease() throws RefusalException {
+    String model =
+        """
+        <definitions xmlns='http://www.omg.org/spec/BPMN/20100524/MODEL' targetNamespace='test'>
+          <message id='order' name='order'/>
+          <process id='old' isExecutable='true'>
+            <startEvent id='start'><messageEventDefinition messageRef='order'/></startEvent>
+          </process>
+        </definitions>
+        """;
+    deployProcess("old", model);
+    restartLeader();
+    // A gateway's hash of the message name "order".
+    Resource.StartName name = Resource.StartName.newBuilder().setHash(0xe9dbc1c00057b5ebL).build();
+    for (int index = 1; index < DeploymentQuota.MAX_PROCESSES_PER_START_NAME; index++) {
+      deployResources(createResource("p" + index, "first").addStartNames(name));
+    }
+    Resource.Builder surplus = createResource("surplus", "first").addStartNames(name);
+
+    assertThat(catchThrowable(() -> deployResources(surplus)))
+        .as("the refusal of one process too many")
+        .hasMessageContaining("limit of 1000");
   }
 
   @Test

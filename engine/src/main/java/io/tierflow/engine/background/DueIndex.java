@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,11 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
           Comparator.<SlotCursor>comparingLong(SlotCursor::getNextDueCalendarMillis)
               .thenComparingInt(cursor -> cursor.slot));
 
+  /** The cursors with a scan or tasks in progress, each with the time at which that scan starts. */
+  private final Map<SlotCursor, Long> scanStartsByCursor = new HashMap<>();
+
+  private final DroppedTimers droppedTimers = new DroppedTimers();
+
   /** The earliest due time per slot among the entries whose task failed. */
   private final Map<Integer, Long> failedDueMillis = new TreeMap<>();
 
@@ -110,7 +117,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     /** The same bound for the timers that the running scan will find. */
     long scannedTimerMillis = NEVER;
 
-    @Nullable List<Runnable> scanListeners;
+    @Nullable Map<Long, Runnable> scanListeners;
 
     /** Set if the last scan ended on a full page: the key after which the next one continues. */
     @Nullable ByteString resumeKey;
@@ -163,10 +170,10 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
     }
 
     void notifyScanListeners() {
-      List<Runnable> listeners = scanListeners;
+      Map<Long, Runnable> listeners = scanListeners;
       scanListeners = null;
       if (listeners != null) {
-        listeners.forEach(Runnable::run);
+        listeners.values().forEach(Runnable::run);
       }
     }
   }
@@ -257,14 +264,27 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
 
   /**
    * Runs {@code listener} once, when {@link #mayHaveUnscannedTimers} may have become false. It is
-   * dropped if the slot is released.
+   * dropped if the slot is released, and replaces an earlier one of {@code instanceKey}.
    */
-  public void addScanListener(int slot, Runnable listener) {
+  public void addScanListener(int slot, long instanceKey, Runnable listener) {
     SlotCursor cursor = requireNonNull(findCursor(slot));
     if (cursor.scanListeners == null) {
-      cursor.scanListeners = new ArrayList<>(1);
+      cursor.scanListeners = new LinkedHashMap<>(2);
     }
-    cursor.scanListeners.add(listener);
+    cursor.scanListeners.put(instanceKey, listener);
+  }
+
+  public DroppedTimers getDroppedTimers() {
+    return droppedTimers;
+  }
+
+  /** Returns a calendar time before which the handler has got every entry of the probed slots. */
+  public long getHandledBoundMillis() {
+    return scanStartsByCursor.entrySet().stream()
+        .mapToLong(scan -> scan.getValue() - scan.getKey().timeOffsetMillis)
+        .reduce(
+            idleCursors.isEmpty() ? NEVER : idleCursors.first().getNextDueCalendarMillis(),
+            Math::min);
   }
 
   /** Returns false if the slot is not owned or certainly has no entry. */
@@ -313,6 +333,8 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
       SlotCursor cursor = cursors[slot];
       if (cursor != null) {
         idleCursors.remove(cursor);
+        scanStartsByCursor.remove(cursor);
+        droppedTimers.removeTimers(slot, 0);
         outstandingTaskCount -= cursor.taskCount;
         cursors[slot] = null;
       }
@@ -349,6 +371,7 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
 
   private void makeIdle(SlotCursor cursor) {
     cursor.isBusy = false;
+    scanStartsByCursor.remove(cursor);
     if (cursor.nextDueMillis != NEVER) {
       idleCursors.add(cursor);
     }
@@ -464,6 +487,10 @@ public final class DueIndex implements SlotProbe.ProbedIndex {
         cursor.gapStartMillis = nowMillis + 1;
         cursor.gapEndMillis = NEVER;
       }
+      if (cursor.resumeKey == null) {
+        cursor.trackTimer(droppedTimers.removeTimers(cursor.slot, startMillis));
+      }
+      scanStartsByCursor.put(cursor, startMillis);
       cursor.isBusy = true;
       cursor.nextDueMillis = NEVER;
       cursor.scannedTimerMillis = cursor.nextTimerMillis;

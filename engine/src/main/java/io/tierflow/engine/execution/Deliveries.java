@@ -193,6 +193,10 @@ final class Deliveries {
     if (delivery.getIsLive() && appliedCount == 0 && hasEnded && !channel.isSignal()) {
       group.setReturnedDelivery(true);
     }
+    if (hasEnded && appliedCount > 0) {
+      // The process's next wait probably takes as many, and would return the rest of a full batch.
+      group.setBufferedBatchLimit(appliedCount);
+    }
     if (delivery.getIsLive() && appliedCount > 0) {
       UnconfirmedConsumers.confirmSubscription(channel, subscriber.getKey());
     }
@@ -294,7 +298,11 @@ final class Deliveries {
     }
     int byteCount = first.getVariables().size();
     long position = first.getPosition();
-    while (batch.getMessagesCount() < MAX_BATCH_COUNT && byteCount < MAX_BATCH_BYTES) {
+    int maxCount =
+        batch.getIsLive()
+            ? MAX_BATCH_COUNT
+            : Math.min(MAX_BATCH_COUNT, group.getBufferedBatchLimit());
+    while (batch.getMessagesCount() < maxCount && byteCount < MAX_BATCH_BYTES) {
       MessageLog.SearchResult next = cursor.searchNext(subscriber, position);
       BufferedMessage message = next.message();
       if (message == null

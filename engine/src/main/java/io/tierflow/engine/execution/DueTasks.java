@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.Transaction;
+import io.tierflow.engine.background.DroppedTimers;
 import io.tierflow.engine.background.DueIndex;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.ChannelRef;
@@ -23,7 +24,6 @@ import io.tierflow.protocol.schema.RecordExpiry;
 import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +102,10 @@ public final class DueTasks {
     if (task == null) {
       return;
     }
+    if (task.hasTimer() && !isTimerKey(key)) {
+      TimerSteps.runMarker(execution, key, task.getTimer().getInstance());
+      return;
+    }
     if ((task.hasTimer() && tryHoldEntry(key, task.getTimer().getInstance()))
         || (task.hasRemoval() && tryHoldEntry(key, task.getRemoval().getInstance()))
         || (task.hasAgenda()
@@ -156,6 +160,19 @@ public final class DueTasks {
     execution.getTransaction().delete(createKey(timer));
   }
 
+  /** The index does not track the marker, because only a later term or owner must find it. */
+  void putStepMarker(Instance instance) {
+    DueTask marker = DueTask.newBuilder().setTimer(instance.getRoot().getRef()).build();
+    execution.getTransaction().put(createStepMarkerKey(instance), marker.toByteString());
+  }
+
+  ByteString createStepMarkerKey(Instance instance) {
+    return createKey(
+        instance.getAttributes().getTimerStepDueMillis(),
+        instance.getKey(),
+        TimerSteps.MARKER_INDEX);
+  }
+
   /** Continues the agenda of {@code instance} once it is due, or at once if {@code isUrgent}. */
   void scheduleAgendaTask(Instance instance, long dueMillis, boolean isUrgent) {
     ByteString key = createKey(dueMillis, instance.getKey(), AGENDA);
@@ -204,14 +221,38 @@ public final class DueTasks {
    */
   private boolean tryHoldEntry(ByteString key, InstanceRef owner) {
     Instance instance = execution.getState().findInstance(owner);
-    if (instance == null || execution.getSettlement().acceptsInput(instance, key)) {
+    if (instance == null) {
       return false;
     }
-    DueIndex index = execution.getServices().dueTasks();
-    if (!execution.getSettlement().tryHoldInput(instance, createInput(key))) {
-      execution.getTransaction().runAfterSuccess(() -> index.retryEntryLater(key));
+    ByteString droppedKey =
+        isTimerKey(key) ? getDroppedTimers().findFirstKey(instance.getKey()) : null;
+    if (droppedKey != null && precedesSource(droppedKey, key)) {
+      dropEntry(instance, key);
+    } else if (execution.getSettlement().acceptsInput(instance, key)) {
+      return false;
+    } else if (!execution.getSettlement().tryHoldInput(instance, createInput(key))) {
+      dropEntry(instance, key);
     }
     return true;
+  }
+
+  /** Leaves an entry that can neither run nor be held to a later scan. */
+  private void dropEntry(Instance instance, ByteString key) {
+    EngineServices services = execution.getServices();
+    // Stored steps can make the instance too large to search.
+    boolean needsIndex =
+        instance.hasUnsearchableTimers(execution.getTimeMillis())
+            || Agenda.hasStoredSteps(instance);
+    execution
+        .getTransaction()
+        .runAfterSuccess(
+            isTimerKey(key)
+                ? () -> services.timerProgress().dropTimer(instance.getKey(), key, needsIndex)
+                : () -> services.dueTasks().retryEntryLater(key));
+  }
+
+  private DroppedTimers getDroppedTimers() {
+    return execution.getServices().dueTasks().getDroppedTimers();
   }
 
   /** An endless loop takes turns with the inputs, or it could keep its instance unsettled. */
@@ -223,15 +264,13 @@ public final class DueTasks {
    * Returns, in order, the timers of {@code instance} that were due by {@code boundMillis}, and
    * that the input of {@code source} must not overtake. For an instance with very many elements,
    * these are the timers that the index has found. Those suffice for an entry, which the index
-   * finds in order. Any other input {@linkplain #awaitsScan waits for the scan} first.
+   * finds in order unless it has dropped some. Any other input {@linkplain #awaitsScan waits for
+   * the scan} first.
    */
   List<HeldInputs.Input> listOverdueTimers(
       Instance instance, @Nullable Object source, long boundMillis) {
-    Predicate<ByteString> precedesSource =
-        key ->
-            !(source instanceof ByteString sourceKey)
-                || ByteString.unsignedLexicographicalComparator().compare(key, sourceKey) < 0;
-    if (source instanceof ByteString
+    int slot = execution.getTransaction().getSlot();
+    if ((source instanceof ByteString && !getDroppedTimers().containsSlot(slot))
         ? instance.areAllElementsLoaded()
         : instance.tryLoadDueElements()) {
       List<TimerId> entries = new TimerEntries(execution, instance).listDueEntries(boundMillis);
@@ -239,44 +278,54 @@ public final class DueTasks {
           ? List.of()
           : entries.stream()
               .map(this::createKey)
-              .takeWhile(precedesSource)
+              .takeWhile(key -> precedesSource(key, source))
               .map(this::createInput)
               .toList();
     }
-    int slot = execution.getTransaction().getSlot();
     Stream<ByteString> foundKeys =
         execution.getServices().dueTasks().getUnfinishedEntries(slot).stream()
             .takeWhile(entry ->
                 DueIndex.getDueMillis(entry.key()) <= boundMillis
-                    && precedesSource.test(entry.key()))
+                    && precedesSource(entry.key(), source))
             .filter(entry -> isPendingTimer(entry, instance))
             .map(KeyValue::key);
-    // A timer that was found while the first input waited is queued behind that input.
-    HeldInputs inputs = execution.getServices().holds().getInputs();
-    Stream<ByteString> heldKeys =
-        inputs.hasEarlierInput(instance.getKey(), source)
-            ? Stream.empty()
-            : inputs.getDueKeys(instance.getKey()).stream()
-                .takeWhile(
-                    key -> DueIndex.getDueMillis(key) <= boundMillis && precedesSource.test(key))
-                .filter(DueTasks::isTimerKey);
-    return Stream.concat(heldKeys, foundKeys)
+    return Stream.concat(streamHeldTimers(instance, source, boundMillis), foundKeys)
         .distinct()
         .sorted(ByteString.unsignedLexicographicalComparator())
         .map(this::createInput)
         .toList();
   }
 
+  /** A timer that was found while the first input waited is queued behind that input. */
+  Stream<ByteString> streamHeldTimers(
+      Instance instance, @Nullable Object source, long boundMillis) {
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    return inputs.hasEarlierInput(instance.getKey(), source)
+        ? Stream.empty()
+        : inputs.getDueKeys(instance.getKey()).stream()
+            .takeWhile(
+                key -> DueIndex.getDueMillis(key) <= boundMillis && precedesSource(key, source))
+            .filter(DueTasks::isTimerKey);
+  }
+
+  private static boolean precedesSource(ByteString key, @Nullable Object source) {
+    return !(source instanceof ByteString sourceKey)
+        || ByteString.unsignedLexicographicalComparator().compare(key, sourceKey) < 0;
+  }
+
   /** Returns whether {@link #listOverdueTimers} may lack timers that the index has yet to find. */
   boolean awaitsScan(Instance instance, @Nullable Object source, long boundMillis) {
+    if (source instanceof ByteString || !instance.hasUnsearchableTimers(boundMillis)) {
+      return false;
+    }
     DueIndex index = execution.getServices().dueTasks();
-    return !(source instanceof ByteString)
-        && instance.hasUnsearchableTimers(boundMillis)
-        && index.mayHaveUnscannedTimers(execution.getTransaction().getSlot(), boundMillis);
+    ByteString droppedKey = getDroppedTimers().findFirstKey(instance.getKey());
+    return (droppedKey != null && DueIndex.getDueMillis(droppedKey) <= boundMillis)
+        || index.mayHaveUnscannedTimers(execution.getTransaction().getSlot(), boundMillis);
   }
 
   private static boolean isTimerKey(ByteString key) {
-    return KeyBuilder.readLastLong(key) >= 0;
+    return KeyBuilder.readLastLong(key) > TimerSteps.MARKER_INDEX;
   }
 
   /** The timer may have fired as a held input while the index's own task was still queued. */

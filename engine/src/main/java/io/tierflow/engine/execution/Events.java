@@ -185,6 +185,11 @@ public final class Events {
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
+        owner
+            .getInstance()
+            .getAttributes()
+            .setTimerWaitStartMillis(
+                new Timers(execution.getTransaction()).getWaitEndMillis(timer));
         runTimerStep(owner, timer);
         return;
       }

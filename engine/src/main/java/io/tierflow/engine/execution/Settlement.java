@@ -1,13 +1,13 @@
 package io.tierflow.engine.execution;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.background.TimerProgress;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.state.Channel;
-import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +85,19 @@ public final class Settlement {
         && !hasEarlierTimer(instance, source);
   }
 
+  /**
+   * Returns whether a timer that precedes the input of {@code source} has not taken effect, in an
+   * instance that may catch {@code messageName}.
+   */
+  public boolean hasUnfinishedTimer(Instance instance, String messageName, Object source) {
+    if (!TimerSteps.getCaughtNames(instance, ExecutableProcess::getCaughtMessages)
+        .mayContainName(messageName)) {
+      return false;
+    }
+    return (instance.getAttributes().getTimerStepDueMillis() != 0 && !isSettled(instance))
+        || hasEarlierTimer(instance, source);
+  }
+
   boolean hasEarlierTimer(Instance instance, @Nullable Object source) {
     DueTasks dueTasks = execution.getDueTasks();
     long boundMillis = getTimerBoundMillis(instance, source);
@@ -107,14 +120,23 @@ public final class Settlement {
       return tryHoldInput(
           key, input, dueTasks.listOverdueTimers(instance, input.source(), boundMillis));
     }
-    // The input yields once to all timers, since the pages of a scan could use up its yields.
+    if (!tryHoldInput(key, input)) {
+      return false;
+    }
+    // The timers behind the input could fill the queue before the scans end. Letting them pass does
+    // not count as a yield, since the pages of a scan could use those up.
+    List<ByteString> heldKeys =
+        dueTasks.streamHeldTimers(instance, input.source(), boundMillis).toList();
     DueIndex index = execution.getServices().dueTasks();
     HeldInputs inputs = execution.getServices().holds().getInputs();
     int slot = execution.getTransaction().getSlot();
     execution
         .getTransaction()
-        .runAfterSuccess(() -> index.addScanListener(slot, () -> inputs.resumeInputs(key)));
-    return tryHoldInput(key, input);
+        .runAfterSuccess(() -> {
+          inputs.prioritizeTimers(key, heldKeys);
+          index.addScanListener(slot, key, () -> inputs.resumeInputs(key));
+        });
+    return true;
   }
 
   /** Runs {@code input} after the transition of a start lock. Returns false if too much is held. */
@@ -188,9 +210,10 @@ public final class Settlement {
       instance.saveRetiredKeys(isSettled);
       if (!isSettled) {
         execution.getListedRecords().limitHeldChanges(instance);
-        reportUnsettled(instance);
+        TimerSteps.reportUnsettled(execution, instance, timerDueMillis);
         continue;
       }
+      TimerSteps.endStep(execution, instance);
       instance.getAttributes().clearDrainingKeys();
       execution.getListedRecords().releaseChanges(instance);
       // A loop that has just become endless ends its lock's transition in its next transaction.
@@ -204,25 +227,6 @@ public final class Settlement {
             execution.getServices().timerProgress().onSettled(instance.getKey());
             holds.onInstanceSettled(instance.getKey(), isQuiescent);
           });
-    }
-  }
-
-  private static boolean mayWaitForSignal(Instance instance) {
-    Element root = instance.findElement(instance.getKey());
-    return root != null && root.getDefinition().process().mayWaitForSignal();
-  }
-
-  private void reportUnsettled(Instance instance) {
-    TimerProgress progress = execution.getServices().timerProgress();
-    // An ended instance begins no wait, and its successor may be long-running.
-    if (Agenda.isLongRunning(instance)
-        || instance.getAttributes().hasSuccession()
-        || (Agenda.hasStoredSteps(instance) && !mayWaitForSignal(instance))) {
-      execution.getTransaction().runAfterSuccess(() -> progress.onLongRunning(instance.getKey()));
-    } else if (timerDueMillis != 0 && mayWaitForSignal(instance)) {
-      execution
-          .getTransaction()
-          .runAfterSuccess(() -> progress.onUnsettledByTimer(instance.getKey(), timerDueMillis));
     }
   }
 }

@@ -231,6 +231,7 @@ public final class Subscriptions {
     boolean isLive = owner.isLive();
     if (isLive) {
       subscription.setLastAppliedMessageKey(message.getKey());
+      instance.getAttributes().clearTimerWaitStartMillis();
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
       execution.getEvents().receiveMessage(owner, event, message.getVariables());
@@ -318,15 +319,20 @@ public final class Subscriptions {
   }
 
   /**
-   * A wait that a delivery causes began when that delivery was matched, however late it arrived. A
-   * wait for a signal matches by log position alone, so its time is later than any expiry.
+   * A wait that a delivery causes began when that delivery was matched, however late it arrived,
+   * and one that a timer causes began when that timer was due. A wait for a signal matches by log
+   * position alone, so its time is later than any expiry.
    */
   private long getWaitStartMillis(Instance instance, Subscription subscription) {
     long nowMillis = execution.getTimeMillis();
     if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
       return Long.MAX_VALUE;
     }
-    long startMillis = matchTimeMillis == 0 ? Agenda.getStartMillis(instance) : matchTimeMillis;
+    long startMillis =
+        matchTimeMillis == 0 ? instance.getAttributes().getTimerWaitStartMillis() : matchTimeMillis;
+    if (startMillis == 0) {
+      startMillis = Agenda.getStartMillis(instance);
+    }
     return startMillis == 0 ? nowMillis : Math.min(nowMillis, startMillis);
   }
 

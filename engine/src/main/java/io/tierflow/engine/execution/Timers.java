@@ -82,6 +82,11 @@ final class Timers {
     return setDueTime(timer.toBuilder(), dueMillis, true);
   }
 
+  /** Returns the slot time from which {@code timer} was due both in slot and in calendar time. */
+  long getWaitEndMillis(TimerRecord timer) {
+    return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis());
+  }
+
   /** Returns the timer after the firing that was due. */
   TimerRecord advanceTimer(TimerRecord timer) {
     TimerRecord.Builder next = timer.toBuilder().setFiredCount(timer.getFiredCount() + 1);

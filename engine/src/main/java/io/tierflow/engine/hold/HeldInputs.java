@@ -13,9 +13,10 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ public final class HeldInputs {
 
   private final EngineHost host;
   private final HeldCalls calls;
-  private final Map<Long, InputQueue> queuesByInstanceKey = new LinkedHashMap<>();
+  private final NavigableMap<Long, InputQueue> queuesByInstanceKey = new TreeMap<>();
   private int taskCount;
   private long taskBytes;
 
@@ -105,6 +106,16 @@ public final class HeldInputs {
     return queuesByInstanceKey.keySet();
   }
 
+  /** Returns whether an entry of the due-time index is held in {@code slot}. */
+  public boolean hasDueKeys(int slot) {
+    for (InputQueue queue : Keys.getSlotEntries(queuesByInstanceKey, slot).values()) {
+      if (!queue.dueKeys.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the keys of the instance's held entries of the due-time index, in its order. */
   public Collection<ByteString> getDueKeys(long instanceKey) {
     InputQueue queue = queuesByInstanceKey.get(instanceKey);
@@ -119,11 +130,20 @@ public final class HeldInputs {
     InputQueue queue = queuesByInstanceKey.computeIfAbsent(instanceKey, InputQueue::new);
     earlierTimers.forEach(timer -> queue.addInput(timer, nowMillis));
     queue.addInput(input, nowMillis);
+    if (earlierTimers.isEmpty()) {
+      return;
+    }
     if (queue.isRunning(input.source())) {
-      earlierTimers.reversed().forEach(timer -> queue.moveToFront(timer.source()));
-    } else if (!earlierTimers.isEmpty()) {
+      requireNonNull(queue.running).yieldCount++;
+      prioritizeTimers(instanceKey, earlierTimers.stream().map(Input::source).toList());
+    } else {
       queue.submitFirst();
     }
+  }
+
+  /** Moves the held timers with {@code sources} before the instance's running input. */
+  public void prioritizeTimers(long instanceKey, List<?> sources) {
+    sources.reversed().forEach(requireNonNull(queuesByInstanceKey.get(instanceKey))::moveToFront);
   }
 
   /** Lets a held cancellation overtake the other inputs of an instance that is still unsettled. */
@@ -247,7 +267,7 @@ public final class HeldInputs {
         removeEntry(entry.input.source());
         submitFirst();
       } else if (!entries.isEmpty() && !entries.firstEntry().getValue().equals(entry)) {
-        entry.yieldCount++;
+
         submitFirst();
       }
     }

@@ -2,7 +2,6 @@ package io.tierflow.engine.request;
 
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.state.Channel;
-import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
@@ -49,10 +48,20 @@ final class KeySearch {
     limit = SearchCall.clampLimit(search.getLimit()) - search.getConfirmedKeysCount();
   }
 
-  /** Reads the mailbox now, and scans for its spilled records after the transaction. */
   void startSearch() {
+    if (HolderSearch.lacksHolder(mailbox)) {
+      HolderSearch holders = new HolderSearch(execution.getServices(), call);
+      KeyRange range = mailbox.startKey(RecordKind.PLACED_INSTANCE).buildRange();
+      execution.getTransaction().runAfterSuccess(() -> holders.scanInstances(range));
+    } else {
+      collectHits();
+    }
+  }
+
+  /** Reads the mailbox now, and scans for its spilled records after the transaction. */
+  void collectHits() {
     for (StartLock lock : mailbox.loadStartLocks()) {
-      long holderKey = findHolderKey(lock);
+      long holderKey = lock.getHolderKey();
       if (holderKey != 0) {
         holderKeys.add(holderKey);
         addHit(holderKey);
@@ -120,19 +129,6 @@ final class KeySearch {
           }
         });
     call.sendPage(page);
-  }
-
-  /** A lock of version 0.1.0 does not name its holder, which is usually the embedded instance. */
-  private long findHolderKey(StartLock lock) {
-    if (lock.getHolderKey() != 0 || lock.isInTransition() || mailbox.getInstanceKey() == 0) {
-      return lock.getHolderKey();
-    }
-    Element root = execution.getState().findLiveElement(mailbox.getInstanceKey());
-    return root != null
-            && root.getInstance().getAttributes().getHoldsStartLock()
-            && root.getDefinition().getProcessId().equals(lock.getProcessId())
-        ? root.getKey()
-        : 0;
   }
 
   private void addSubscriber(Subscriber subscriber) {

@@ -31,6 +31,9 @@ public final class RequestExecutor {
   private final Request request;
   private boolean hasPassedBarrier;
 
+  /** As in {@link PublicationGate.AwaitedInstance}, or null before that gate's scan. */
+  private @Nullable List<Long> placedKeys;
+
   public RequestExecutor(Execution execution, GatewayId gateway, Request request) {
     this.execution = execution;
     this.records = execution.getServices().requestRecords();
@@ -40,7 +43,11 @@ public final class RequestExecutor {
 
   /** Returns a task that executes the request again, and answers it if that fails. */
   static EngineHost.Task createTask(
-      EngineServices services, GatewayId gateway, Request request, boolean hasPassedBarrier) {
+      EngineServices services,
+      GatewayId gateway,
+      Request request,
+      boolean hasPassedBarrier,
+      @Nullable List<Long> placedKeys) {
     return new EngineHost.Task() {
       @Override
       public void executeTransaction(Transaction transaction) {
@@ -50,6 +57,7 @@ public final class RequestExecutor {
             repeated -> {
               RequestExecutor executor = new RequestExecutor(repeated, gateway, request);
               executor.hasPassedBarrier = hasPassedBarrier;
+              executor.placedKeys = placedKeys;
               executor.executeRequest();
             });
       }
@@ -75,6 +83,9 @@ public final class RequestExecutor {
         && !execution.getSettlement().acceptsInput(target, call)) {
       holdRequest(
           call, target.getKey(), input -> execution.getSettlement().tryHoldInput(target, input));
+      return;
+    }
+    if (tryAwaitTimers(call)) {
       return;
     }
     StartLock lock = gate.findLockInTransition();
@@ -103,8 +114,32 @@ public final class RequestExecutor {
     }
   }
 
+  /** Returns true if the request is a publication that is executed again later. */
+  private boolean tryAwaitTimers(GatewayCall call) {
+    if (!PublicationGate.mayAwaitTimers(execution, request)) {
+      return false;
+    }
+    SearchCall search = createSearchCall();
+    PublicationGate gate = new PublicationGate(execution, search);
+    if (placedKeys == null) {
+      EngineServices services = execution.getServices();
+      gate.scanPlacedInstances(
+          keys -> createTask(services, search.gateway(), search.request(), false, keys));
+      return true;
+    }
+    PublicationGate.AwaitedInstance awaited = gate.findAwaitedInstance(placedKeys, call);
+    if (awaited == null) {
+      return false;
+    }
+    placedKeys = awaited.remainingKeys();
+    Instance instance = awaited.instance();
+    holdRequest(
+        call, instance.getKey(), input -> execution.getSettlement().tryHoldInput(instance, input));
+    return true;
+  }
+
   private void holdRequest(GatewayCall call, long targetKey, Predicate<HeldInputs.Input> tryHold) {
-    EngineHost.Task task = createTask(execution.getServices(), gateway, request, false);
+    EngineHost.Task task = createTask(execution.getServices(), gateway, request, false, placedKeys);
     HeldInputs.Input input =
         new HeldInputs.Input(
             call, request.getSerializedSize(), task, request.hasCancelInstance(), targetKey);

@@ -38,7 +38,7 @@ final class SignalCommands {
     BroadcastSignal command = request.getBroadcastSignal();
     if (!hasPassedBarrier) {
       EngineHost.Task task =
-          RequestExecutor.createTask(execution.getServices(), gateway, request, true);
+          RequestExecutor.createTask(execution.getServices(), gateway, request, true, null);
       if (!signals.tryDelaySignal(call, request.getSerializedSize(), task)) {
         throw new Rejection(
             Response.Status.OVERLOADED, "Too many signals wait for the other partitions");

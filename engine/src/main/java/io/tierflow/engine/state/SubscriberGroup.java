@@ -34,6 +34,7 @@ public final class SubscriberGroup {
 
   private boolean isAwaitingStart;
   private boolean hasReturnedDelivery;
+  private int bufferedBatchLimit = Integer.MAX_VALUE;
 
   private List<Long> undrainedKeys = List.of();
   private long startPosition;
@@ -88,6 +89,15 @@ public final class SubscriberGroup {
 
   public void setReturnedDelivery(boolean isReturned) {
     hasReturnedDelivery = isReturned;
+  }
+
+  /** Returns the most buffered messages that a delivery of this transaction may have. */
+  public int getBufferedBatchLimit() {
+    return bufferedBatchLimit;
+  }
+
+  public void setBufferedBatchLimit(int messageCount) {
+    bufferedBatchLimit = messageCount;
   }
 
   public boolean isUndrained(long subscriberKey) {

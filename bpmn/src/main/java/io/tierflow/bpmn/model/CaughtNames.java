@@ -1,0 +1,47 @@
+package io.tierflow.bpmn.model;
+
+import io.tierflow.bpmn.expression.Expression;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names of the messages, or of the signals, that a process can catch.
+ *
+ * @param hasUnknownNames the process computes a name or calls another process
+ */
+public record CaughtNames(Set<String> constantNames, boolean hasUnknownNames) {
+  public static final CaughtNames NONE = new CaughtNames(Set.of(), false);
+
+  /** {@code getName} returns null for an event of another kind. */
+  static CaughtNames collectNames(
+      List<BpmnElement> elements, Function<EventDefinition, @Nullable Expression> getName) {
+    Set<String> constantNames = new HashSet<>();
+    boolean hasUnknownNames = false;
+    for (BpmnElement element : elements) {
+      Expression name =
+          switch (element) {
+            case CatchEvent event -> getName.apply(event.getDefinition());
+            case ReceiveTask task -> getName.apply(task.getMessage());
+            default -> null;
+          };
+      String constantName = name == null ? null : name.getConstantString();
+      if (constantName != null) {
+        constantNames.add(constantName);
+      } else if (name != null || element instanceof CallActivity) {
+        hasUnknownNames = true;
+      }
+    }
+    return new CaughtNames(Set.copyOf(constantNames), hasUnknownNames);
+  }
+
+  public boolean isEmpty() {
+    return !hasUnknownNames && constantNames.isEmpty();
+  }
+
+  public boolean mayContainName(String name) {
+    return hasUnknownNames || constantNames.contains(name);
+  }
+}

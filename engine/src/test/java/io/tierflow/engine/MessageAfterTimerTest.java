@@ -1,0 +1,193 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A message reaches the waits that the timers begin which were due before it expired. */
+class MessageAfterTimerTest extends EngineFixture {
+  private static final String TIMER = createTimer("timeDuration", "PT10S");
+  private static final String DELAY = createCatch("delay", TIMER);
+  private static final String STEPS =
+      createScript("each", "last", "=item", createLoop(true, "", ""));
+  private static final String WAIT = createCatch("wait", createMessage("scan"));
+  private static final String RECEIVED = createTask("received");
+
+  @ParameterizedTest
+  @CsvSource({
+    "k, 0, 10001, received",
+    "k, 2000, 10001, received",
+    "remote, 0, 10001, received",
+    "remote, 2000, 10001, received",
+    "k, 0, 10000, wait",
+    "remote, 0, 10000, wait"
+  })
+  void waitBeginsWhenItsTimerWasDue(
+      String correlationKey, int stepCount, long ttlMillis, String expectedId) {
+    long key = startSteps(correlationKey, stepCount);
+    client.publishMessage("scan", correlationKey, ttlMillis, "{}");
+    cluster.nowMillis += 60_000;
+    restartPartitions();
+    cluster.runFor(1_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly(expectedId);
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  @ExpectedFailure(message = "the received value")
+  void expiredMessageIsRetainedWhileATimerIsOverdue() {
+    long key = startSteps("remote", 0);
+    client.publishMessage("scan", "remote", 20_000, "{'value':1}");
+    cluster.pauseTasks();
+    cluster.advanceTime(MessageClient.HOUR_MILLIS);
+    cluster.runFor(1_000);
+    // A publication purges its channel.
+    client.publishMessage("scan", "remote", 20_000, "{'value':2}");
+    cluster.resumeTasks();
+
+    assertThat(client.getVariables(key).get("value")).as("the received value").isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publicationWithoutTtlAwaitsEachInstanceOfItsKey(boolean requiresCorrelation) {
+    List<Long> keys = new ArrayList<>();
+    for (String processId : List.of("first", "second", "third")) {
+      client.deployResource(createProcess(processId, connectItems(START, DELAY, WAIT, RECEIVED)));
+      keys.add(client.createInstance(processId, "k", "{'key':'k'}"));
+    }
+    // No tick follows, so the index has not found the timers.
+    cluster.nowMillis += 20_000;
+    Request.Builder request = client.createPublishRequest("scan", "k", 0, "{}");
+    request.getPublishMessageBuilder().setRequireCorrelation(requiresCorrelation);
+    client.sendAndExpectOk(request);
+
+    assertThat(keys)
+        .allSatisfy(key -> assertThat(client.getActiveElementIds(key)).containsExactly("received"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void publicationWithoutTtlAwaitsTheRemainingStepsOfATimer(String fault) {
+    long key = startSteps("k", 2_000);
+    beginTimerStep(fault);
+    long callId = client.submitHeldRequest(client.createPublishRequest("scan", "k", 0, "{}"));
+    runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void otherKeysAndNamesDoNotAwaitTheStepsOfATimer() {
+    startSteps("k", 20_000);
+    beginTimerStep("none");
+    publishUnrelatedMessages();
+
+    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+  }
+
+  @Test
+  void otherKeysAndNamesDoNotAwaitAHeldTimer() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, createNode("receiveTask", "receive messageRef='scan'")),
+            connectItems(createBoundary("timeout", "receive", true, TIMER), WAIT)));
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    client.createHeldInstance(PROCESS, "k", "{'key':'remote'}");
+    cluster.runFor(20_000);
+
+    publishUnrelatedMessages();
+  }
+
+  @Test
+  void publicationDoesNotAwaitTheTimersOfOtherKeysInItsSlot() {
+    client.deployResource(createProcess(PROCESS, connectItems(START, DELAY, WAIT, RECEIVED)));
+    String otherKey = findOtherKeyInSlot();
+    for (int index = 0; index < 2_000; index++) {
+      client.createInstance(PROCESS, otherKey, "{'key':'" + otherKey + "'}");
+    }
+    long key = client.createInstance(PROCESS, "k", "{'key':'k'}");
+    cluster.pauseTasks();
+    cluster.advanceTime(20_000);
+    publishPromptly("scan", "k", 0);
+    cluster.resumeTasks();
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void loopsOverAPastDateStarveNoPublication() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(
+                START,
+                createNode("exclusiveGateway", "again"),
+                createNode("receiveTask", "receive messageRef='scan'")),
+            connectItems(
+                createBoundary(
+                    "past", "receive", true, createTimer("timeDate", "2020-01-01T00:00:00Z")),
+                "again")));
+    for (int index = 0; index < 3; index++) {
+      client.createInstance(PROCESS, "k", "{'key':'k'}");
+    }
+
+    client.publishMessage("scan", "k", 0, "{}");
+  }
+
+  private long startSteps(String correlationKey, int count) {
+    return deployAndStart(
+        "{'key':'%s','items':%s}".formatted(correlationKey, formatRange(count)),
+        connectItems(START, DELAY, STEPS, WAIT, RECEIVED));
+  }
+
+  private void publishUnrelatedMessages() {
+    publishPromptly("scan", findOtherKeyInSlot(), 0);
+    publishPromptly("stop", "k", 0);
+    publishPromptly("scan", "k", 60_000);
+  }
+
+  private void publishPromptly(String name, String correlationKey, long ttlMillis) {
+    long callId =
+        client.submitRequest(client.createPublishRequest(name, correlationKey, ttlMillis, "{}"), 0);
+    for (int round = 0; round < 10; round++) {
+      cluster.runPausedTasksOnce();
+    }
+    assertThat(cluster.responses).containsKey(callId);
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+  }
+
+  private static String findOtherKeyInSlot() {
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(Integer::toString)
+        .filter(key -> Slots.getSlotOfCorrelationKey(key) == Slots.getSlotOfCorrelationKey("k"))
+        .findFirst()
+        .orElseThrow();
+  }
+}
