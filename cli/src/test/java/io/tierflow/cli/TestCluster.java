@@ -48,9 +48,7 @@ final class TestCluster implements AutoCloseable {
     this.directory = directory;
     basePort = findFreeBasePort();
     Map<String, String> allSettings =
-        new TreeMap<>(Map.of("state-memory", "128MiB", "min-free-disk", "1MiB", "warm-up", "0s"));
-    // On a busy machine, nodes that skip the warm-up are slow in turn, which would move leaders.
-    allSettings.put("degraded-delay", "1h");
+        new TreeMap<>(Map.of("state-memory", "128MiB", "min-free-disk", "1MiB"));
     allSettings.putAll(settings);
     cluster = LocalCluster.create(directory, nodeCount, basePort, allSettings);
     faults = new LocalClusterUnderTest(cluster);
