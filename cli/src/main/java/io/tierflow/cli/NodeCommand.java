@@ -5,7 +5,6 @@ import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.admin.RunningLeaders;
 import io.tierflow.node.warmup.TrainingRun;
 import io.tierflow.protocol.schema.ClusterView;
-import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -142,7 +141,7 @@ final class NodeCommand {
         if (runningIds.contains(member.getNodeId())) {
           AdminClient.requireSuccess(
               client.callNode(
-                  getRecordedAddress(member),
+                  getGrpcAddress(view, member),
                   AdminService.CONTINUE_WITHOUT,
                   Int32Value.of(nodeId),
                   CONFIRM_TIMEOUT_MILLIS));
@@ -175,14 +174,10 @@ final class NodeCommand {
           boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
     try (AdminClient client = connection.openClient()) {
-      AdminClient.Answer<ClusterView> answer =
-          client.queryMember(ClusterViewRequest.getDefaultInstance());
-      Member member = requireMember(answer.response(), nodeId);
-      // The only member may have moved, which it can record only after this command.
-      boolean isOnlyMember = answer.response().getMetadata().getMembersCount() == 1;
+      ClusterView view = client.getClusterView();
       AdminClient.requireSuccess(
           client.callNode(
-              isOnlyMember ? answer.address() : getRecordedAddress(member),
+              getGrpcAddress(view, requireMember(view, nodeId)),
               AdminService.CONFIRM_DISK,
               ConfirmDiskRequest.newBuilder()
                   .setNodeId(nodeId)
@@ -233,7 +228,13 @@ final class NodeCommand {
             new CommandException("Node " + nodeId + " is not a member; see 'tierflow status'"));
   }
 
-  private static String getRecordedAddress(Member member) {
+  /** Prefers the node's own answer: a changed address is recorded only with a control quorum. */
+  private static String getGrpcAddress(ClusterView view, Member member) {
+    for (NodeStatus status : view.getNodesList()) {
+      if (status.getNodeId() == member.getNodeId() && !status.getGrpcAddress().isEmpty()) {
+        return status.getGrpcAddress();
+      }
+    }
     if (member.getGrpcAddress().isEmpty()) {
       throw new CommandException(
           "Node %d has never joined the cluster, so its gRPC address is unknown"

@@ -13,8 +13,7 @@ class DegradedNodeTest {
 
   @Test
   void slowNodeLeadsNothingAndIsNotReadyUntilItHasRecovered() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster(directory, 3, Map.of("partitions", "3", "degraded-delay", "50ms"))) {
+    try (TestCluster cluster = new TestCluster(directory, 3, Map.of("partitions", "3"))) {
       NodeEndpoints slowNode = NodeEndpoints.forNode(cluster, 0);
       NodeEndpoints peer = NodeEndpoints.forNode(cluster, 1);
       slowNode.waitUntilReady();

@@ -19,9 +19,7 @@ class SoleVoterTest {
     try (TestCluster cluster = new TestCluster(directory, 3, 1);
         CamundaClient client = cluster.openClient(0)) {
       NodeEndpoints survivor = NodeEndpoints.forNode(cluster, 0);
-      for (int nodeId = 0; nodeId < 3; nodeId++) {
-        NodeEndpoints.forNode(cluster, nodeId).waitUntilReady();
-      }
+      waitUntilReady(cluster);
       cluster.faults.killNodes(List.of(2));
       waitUntil("node 2 is demoted", () -> hasVoters(survivor, "[0,1]"));
       cluster.faults.killNodes(List.of(1));
@@ -44,6 +42,43 @@ class SoleVoterTest {
       waitUntil("node 0 exits", () -> !restarted.isAlive());
       assertThat(node.getLogFile()).content().contains("This node holds the only replica");
       assertThat(node.getDataDirectory().resolve("quarantine")).doesNotExist();
+    }
+  }
+
+  /** Without a control quorum, the metadata keeps the node's former gRPC address. */
+  @Test
+  void recoveryCommandsReachANodeAtItsUnrecordedAddress() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
+      NodeEndpoints survivor = NodeEndpoints.forNode(cluster, 1);
+      waitUntilReady(cluster);
+      cluster.faults.killNodes(List.of(0));
+      waitUntil("node 0 is demoted", () -> hasVoters(survivor, "[1,2]"));
+      cluster.faults.killNodes(List.of(2));
+      LocalNode moved = cluster.cluster.getNode(0);
+      int formerPort = cluster.getGrpcPort(0);
+      Files.writeString(
+          moved.getConfigFile(),
+          Files.readString(moved.getConfigFile())
+              .replaceFirst("grpc-port: .*", "grpc-port: " + (formerPort + 5)));
+      cluster.cluster.startNode(moved);
+      waitUntil(
+          "node 0 answers",
+          () -> survivor.fetchPage("/status").body().contains("node 0 awaits admission"));
+      String address = "--address=" + cluster.cluster.getAddresses().get(1);
+
+      assertThat(TestCluster.runCommand("node", "confirm-disk", "--id=0", address).errorOutput())
+          .isEmpty();
+      assertThat(
+              TestCluster.runCommand("node", "continue-without", "--id=2", address).errorOutput())
+          .isEmpty();
+
+      waitUntil("node 0 votes again", () -> hasVoters(survivor, "[0,1]"));
+    }
+  }
+
+  private static void waitUntilReady(TestCluster cluster) throws Exception {
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      NodeEndpoints.forNode(cluster, nodeId).waitUntilReady();
     }
   }
 

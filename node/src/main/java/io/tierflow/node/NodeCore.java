@@ -63,6 +63,7 @@ public final class NodeCore implements Network.Listener {
   private final HealthMonitor healthMonitor;
   private final RecoveryCommands recoveryCommands;
   private final long diskId;
+  private final String grpcAddress;
   private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
   private boolean diskNearlyFull;
@@ -80,6 +81,7 @@ public final class NodeCore implements Network.Listener {
       PartitionObserver observer) {
     relay = new RelayNetwork(contexts.getFirst(), this::dispatchEnvelope);
     context = contexts.getFirst().withNetwork(relay);
+    grpcAddress = settings.control().localMember().getGrpcAddress();
     gateway = new GatewayCore(context, settings.gateway());
     control =
         new ControlPlane(
@@ -352,6 +354,7 @@ public final class NodeCore implements Network.Listener {
             .setWallClockMillis(context.loop().getWallClockMillis())
             .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
             .setDiskId(diskId)
+            .setGrpcAddress(grpcAddress)
             .setDiskOutdated(control.isDiskOutdated())
             .addAllDivergedNodeIds(control.getDivergedNodeIds())
             .addAllUnlinkedNodeIds(relay.getUnlinkedNodeIds())

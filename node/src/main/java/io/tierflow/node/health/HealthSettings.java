@@ -23,11 +23,14 @@ public record HealthSettings(
   /** A single stall raises the average to this if it is as long as the default election timeout. */
   public static final Duration DEFAULT_SLOW_DELAY = Duration.ofMillis(50);
 
+  /** Must be equal on all nodes, because a peer's probe that comes later counts as a delay. */
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+
   /** Derives all other times from those of Raft. */
   public static HealthSettings create(RaftSettings raft, Duration slowDelay) {
     long heartbeatNanos = MILLISECONDS.toNanos(raft.heartbeatIntervalMillis());
     return new HealthSettings(
-        2 * heartbeatNanos,
+        PROBE_INTERVAL.toNanos(),
         40 * heartbeatNanos,
         slowDelay.toNanos(),
         2 * MILLISECONDS.toNanos(raft.electionTimeoutMillis()),

@@ -1,0 +1,14 @@
+# `continue-without` and `confirm-disk` called a moved node at its former address
+
+**Found by** an independent model tester of the operator's tools: `scripts/operator/recovery-calls-former-address.py`.
+
+**Symptom.** A second node failed while the first was being moved. Both commands that `status` named failed with "Connection refused", so the outage continued.
+
+**Cause.** The commands took the gRPC address from the metadata, which records a change only with the control quorum that they are meant to restore.
+An earlier fix had covered only a cluster of one node.
+
+**Fix.** Each node reports its address in its status, and the commands prefer that. This replaces the special case.
+
+**Cost.** One field in a node's status.
+
+**Test.** `SoleVoterTest.recoveryCommandsReachANodeAtItsUnrecordedAddress`.
