@@ -35,6 +35,7 @@ Two promises conflict there: a finite run takes no input, and an endless one doe
 The wrong guess was that taking inputs and acknowledging the call are one decision. Only the first needs a bound. An instance in such a loop is still settled, so queries, timers and messages reach it.
 But it is not *quiescent* until its agenda is empty, and the answers that promise waits now need that: those of commands, of live deliveries, of closes that confirm a message, and of start messages.
 Nothing new is stored. A process without a condition, multi-instance or call activity repeats the same flows, so its loop is certainly endless, and is acknowledged as before.
+That is wrong only if its forks alone multiply one token into tens of thousands.
 
 Two calls are still acknowledged early, and are expected failures:
 
@@ -44,7 +45,8 @@ Two calls are still acknowledged early, and are expected failures:
 | A broadcast | Not built. One endless instance would stop every throw event of that signal, and after 256 signals every broadcast of its name |
 
 **Cost.** A call that advances an instance with a truly endless loop and a condition now times out, although it takes effect. After a publication to it, its process gets no further message of that name and key
-until the loop ends or is cancelled, and the delivery is repeated meanwhile. A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
+until the loop ends or is cancelled, and meanwhile the delivery is repeated and holds back the purge watermark. A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
 out. An endless loop whose iterations change variables and cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
 
-**Test.** `LongRunTest` and `LongCycleTest`. `LongRunTest` also has an expected failure for steps that outlast the deadline of 10 s: an earlier success would be false.
+**Test.** `LongRunTest`, `LongCycleTest` and `scripts/bpmn/long-cycle-acknowledged-before-its-waits.py`. `CorrelationPropertyTest` and `SettlementPropertyTest` also passed in a build
+that counted every cycle as endless at once. `LongRunTest` also has an expected failure for steps that outlast the deadline of 10 s: an earlier success would be false.

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 /**
  * Runs random models with timers, messages and signals. One engine has warm caches, and fires all
  * due timers before it gets the next input. The others have cold caches and small budgets, let any
- * work overtake a parked transaction, and get each input while their timers are overdue. All must
+ * work overtake a parked transaction, and get each input while their timers are overdue. One also
+ * has new terms and slot moves during its requests, which are repeated. All must
  * give the same responses, elements, variables, jobs and incidents.
  *
  * <p>Time stands still between the periods, because a late timer delays the timers that it starts.
@@ -32,6 +33,7 @@ class BudgetIndependenceTest {
   private static final long FIRST_SEED = Long.getLong("models.firstSeed", 1);
   private static final int SEED_COUNT = Integer.getInteger("models.seedCount", 300);
   private static final List<Integer> COLD_WORK_LIMITS = List.of(1, 7, 60, WorkBudget.DEFAULT_LIMIT);
+  private static final int INTERRUPTED_WORK_LIMIT = 3;
   private static final int MAX_INPUT_COUNT = 20;
   private static final int MODELS_PER_CLUSTER = 50;
 
@@ -65,6 +67,9 @@ class BudgetIndependenceTest {
     List<ObservedEngine> engines = new ArrayList<>();
     engines.add(new ObservedEngine(seed, Integer.MAX_VALUE, false));
     COLD_WORK_LIMITS.forEach(limit -> engines.add(new ObservedEngine(seed, limit, true)));
+    ObservedEngine interrupted = new ObservedEngine(seed, INTERRUPTED_WORK_LIMIT, true);
+    interrupted.interruptsRequests = true;
+    engines.add(interrupted);
     return engines;
   }
 
@@ -111,7 +116,7 @@ class BudgetIndependenceTest {
 
   private static long beginPeriod(List<ObservedEngine> engines, int periodCount) {
     long nowMillis =
-        engines.getFirst().cluster.nowMillis + periodCount * EventModel.PERIOD.toMillis();
+        engines.getLast().cluster.nowMillis + periodCount * EventModel.PERIOD.toMillis();
     engines.forEach(engine -> engine.setTime(nowMillis));
     return nowMillis;
   }
@@ -187,6 +192,7 @@ class BudgetIndependenceTest {
     final List<ElementView> jobs = new ArrayList<>();
 
     long instanceKey;
+    boolean interruptsRequests;
 
     ObservedEngine(long seed, int workLimit, boolean isCold) {
       this.isCold = isCold;
@@ -213,17 +219,22 @@ class BudgetIndependenceTest {
         cluster.restartPartition(1);
       } else if (cluster.random.nextBoolean()) {
         cluster.partitions.forEach(partition -> partition.engine.onTick());
-        for (int count = cluster.random.nextInt(20);
-            count > 0 && cluster.hasPendingEvent();
-            count--) {
-          cluster.runNextEvent();
-        }
+        runSomeEvents();
       }
     }
 
     Response sendRequest(Request.Builder request) {
+      if (interruptsRequests && request.hasRequestId()) {
+        interruptAttempt(request);
+        interruptAttempt(request.setIsRetry(true));
+      }
       long callId = client.submitRequest(request, 0);
       runUntilIdle();
+      if (interruptsRequests) {
+        // A command that an interruption has lost is repeated after a timeout.
+        cluster.waitUntil(() -> cluster.responses.containsKey(callId));
+        runUntilIdle();
+      }
       assertThat(cluster.responses).as("responses of an idle engine").containsKey(callId);
       return cluster.responses.remove(callId);
     }
@@ -244,6 +255,23 @@ class BudgetIndependenceTest {
       jobs.clear();
       addProcess(observation, response.getInstance());
       return observation;
+    }
+
+    /** Begins a new term or moves slots at a random point of the request's steps. */
+    private void interruptAttempt(Request.Builder request) {
+      client.submitRequest(request, 0);
+      runSomeEvents();
+      if (cluster.random.nextBoolean()) {
+        cluster.restartPartition(cluster.random.nextInt(2));
+      } else {
+        cluster.moveSlots(cluster.random.nextInt(2));
+      }
+    }
+
+    private void runSomeEvents() {
+      for (int count = cluster.random.nextInt(20); count > 0 && cluster.hasPendingEvent(); count--) {
+        cluster.runNextEvent();
+      }
     }
 
     private void addProcess(Observation observation, InstanceView view) {
