@@ -12,6 +12,10 @@ reproduce, or a rounding function, keeps the digits. Numbers that are only moved
 Rounding every computed number was considered and rejected. It would silently change exact products and sums, which users were promised.
 So an exact result with more digits than a double, such as a stored quotient times 1.19, still stops that SDK unless the model rounds it with `decimal`.
 
+**Attempt.** A prototype also counted an operand as inexact if it is a fraction with 16 or 17 digits, as a stored quotient is. That product became 3.966666666666667.
+But `0.012345678901234567 + 1000` silently became 1000.0123456789013, and an amount can have 18 decimals. The text of a number does not say whether it is exact,
+so the prototype was removed: the SDK's refusal is visible and loses nothing. `NodeSdkNumberTest` has the expected failure.
+
 **Cost.** `10 / 3` is stored as 3.3333333333333335. An inexact quotient is computed by feel-engine, which takes about 1 us more.
 
 **Test.** `FeelFunctionsTest.onlyAnInexactResultOfShortNumbersIsStoredAsADouble`.

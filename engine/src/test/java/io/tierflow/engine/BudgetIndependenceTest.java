@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
  * Runs random models with timers, messages and signals. One engine has warm caches, and fires all
  * due timers before it gets the next input. The others have cold caches and small budgets, let any
  * work overtake a parked transaction, and get each input while their timers are overdue. One also
- * has new terms and slot moves during its requests, which are repeated. All must
- * give the same responses, elements, variables, jobs and incidents.
+ * has new terms and slot moves during its requests, which are repeated. All must give the same
+ * responses, elements, variables, jobs and incidents.
  *
  * <p>Time stands still between the periods, because a late timer delays the timers that it starts.
  */
@@ -269,7 +269,9 @@ class BudgetIndependenceTest {
     }
 
     private void runSomeEvents() {
-      for (int count = cluster.random.nextInt(20); count > 0 && cluster.hasPendingEvent(); count--) {
+      for (int count = cluster.random.nextInt(20);
+          count > 0 && cluster.hasPendingEvent();
+          count--) {
         cluster.runNextEvent();
       }
     }
