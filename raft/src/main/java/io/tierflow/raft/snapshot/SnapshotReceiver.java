@@ -167,12 +167,20 @@ public final class SnapshotReceiver {
         : snapshotIndex >= replica.getLog().getAppliedIndex();
   }
 
-  /** Without disk space it only responds, and the leader repeats the offer. */
+  /**
+   * Without disk space, or while a stalled disk blocks the store queue, it only responds. The
+   * leader then repeats the offer, and takes no permit for it.
+   */
   private void acceptOffer(Transfer current) {
     current.space = reserveSpace(current);
     if (current.space != null) {
       current.receivedChunkCount++;
-      current.writtenChunkCount++;
+      storeQueue.run(
+          () -> {},
+          () -> {
+            current.writtenChunkCount++;
+            acknowledgeChunks(current);
+          });
     }
     acknowledgeChunks(current);
   }

@@ -25,7 +25,10 @@ public final class SnapshotSender {
   /** A store of at most this size, such as the control group's, waits for no other transfer. */
   private static final long SMALL_STORE_BYTES = 4 << 20;
 
-  /** Applies to silence only: a receiver that waits for disk space or installs still responds. */
+  /**
+   * Limits the receiver's silence and, while the source holds a permit or table files, the time in
+   * which it writes nothing. It may wait for disk space or install for any time.
+   */
   static final long TIMEOUT_MILLIS = 30_000;
 
   private final SnapshotServices services;
@@ -111,7 +114,7 @@ public final class SnapshotSender {
   /** Returns false if the transfer has failed. */
   public boolean onTick() {
     RaftSettings settings = services.settings();
-    ticksWithoutProgress++;
+    ticksWithoutProgress = window.isEmpty() ? 0 : ticksWithoutProgress + 1;
     if (!window.isEmpty() && ticksWithoutProgress % settings.toTicks(RETRANSMISSION_MILLIS) == 0) {
       window.forEach(sent -> sendChunk(sent.chunk));
     } else if (window.isEmpty()
@@ -122,7 +125,9 @@ public final class SnapshotSender {
       addChunk(header.clone());
     }
     readNextParts();
-    return !failed && ++ticksSinceAck < settings.toTicks(TIMEOUT_MILLIS);
+    long timeoutTicks = settings.toTicks(TIMEOUT_MILLIS);
+    failed |= offerAccepted && !complete && ticksWithoutProgress >= timeoutTicks;
+    return !failed && ++ticksSinceAck < timeoutTicks;
   }
 
   public void onAck(SnapshotAck ack) {

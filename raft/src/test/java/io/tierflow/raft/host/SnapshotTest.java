@@ -130,6 +130,39 @@ class SnapshotTest {
   }
 
   @Test
+  void receiverWithAStalledDiskDoesNotBlockTheSnapshotsOfOthers() {
+    TestCluster cluster = new TestCluster(1, TestCluster.SETTINGS, 4, 3, 6);
+    cluster.waitForConvergence();
+    TestNode stalled = cluster.getNode(2);
+    stalled.killProcess();
+    cluster.runForMillis(12_000);
+    // Each store must exceed the sender's window.
+    for (int writeIndex = 0; writeIndex < 50; writeIndex++) {
+      for (TestNode node : cluster.nodes.subList(0, 2)) {
+        node.executeTask(() ->
+            node.sessionsByGroupId.forEach(
+                (groupId, session) -> cluster.groups.get(groupId).proposeWrite(session, 250_000)));
+      }
+      cluster.runForMillis(100);
+    }
+    List<SnapshotChunk> chunks = recordChunks(cluster);
+    stalled.start();
+    cluster.waitUntil("a part is sent", () -> chunks.stream().anyMatch(SnapshotChunk::hasPart));
+    stalled.process.setDiskStalled(true);
+
+    List<TestNode> target = List.of(cluster.getNode(0), cluster.getNode(1), cluster.getNode(3));
+    cluster.groups.forEach(group -> group.setTarget(target));
+    cluster.runForMillis(100_000);
+
+    assertThat(cluster.groups)
+        .allSatisfy(group ->
+            assertThat(group.getMetadata().getCommitted())
+                .isEqualTo(group.getMetadata().getTarget()));
+    stalled.process.setDiskStalled(false);
+    cluster.verifyStores();
+  }
+
+  @Test
   void followerCatchesUpAfterCrashAtAnyStep() {
     for (int eventCount = 0; eventCount < 400; eventCount += 13) {
       TestCluster cluster = createClusterWithLaggingNode(eventCount, TestCluster.SETTINGS);
