@@ -4,6 +4,6 @@
 - **Audit.** Every confirmed status of any node was already required to be monotonic. A restart beside a failed node must now serve in 10 s instead of 30 s,
   and a key is excused only while its own partition, or the other end of its move, lacks a majority. The slot comes from the key of an acknowledged probe.
 - **`CrossSlotMessageTest`** runs with the default settings and with fixed leaders. The defaults alone would be weaker, because the slow node hands over its partition.
-- **`TestCluster`.** It still sets `warm-up` and `degraded-delay`. With the defaults, 13 test classes of the shared cluster passed once; four others were not completed.
+- **`TestCluster`.** It no longer sets `warm-up` or `degraded-delay`, and no test needed a change. A start takes up to 20 s longer. Tests that set `warm-up` themselves keep that.
 - **`ScaleTest`** is unchanged. Its old bound, 10,000 iterations in the first 200 ms, required pacing from the start, which makes the order of a finite
   loop's steps depend on timing. The test now bounds each transaction, the unpaced iterations and the paced rate.

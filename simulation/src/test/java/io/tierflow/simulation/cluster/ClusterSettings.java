@@ -59,7 +59,8 @@ public record ClusterSettings(
 
   /** Small limits make rare paths common: cache misses, snapshots, overload and replacement. */
   public static ClusterSettings createRandom(RandomGenerator random) {
-    int nodeCount = pickValue(random, 3, 3, 3, 4, 4, 5, 6);
+    int minReplicaCount = Integer.getInteger("simulation.replicas", 3);
+    int nodeCount = minReplicaCount + pickValue(random, 0, 0, 0, 1, 1, 2, 3);
     RaftSettings raft =
         RaftSettings.createDefault()
             .withApplyIntervalMillis(pickValue(random, 0, 15, 15, 200))
@@ -91,7 +92,7 @@ public record ClusterSettings(
     return new ClusterSettings(
         nodeCount,
         random.nextInt(1, 5),
-        nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : 3,
+        nodeCount >= 5 && random.nextInt(3) == 0 ? 5 : minReplicaCount,
         pickValue(random, 0, 0, 2, 3),
         Latency.ofMicros(50, pickValue(random, 500, 500, 10_000)),
         Latency.ofMicros(20, pickValue(random, 200, 1_000, 10_000)),
