@@ -35,3 +35,34 @@ If the client has gone by then, the jobs wait for a repeat or their timeout. Job
 **Cost.** The answer's other jobs wait for their own deadlines, which are close. A repeat still gets the expired jobs, as documented.
 
 **Tests.** `IdempotentPollExpiryTest` and `scripts/clients/idempotent-poll-delivers-expired-job.py`.
+
+## A poll and its concurrent repeat both answered "no jobs"
+
+**Found by** an independent model tester of client histories.
+
+**Symptom.** One job existed, and a poll that does not wait reached two nodes with one key. Both calls got no job in 45 of 100 rounds. With 8 jobs, many answers were partial.
+
+**Cause.** The calls competed as two workers. One leased the job, and the other stored its empty result first. The loser also answered before its leases had been returned.
+
+**Fix.** The lookup claims the key for 1.5 s, in the leader's memory. Another call waits for the result, and polls only after the claim has expired. A loser answers after its returns.
+Long polls do not wait for each other, since they promise no complete answer.
+
+**Cost.** The retry of a short poll that failed waits for the rest of the 1.5 s.
+
+**Limit.** The calls still compete if the key's leader changes between their lookups, or the first call's node stalls for longer than the claim. A stored claim would cover only the first case, for one more commit per poll.
+
+**Tests.** `JobTest.secondCallWithAnIdempotencyKeyPollsOnlyAfterTheClaimOfTheFirst` and `scripts/history/repeated-poll-answers-no-jobs.py`.
+
+## A node that was cut off kept the workers whose polls had a key
+
+**Found by** the same tester.
+
+**Symptom.** The node failed 85 such polls on one connection and never closed it, so the worker got no job in 45 s.
+
+**Cause.** The lookup failed before the poll had reached the code that [closes such connections](cut-off-node-keeps-workers.md).
+
+**Fix.** A lookup that no leader answers closes the connection. It fails with `UNAVAILABLE` instead of an unknown outcome, since it stores nothing.
+
+**Cost.** Such workers also reconnect when their key's partition has no leader for the whole lookup.
+
+**Tests.** `IdempotentPollExpiryTest.expiredLookupClosesTheConnection` and `scripts/history/cut-off-node-keeps-idempotent-polls.py`.

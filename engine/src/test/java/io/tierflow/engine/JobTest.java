@@ -20,6 +20,7 @@ import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ReturnJob;
 import io.tierflow.protocol.schema.UpdateJob;
@@ -54,6 +55,25 @@ class JobTest extends EngineFixture {
     assertThat(job.getRetries()).isEqualTo(3);
     assertThat(job.getLease().getDeadlineMillis())
         .isEqualTo(cluster.nowMillis + TestClient.JOB_TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void secondCallWithAnIdempotencyKeyPollsOnlyAfterTheClaimOfTheFirst() {
+    assertThat(lookUpPollResult(1, 1)).isEqualTo(Response.Status.NOT_FOUND);
+    assertThat(lookUpPollResult(1, 2)).isEqualTo(Response.Status.ALREADY_EXISTS);
+    assertThat(lookUpPollResult(1, 1)).isEqualTo(Response.Status.NOT_FOUND);
+    assertThat(lookUpPollResult(2, 2)).isEqualTo(Response.Status.NOT_FOUND);
+
+    cluster.runFor(1_500);
+
+    assertThat(lookUpPollResult(1, 2)).isEqualTo(Response.Status.NOT_FOUND);
+  }
+
+  private Response.Status lookUpPollResult(long key, long claimantId) {
+    Request.Builder request = client.startRequest(0);
+    request.getRequestIdBuilder().setHigh(0).setLow(key).setClientSupplied(true);
+    request.getStorePollResultBuilder().setClaimantId(claimantId);
+    return client.sendRequest(request).getStatus();
   }
 
   @Test

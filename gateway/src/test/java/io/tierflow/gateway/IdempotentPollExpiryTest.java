@@ -41,6 +41,22 @@ class IdempotentPollExpiryTest {
     }
   }
 
+  @Test
+  void expiredLookupClosesTheConnection() throws Exception {
+    try (ServerFixture fixture = new ServerFixture();
+        HttpClient http = HttpClient.newHttpClient()) {
+      fixture.cluster.responder = _ -> FakeCluster.createResponse(Response.Status.NOT_LEADER);
+
+      HttpResponse<String> response =
+          http.send(
+              createPoll(fixture.server.getHttpPort(), "poll"),
+              HttpResponse.BodyHandlers.ofString());
+
+      assertThat(response.headers().firstValue("connection")).hasValue("close");
+      assertThat(response.statusCode()).isEqualTo(503);
+    }
+  }
+
   private Response.Builder storeResultAfterJobTimeout(Request request) {
     if (!request.getStorePollResult().hasResult()) {
       return FakeCluster.createResponse(Response.Status.NOT_FOUND);

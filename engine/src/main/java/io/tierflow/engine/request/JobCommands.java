@@ -5,11 +5,13 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Jobs;
+import io.tierflow.engine.job.PollClaims;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.FailJob;
+import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ReturnJob;
 import io.tierflow.protocol.schema.StorePollResult;
@@ -105,11 +107,16 @@ final class JobCommands {
   }
 
   /** The request's record stores the response, and with it the result. */
-  static Response createPollResponse(StorePollResult command) throws Rejection {
-    if (!command.hasResult()) {
-      throw new Rejection(Response.Status.NOT_FOUND, "No poll has stored a result for this key");
+  Response createPollResponse(Request request) throws Rejection {
+    StorePollResult command = request.getStorePollResult();
+    if (command.hasResult()) {
+      return Response.newBuilder().setPollResult(command.getResult()).build();
     }
-    return Response.newBuilder().setPollResult(command.getResult()).build();
+    PollClaims claims = execution.getServices().jobDispatcher().getPollClaims();
+    long nowMillis = execution.getServices().host().getMonotonicMillis();
+    throw claims.tryClaimKey(request.getRequestId(), command.getClaimantId(), nowMillis)
+        ? new Rejection(Response.Status.NOT_FOUND, "No poll has stored a result for this key")
+        : new Rejection(Response.Status.ALREADY_EXISTS, "Another call with this key is polling");
   }
 
   /** Looks up the job of a worker's result, which ends the work on a cancelled job too. */

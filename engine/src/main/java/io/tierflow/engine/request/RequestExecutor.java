@@ -234,7 +234,7 @@ public final class RequestExecutor {
         case THROW_ERROR -> jobs.throwError(request.getThrowError());
         case UPDATE_JOB -> jobs.updateJob(request.getUpdateJob());
         case RETURN_JOB -> jobs.returnJob(request.getReturnJob());
-        case STORE_POLL_RESULT -> JobCommands.createPollResponse(request.getStorePollResult());
+        case STORE_POLL_RESULT -> jobs.createPollResponse(request);
         case CREATE_INSTANCE ->
             instances.createInstance(
                 request.getCreateInstance(), request.getRequestId().getClientSupplied());

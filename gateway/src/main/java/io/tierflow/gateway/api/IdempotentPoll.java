@@ -1,5 +1,7 @@
 package io.tierflow.gateway.api;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Slots;
@@ -9,6 +11,7 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.StorePollResult;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /**
@@ -23,12 +26,24 @@ final class IdempotentPoll implements JobListener {
           "The outcome is unknown: the partition did not confirm the poll's result within the job"
               + " timeout. Poll with a new idempotency-key");
 
+  private static final CallResult FAILED_LOOKUP =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This node could not read the result of the idempotency-key in time. This call activated"
+              + " no job; retry with the same key");
+
+  /** How often a call asks for the result of a concurrent call with its key. */
+  private static final long LOOKUP_INTERVAL_MILLIS = 20;
+
+  private final long claimantId;
   private final ClientApi api;
   private final String jobType;
   private final CallOptions options;
   private final JobListener client;
 
-  IdempotentPoll(ClientApi api, String jobType, CallOptions options, JobListener client) {
+  IdempotentPoll(ClientApi api, String jobType, boolean isShort, CallOptions options, JobListener client) {
+    // Long polls need not get all existing jobs. With equal ids, they do not wait for each other.
+    claimantId = isShort ? ThreadLocalRandom.current().nextLong() : 0;
     this.api = api;
     this.jobType = jobType;
     this.options = options;
@@ -37,18 +52,40 @@ final class IdempotentPoll implements JobListener {
 
   /** Answers with the stored result, or starts {@code worker} if there is none. */
   WorkerCall startPoll(WorkerCall worker, WorkerCall.Opener opener) {
+    lookUpResult(worker, opener, System.nanoTime());
+    return worker;
+  }
+
+  private void lookUpResult(WorkerCall worker, WorkerCall.Opener opener, long startNanos) {
+    long timeoutMillis =
+        options.timeoutMillis() - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    if (timeoutMillis <= 0 || options.isCancelled().getAsBoolean()) {
+      client.onFailure(FAILED_LOOKUP);
+      return;
+    }
     submitCommand(
-        StorePollResult.newBuilder(),
+        StorePollResult.newBuilder().setClaimantId(claimantId),
+        timeoutMillis,
         result -> {
-          if (result.isOk()) {
-            writeStoredJobs(result, worker);
-          } else if (result.outcome() != Outcome.NOT_FOUND) {
-            client.onFailure(result);
-          } else if (!options.isCancelled().getAsBoolean()) {
-            worker.start(opener);
+          switch (result.outcome()) {
+            case OK -> writeStoredJobs(result, worker);
+            case NOT_FOUND -> {
+              if (!options.isCancelled().getAsBoolean()) {
+                worker.start(opener);
+              }
+            }
+            case ALREADY_EXISTS ->
+                api.getReplyQueue()
+                    .scheduleOnIoThread(
+                        LOOKUP_INTERVAL_MILLIS, () -> lookUpResult(worker, opener, startNanos));
+            case UNAVAILABLE, UNKNOWN -> {
+              // Another node may reach the leader that this one does not.
+              client.retireConnection();
+              client.onFailure(FAILED_LOOKUP);
+            }
+            default -> client.onFailure(result);
           }
         });
-    return worker;
   }
 
   @Override
@@ -56,17 +93,18 @@ final class IdempotentPoll implements JobListener {
     PollResult ownResult = PollResult.newBuilder().addAllJobs(jobs).build();
     submitCommand(
         StorePollResult.newBuilder().setResult(ownResult),
+        options.timeoutMillis(),
         result -> {
           if (result.isOk()) {
             if (!result.response().getPollResult().equals(ownResult)) {
               // A concurrent call with the same key has stored its result first.
-              worker.returnJobs(jobs);
+              worker.returnJobsAndRun(jobs, () -> writeStoredJobs(result, worker));
             } else if (worker.hasExpiredLease()) {
               // Omitting only the expired jobs would make a repeat's answer differ from this one.
               client.onFailure(EXPIRED_LEASE);
-              return;
+            } else {
+              writeStoredJobs(result, worker);
             }
-            writeStoredJobs(result, worker);
           } else if (result.outcome() == Outcome.UNAVAILABLE
               || result.outcome() == Outcome.OVERLOADED) {
             worker.returnJobsAndFail(jobs, result);
@@ -81,11 +119,11 @@ final class IdempotentPoll implements JobListener {
     client.writeJobs(result.response().getPollResult().getJobsList(), worker);
   }
 
-  private void submitCommand(StorePollResult.Builder command, Consumer<CallResult> callback) {
+  private void submitCommand(StorePollResult.Builder command, long timeoutMillis, Consumer<CallResult> callback) {
     int slot = Slots.getSlotOfCorrelationKey(Objects.requireNonNull(options.idempotencyKey()));
     Request request =
         Request.newBuilder().setSlot(slot).setStorePollResult(command.setJobType(jobType)).build();
-    api.submitCommand(request, options, callback);
+    api.submitCommand(request, options.withTimeoutMillis(timeoutMillis), callback);
   }
 
   @Override

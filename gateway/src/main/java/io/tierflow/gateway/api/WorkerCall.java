@@ -141,11 +141,16 @@ public final class WorkerCall {
 
   /** Fails the poll after {@code jobs} have been returned, so that a retry finds them. */
   void returnJobsAndFail(List<LeasedJob> jobs, CallResult failure) {
+    returnJobsAndRun(jobs, () -> listener.onFailure(failure));
+  }
+
+  /** {@code onReturned} runs on the I/O thread once the partitions have answered all returns. */
+  void returnJobsAndRun(List<LeasedJob> jobs, Runnable onReturned) {
     if (jobs.isEmpty()) {
-      listener.onFailure(failure);
+      onReturned.run();
     } else {
       bridge.runOnCore(
-          core -> core.returnJobs(jobs, () -> replies.addReply(() -> listener.onFailure(failure))));
+          core -> core.returnJobs(jobs, () -> replies.addReply(onReturned)));
     }
   }
 

@@ -26,7 +26,7 @@ public record PollRequest(
   }
 
   /** After its timeout, a short poll ends only once the partitions have confirmed no backlog. */
-  boolean isShort() {
+  public boolean isShort() {
     return timeoutMillis < MIN_LONG_TIMEOUT_MILLIS;
   }
 
