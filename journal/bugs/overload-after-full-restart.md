@@ -10,5 +10,27 @@
   recorder probably overstates the outage. Neither cause was profiled.
 - **A second run**, of 16 minutes with all faults on the same four cores, failed 291 of 66,018 progress checks, by up to 32 s. It refuted the guess about the recorder: the probes
   reached all three gateways within 11 s of the kill, and all three refused them as overload for the next 24 s.
-- **Not fixed.** Elections and admission are not the delay. No change to the overload gate was tried.
+- **Not fixed.** A third run served 130 to 300 calls/s for its first 15 s, against about 3,000 waiting callers. No order of admission serves them all in time.
 - **Test.** `OverloadTest.everyKeyServesWithinFifteenSecondsBesideABacklogAtAColdLeader` is expected to fail. It models a cold node as a low service rate.
+
+## Starvation
+
+That run also showed faults of the gateway, which are fixed.
+
+**Causes.** After 3 s every slot was starved, so the reserve went to the next arrival, and a slot could miss it any number of times. At the least credit of 8, rounding gave creations the
+same limit as messages. The gates gave gRPC publications half of the reserve that REST calls and correlations got, so those could take all of it. Refusals before an overload's detection did not count.
+
+**Fix.** Only slots with three quarters of the longest wait use the reserve. While it is exhausted, no other call may queue, and a creation needs a gateway without calls at that leader. The gates and the core have one reserve.
+
+| Longest wait | Before | Prototype | The fix |
+| --- | --- | --- | --- |
+| `SlotStarvationTest`, with none, half and all of the publishers behind the gates | 27, 45 and 28 s | | 15.0, 13.5 and 14.3 s |
+| `bin/audit local --duration 100s --faults KILL_ALL --seed 5` on four busy cores, per restart, from a probe's last failed connection | 25, 24 and 34 s | 17, 19 and 25 s | 21, 25 and 27 s |
+| The median there | 18, 18 and 17 s | 9, 13 and 16 s | 17, 17 and 17 s |
+| Failed progress checks in that run | 430 | 213 | 586 |
+
+These single audits show no gain from the fix. The first two had a further restart, which the next kill interrupted.
+
+**Failed attempt.** The prototype counted refused creations as starved slots. They then kept each other out for 30 s after the load had ended.
+
+**Cost.** While messages alone exceed the capacity, nearly all creations are refused. Throughput under overload was not measured again on real processes.

@@ -24,7 +24,11 @@ The checker found no violation in any trial. After the last one, `local stop` re
 ## Planned stops
 
 A restarted node warmed up for 41 s, on the same cores as the two that carried the load. That would explain this trial, but not the report, whose nodes had their own machines.
-`chaos` does not ask `/health/ready` before its next fault. The simulator models neither compilation nor shared CPUs, so these three reports have no deterministic test.
+`chaos` does not ask `/health/ready` before its next fault. The simulator models neither compilation nor shared CPUs, so no deterministic test reproduces these three reports.
+
+**Test.** `OverloadTest.aHandoverToALeaderThatIsSlowForEightSecondsRefusesNothing` is an expected failure. It shows the likely mechanism, not a confirmed cause: at a quarter of the usual capacity,
+a new leader that is too slow for over 3 s counts as overloaded, although it would serve every call within its timeout. As with late refusals, the gateway cannot know that the capacity will return.
+The long waits of retrying clients match the [starvation of slots](overload-after-full-restart.md#starvation), which is fixed. The reports' runs were not repeated with that fix.
 
 ## Refusals during a resize on disks that are 70% full
 

@@ -34,3 +34,4 @@ Only a job above 750 KB then starts a search.
 **Cost.** At most one ping per tick while jobs are skipped.
 
 **Tests.** `JobDispatchTest.jobsSkippedForASilentGatewayGoToAnotherAfterThePingTimeout` and `scripts/clients/paused-node-withholds-skipped-jobs.py`.
+The test was run without the check at each tick, and failed: the other gateway got neither of the two jobs.

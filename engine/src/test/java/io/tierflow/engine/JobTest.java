@@ -20,7 +20,6 @@ import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ReturnJob;
 import io.tierflow.protocol.schema.UpdateJob;

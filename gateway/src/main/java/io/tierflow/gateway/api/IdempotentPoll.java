@@ -41,7 +41,8 @@ final class IdempotentPoll implements JobListener {
   private final CallOptions options;
   private final JobListener client;
 
-  IdempotentPoll(ClientApi api, String jobType, boolean isShort, CallOptions options, JobListener client) {
+  IdempotentPoll(
+      ClientApi api, String jobType, boolean isShort, CallOptions options, JobListener client) {
     // Long polls need not get all existing jobs. With equal ids, they do not wait for each other.
     claimantId = isShort ? ThreadLocalRandom.current().nextLong() : 0;
     this.api = api;
@@ -119,7 +120,8 @@ final class IdempotentPoll implements JobListener {
     client.writeJobs(result.response().getPollResult().getJobsList(), worker);
   }
 
-  private void submitCommand(StorePollResult.Builder command, long timeoutMillis, Consumer<CallResult> callback) {
+  private void submitCommand(
+      StorePollResult.Builder command, long timeoutMillis, Consumer<CallResult> callback) {
     int slot = Slots.getSlotOfCorrelationKey(Objects.requireNonNull(options.idempotencyKey()));
     Request request =
         Request.newBuilder().setSlot(slot).setStorePollResult(command.setJobType(jobType)).build();

@@ -149,8 +149,7 @@ public final class WorkerCall {
     if (jobs.isEmpty()) {
       onReturned.run();
     } else {
-      bridge.runOnCore(
-          core -> core.returnJobs(jobs, () -> replies.addReply(onReturned)));
+      bridge.runOnCore(core -> core.returnJobs(jobs, () -> replies.addReply(onReturned)));
     }
   }
 

@@ -19,6 +19,8 @@ public final class AdmissionGates {
 
   /** The state of one partition. */
   final class Gate {
+    final OldestRefusal oldestRefusal = new OldestRefusal(starvedSlots);
+
     private final AtomicInteger refusalCount = new AtomicInteger();
 
     /** Counted down by the admitted calls, so that one read cannot admit thousands. */
@@ -69,12 +71,16 @@ public final class AdmissionGates {
       if (!current.isCongested) {
         return true;
       }
-      boolean isStarved = !isCreation && starvedSlots.isStarved(slot);
+      boolean isStarved = !isCreation && oldestRefusal.mayUseReserve(slot);
       int acceptedCount =
           isStarved
               ? current.starvedCount
               : isCreation ? current.creationCount : current.messageCount;
-      if (permitCount.get() > current.messageCount - acceptedCount
+      boolean hasPermit = permitCount.get() > current.messageCount - acceptedCount;
+      if (isStarved && !hasPermit) {
+        oldestRefusal.recordFullReserve(slot);
+      }
+      if (hasPermit
           && slot != current.refusedSlot
           && (isStarved || current.waitMillis <= timeoutMillis)) {
         permitCount.decrementAndGet();

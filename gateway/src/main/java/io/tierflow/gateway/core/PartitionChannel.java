@@ -97,17 +97,29 @@ final class PartitionChannel {
       return hasTime;
     }
     StarvedSlots starvedSlots = context.gates.starvedSlots;
-    boolean isStarved = call.priority == Priority.NORMAL && starvedSlots.isStarved(call.getSlot());
-    if (countFreePositions(call.priority, isStarved ? MAX_STARVED_BACKLOG : MAX_OVERLOAD_BACKLOG)
-            == 0
-        || calls.isAtConcurrencyLimit(call)) {
+    boolean isStarved =
+        call.priority == Priority.NORMAL && gate.oldestRefusal.mayUseReserve(call.getSlot());
+    int freeCount =
+        isStarved
+            ? countReservePositions()
+            : countSharedPositions(call.priority, MAX_OVERLOAD_BACKLOG);
+    if (isStarved && freeCount == 0) {
+      gate.oldestRefusal.recordFullReserve(call.getSlot());
+    }
+    if (freeCount == 0 || calls.isAtConcurrencyLimit(call)) {
       overload.extendOverload(call.submittedNanos);
     } else if (hasTime || isStarved) {
       starvedSlots.recordAdmission(call.getSlot());
       return true;
     }
-    starvedSlots.recordRefusal(call.getSlot());
     return false;
+  }
+
+  /** Call for each refusal, also before an overload has been detected. */
+  void recordRefusal(Call call) {
+    if (call.priority == Priority.NORMAL) {
+      context.gates.starvedSlots.recordRefusal(call.getSlot());
+    }
   }
 
   /** Publishes what {@link #admitCall} and the gateway's budget {@code pending} would decide. */
@@ -118,14 +130,18 @@ final class PartitionChannel {
     if (isOverloaded && refusalCount > 0) {
       overload.extendOverload(nowNanos);
     }
+    if (isOverloaded) {
+      // The router does not tick while it has no call.
+      context.gates.starvedSlots.setTime(nowNanos);
+    }
     gate.setAdmission(
         isOverloaded || (link.isServing() ? calls.getBacklogCount() > 0 : calls.hasQueuedCalls())
             ? new Admission(
                 true,
                 isOverloaded,
-                countGatePermits(Priority.NORMAL, MAX_OVERLOAD_BACKLOG, isOverloaded, pending),
-                countGatePermits(Priority.CREATION, MAX_OVERLOAD_BACKLOG, isOverloaded, pending),
-                countGatePermits(Priority.NORMAL, MAX_STARVED_BACKLOG, isOverloaded, pending),
+                countGatePermits(Priority.NORMAL, false, isOverloaded, pending),
+                countGatePermits(Priority.CREATION, false, isOverloaded, pending),
+                countGatePermits(Priority.NORMAL, true, isOverloaded, pending),
                 isOverloaded ? calls.findLimitedSlot() : -1,
                 NANOSECONDS.toMillis(estimateWaitNanos()))
             : Admission.OPEN);
@@ -133,13 +149,33 @@ final class PartitionChannel {
 
   /** The gate closes early, so that a call that has passed it is rarely refused. */
   private int countGatePermits(
-      Priority priority, double backlogPerCredit, boolean isOverloaded, CallBudget pending) {
+      Priority priority, boolean isStarved, boolean isOverloaded, CallBudget pending) {
     if (!pending.hasCapacity(calls.pending, priority, context.settings)) {
       return 0;
     }
-    return isOverloaded
-        ? countFreePositions(priority, backlogPerCredit / 2)
-        : context.settings.maxPendingCalls();
+    if (!isOverloaded) {
+      return context.settings.maxPendingCalls();
+    }
+    // With a smaller reserve here, the calls that pass no gate would take all of it.
+    return isStarved
+        ? countReservePositions()
+        : countSharedPositions(priority, MAX_OVERLOAD_BACKLOG / 2);
+  }
+
+  private int countReservePositions() {
+    return countFreePositions(Priority.NORMAL, MAX_STARVED_BACKLOG);
+  }
+
+  /**
+   * While starved slots are refused, no other call may wait, and a creation needs an idle leader.
+   */
+  private int countSharedPositions(Priority priority, double backlogPerCredit) {
+    if (!gate.oldestRefusal.isReserveExhausted()) {
+      return countFreePositions(priority, backlogPerCredit);
+    }
+    return priority == Priority.CREATION && calls.getLoadCount() > 0
+        ? 0
+        : countFreePositions(priority, 0);
   }
 
   private int countFreePositions(Priority priority, double backlogPerCredit) {

@@ -95,6 +95,7 @@ final class RequestRouter {
       addCall(call);
     } else {
       context.refusedCallCount++;
+      call.channel.recordRefusal(call);
       call.channel.updateGate(pending, call.submittedNanos);
       context.deferCallback(() -> callback.accept(OVERLOADED));
     }
@@ -306,6 +307,7 @@ final class RequestRouter {
     if (call.channel.calls.getBacklogCount() > 0 || context.getNanos() < call.deadlineNanos) {
       call.refusalOutcome = Outcome.OVERLOADED;
       context.refusedCallCount++;
+      call.channel.recordRefusal(call);
     }
     expireCall(call);
   }

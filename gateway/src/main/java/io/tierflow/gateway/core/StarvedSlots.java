@@ -27,10 +27,19 @@ final class StarvedSlots {
     nowNanos = newNowNanos;
   }
 
-  boolean isStarved(int slot) {
+  long getTimeNanos() {
+    return nowNanos;
+  }
+
+  /**
+   * Returns for how long all calls to {@code slot} have been refused, or 0 unless it is starved.
+   */
+  long getStarvationNanos(int slot) {
     long refusalNanos = firstRefusalNanos.get(slot);
     long ageNanos = nowNanos - refusalNanos;
-    return refusalNanos != NONE && ageNanos >= MIN_AGE_NANOS && ageNanos < MAX_AGE_NANOS;
+    return refusalNanos != NONE && ageNanos >= MIN_AGE_NANOS && ageNanos < MAX_AGE_NANOS
+        ? ageNanos
+        : 0;
   }
 
   void recordRefusal(int slot) {

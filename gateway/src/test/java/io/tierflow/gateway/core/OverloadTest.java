@@ -169,6 +169,21 @@ class OverloadTest {
     assertThat(maxRefusalMillis).as("longest wait for a refusal").isLessThan(200);
   }
 
+  /**
+   * A planned stop hands over to a node that is still compiling. No call would miss its timeout.
+   */
+  @Test
+  @ExpectedFailure(message = "outcomes after the handover")
+  void aHandoverToALeaderThatIsSlowForEightSecondsRefusesNothing() {
+    fixture.serviceNanos = 1_000_000_000 / 4_000;
+    offerLoad(1, 4_000);
+    core.onLeaderHint(fixture.cluster.electLeader(1));
+    fixture.slowDown(8_000, 8);
+    offerLoad(1, 15_000);
+
+    assertThat(counts).as("outcomes after the handover").containsOnlyKeys(Outcome.OK);
+  }
+
   @Test
   void aBurstIsQueuedAtTheGatewayAndNotRefused() {
     fixture.serviceNanos = 1_000_000_000 / 5_000;
