@@ -42,6 +42,12 @@ final class PeerReplicator {
   /** A snapshot is being sent, whose transfer id is {@link #attempt}. */
   private boolean sendingSnapshot;
 
+  /**
+   * The transfer that replaces a damaged store, or null. The peer's log is intact, so it gets
+   * entries meanwhile, and still counts toward commits.
+   */
+  private @Nullable Repair repair;
+
   private Effect.@Nullable ReadEntries pendingRead;
   private long pendingReadTicks;
   private long sentRound;
@@ -63,6 +69,8 @@ final class PeerReplicator {
   private long durableIndex;
   private long acknowledgedRound;
 
+  private record Repair(long transferId, long minIndex) {}
+
   private record InFlightAppend(long lastIndex, long sizeBytes) {}
 
   PeerReplicator(ReplicaState replica, TermCounters counters, ReplicaId id) {
@@ -77,6 +85,7 @@ final class PeerReplicator {
   }
 
   void close() {
+    stopRepair();
 
     stopSnapshot();
   }
@@ -251,6 +260,7 @@ final class PeerReplicator {
     if (replica.storeHealth == StoreHealth.UNREADABLE) {
       return;
     }
+    stopRepair();
     stopSnapshot();
     probing = true;
     window.clear();
@@ -271,7 +281,25 @@ final class PeerReplicator {
     }
   }
 
+  private void ensureRepair(long peerAppliedIndex) {
+    if (repair == null || repair.minIndex() < peerAppliedIndex) {
+      stopRepair();
+      repair = new Repair(counters.createAttempt(), log.getAppliedIndex());
+      replica.output.addEffect(new Effect.SendSnapshot(id, repair.transferId()));
+    }
+  }
+
+  private void stopRepair() {
+    if (repair != null) {
+      replica.output.addEffect(new Effect.CancelSnapshot(repair.transferId()));
+      repair = null;
+    }
+  }
+
   void onSnapshotFailed(long transferId) {
+    if (repair != null && transferId == repair.transferId()) {
+      stopRepair();
+    }
     if (sendingSnapshot && transferId == attempt) {
       startProbing(nextIndex - 1);
     }
@@ -290,6 +318,7 @@ final class PeerReplicator {
   }
 
   private void onIncarnationChanged(long newIncarnation) {
+    stopRepair();
     incarnation = newIncarnation;
     incarnationConfirmed = false;
     admitted = false;
@@ -308,8 +337,9 @@ final class PeerReplicator {
       return;
     }
     recordProgress(status);
-    if (status.getNeedsSnapshot() && canReplaceStore(status.getAppliedIndex())) {
-      if (!sendingSnapshot || nextIndex - 1 < status.getAppliedIndex()) {
+    boolean needsRepair = status.getNeedsSnapshot() && canReplaceStore(status.getAppliedIndex());
+    if (sendingSnapshot && needsRepair) {
+      if (nextIndex - 1 < status.getAppliedIndex()) {
         startSnapshot();
       }
     } else if (sendingSnapshot) {
@@ -327,6 +357,11 @@ final class PeerReplicator {
       probing = false;
       ticksWithoutProgress = 0;
       nextIndex = matchIndex + 1;
+    }
+    if (!needsRepair) {
+      stopRepair();
+    } else if (!probing) {
+      ensureRepair(status.getAppliedIndex());
     }
     sendEntries();
   }

@@ -316,6 +316,7 @@ public final class RaftCore {
   public void onSnapshotInstalled(RaftAppliedState state) {
     replica.storeHealth = StoreHealth.INTACT;
     log.alignWithStore(state);
+    log.saveCommitIndex();
     advanceRecovery(() -> recovery.admitIfPromoted(state.getConfiguration()));
     output.requestFlush();
   }

@@ -53,6 +53,10 @@ public final class ReplicaLog {
     if (index < log.getBaseIndex()
         || index > log.getLastIndex()
         || log.getTerm(index) != applied.getTerm()) {
+      // The reset skips entries, so a crash must not leave it with an earlier configuration.
+      hardState =
+          hardState.toBuilder().setCommittedConfiguration(applied.getConfiguration()).build();
+      log.saveHardState(hardState);
       log.resetLog(index, applied.getTerm());
       cache.evictEntries(Long.MAX_VALUE, 0);
       truncationCount++;
@@ -79,13 +83,18 @@ public final class ReplicaLog {
   }
 
   void saveCommitIndex() {
-    if (hardState.getCommitIndex() != commitIndex) {
+    if (hardState.getCommitIndex() != commitIndex
+        || !hardState.getCommittedConfiguration().equals(configurations.getCommitted())) {
       saveHardState(hardState.toBuilder());
     }
   }
 
   private void saveHardState(HardState.Builder builder) {
-    hardState = builder.setCommitIndex(commitIndex).build();
+    hardState =
+        builder
+            .setCommitIndex(commitIndex)
+            .setCommittedConfiguration(configurations.getCommitted())
+            .build();
     log.saveHardState(hardState);
     syncRequired = true;
   }

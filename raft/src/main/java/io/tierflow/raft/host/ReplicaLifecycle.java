@@ -304,14 +304,20 @@ final class ReplicaLifecycle {
 
   /**
    * Returns the position from which the replica continues. If the store has lost flushed writes or
-   * its position is unreadable, that is the start of the log, which thus stays whole. It has no
-   * configuration: the store's may be outdated, and must not decide an election.
+   * its position is unreadable, that is the start of the log, which thus stays whole. The store's
+   * configuration may be outdated, and must not decide an election. The hard state's is saved
+   * before the log can drop its entry.
    */
   private RaftAppliedState selectStartPosition(OpenedStore opened) {
     long baseIndex = log.getBaseIndex();
-    return opened.applied().getIndex() >= baseIndex
-        ? opened.applied()
-        : RaftAppliedState.newBuilder().setIndex(baseIndex).setTerm(log.getTerm(baseIndex)).build();
+    if (opened.applied().getIndex() >= baseIndex) {
+      return opened.applied();
+    }
+    return RaftAppliedState.newBuilder()
+        .setIndex(baseIndex)
+        .setTerm(log.getTerm(baseIndex))
+        .setConfiguration(getHardState().getCommittedConfiguration())
+        .build();
   }
 
   private @Nullable StoreDamage findDamage(OpenedStore opened) {
@@ -392,7 +398,12 @@ final class ReplicaLifecycle {
     }
     // The tombstone keeps a restart from opening the learner without its store.
     HardState tombstone =
-        getHardState().toBuilder().clearReplica().clearVote().clearCommitIndex().build();
+        getHardState().toBuilder()
+            .clearReplica()
+            .clearVote()
+            .clearCommitIndex()
+            .clearCommittedConfiguration()
+            .build();
     busy = true;
     log.saveHardState(tombstone);
     host.logSession.syncLogs(onDurable);

@@ -117,6 +117,54 @@ class DamagedReplicaTest {
     assertThat(node.getStatus().lastIndex()).isEqualTo(before.lastIndex());
   }
 
+  /** The intact voter needs the damaged one's vote, and cannot get it with its shorter log. */
+  @Test
+  void voterThatLostItsStoreStillKnowsItsConfiguration() {
+    TestCluster cluster = startWithTwoVoters();
+    SimulatedNetwork.Filter filter = cluster.dropMessages(RaftMessage::hasAppend);
+    cluster.runForMillis(200);
+    assertThat(cluster.getNode(0).getStatus().lastIndex())
+        .isGreaterThan(cluster.getNode(1).getStatus().lastIndex());
+    cluster.nodes.subList(0, 2).forEach(TestNode::killProcess);
+    cluster.network.removeFilter(filter);
+
+    cluster.getNode(0).stateStorage.wipeStores();
+    cluster.nodes.forEach(TestNode::start);
+
+    cluster.waitForWrites();
+    cluster.verifyStores();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedVoterAcknowledgesEntriesDuringItsSnapshot(boolean hasFailedRead) {
+    TestCluster cluster = startWithTwoVoters();
+    SimulatedNetwork.Filter filter =
+        cluster.dropMessages(message -> message.getSnapshotChunk().getLast());
+    damageStore(cluster.getNode(1), hasFailedRead);
+    cluster.runForMillis(1_000);
+    long acknowledgedCount = cluster.getGroup().getAcknowledgedCount();
+
+    cluster.runForMillis(1_000);
+
+    assertThat(cluster.getGroup().getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
+    assertThat(isDamaged(cluster.getNode(1))).isTrue();
+    cluster.network.removeFilter(filter);
+    cluster.waitUntil("the store is replaced", () -> !isDamaged(cluster.getNode(1)));
+    cluster.waitForWrites();
+    cluster.getNode(2).start();
+    cluster.verifyStores();
+  }
+
+  /** Runs until the logs have dropped the demotion of node 2. */
+  private static TestCluster startWithTwoVoters() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.getNode(2).killProcess();
+    cluster.runForMillis(30_000);
+    assertThat(cluster.getNode(0).getStatus().voters()).hasSize(2);
+    return cluster;
+  }
+
   @Test
   void peerGetsASnapshotInsteadOfAnEntryThatIsCorruptOnTheLeader() {
     TestCluster cluster = TestCluster.start(3);
