@@ -132,8 +132,12 @@ final class StatusReporter {
                 removing ? ControlOperation.Kind.REMOVE_NODE : ControlOperation.Kind.DRAIN_NODE)
             .setNodeId(nodeId)
             .setDescription(
-                "%s node %d: %d replicas left"
-                    .formatted(removing ? "remove" : "drain", nodeId, replicaCount));
+                "%s node %d: %d replicas left%s"
+                    .formatted(
+                        removing ? "remove" : "drain",
+                        nodeId,
+                        replicaCount,
+                        describeDrainWait(nodeId)));
       }
     } else if (member.getDiskId() == 0) {
       status
@@ -144,6 +148,14 @@ final class StatusReporter {
               "add node %d: waiting for it to start at %s"
                   .formatted(nodeId, member.getClusterAddress()));
     }
+  }
+
+  private String describeDrainWait(int nodeId) {
+    List<Integer> groupIds = Membership.findUnmovableGroupIds(state, statistics, nodeId);
+    return groupIds.isEmpty()
+        ? ""
+        : ", waiting for a node that is up, has disk space and has no replica of groups "
+            + groupIds;
   }
 
   private void describeGroup(Group group, ControlStatus.Builder status) {

@@ -2,7 +2,11 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ControlOperation;
+import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +14,37 @@ import org.junit.jupiter.api.Test;
 
 class StatusRecordTest {
   private static final int PARTITION_ID = 1;
+
+  @Test
+  void statusNamesADownNodeAndTheDrainThatWaitsForIt() {
+    Scenario scenario = new Scenario(1, 6, 2);
+    List<Integer> voterIds =
+        Groups.getNodeIds(scenario.getGroup(Scenario.CONTROL_GROUP_ID).getTarget());
+    Machine voter = scenario.cluster.getMachine(voterIds.getLast());
+    Machine spare =
+        scenario.cluster.getMachines().stream()
+            .filter(machine -> !voterIds.contains(machine.getNodeId()))
+            .findFirst()
+            .orElseThrow();
+    spare.stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    scenario.submitOperation(ControlRequest.newBuilder().setDrainNodeId(voter.getNodeId()));
+    scenario.runForMillis(10_000);
+
+    assertThat(scenario.getStatusProblems(voter))
+        .contains("Node %d does not answer".formatted(spare.getNodeId()));
+    assertThat(
+            scenario
+                .waitForResult(scenario.startStatusCall(voter))
+                .getControlStatus()
+                .getOperationsList())
+        .extracting(ControlOperation::getDescription)
+        .anyMatch(description -> description.matches("drain .*waiting for a node .* groups \\[0]"));
+    spare.start();
+    scenario.runForMillis(20_000);
+    assertThat(scenario.getStatusProblems(voter)).isEqualTo("[]");
+    assertThat(voter.getNode().getReplicas()).isEmpty();
+  }
 
   @Test
   void statusThatIsPendingWhenAnIsolationEndsConfirmsOnlyTheCurrentRecord() {

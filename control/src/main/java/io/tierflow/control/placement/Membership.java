@@ -7,6 +7,8 @@ import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.ReplicaId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,6 +90,23 @@ public final class Membership {
 
   public static long countReplicas(ClusterState state, int nodeId) {
     return state.getLiveGroups().stream().filter(group -> Groups.isHostedBy(group, nodeId)).count();
+  }
+
+  /** Returns the groups whose replica on {@code nodeId} no other node can take now. */
+  public static List<Integer> findUnmovableGroupIds(
+      ClusterState state, ClusterStatistics statistics, int nodeId) {
+    ReplicaLayout layout = new ReplicaLayout(state, statistics);
+    List<Integer> groupIds = new ArrayList<>();
+    for (Group group : state.getLiveGroups()) {
+      for (ReplicaId replica : group.getTarget().getReplicasList()) {
+        if (replica.getNodeId() == nodeId
+            && layout.selectNode(group.getGroupId(), ReplicaLayout.getPeers(group, replica))
+                == null) {
+          groupIds.add(group.getGroupId());
+        }
+      }
+    }
+    return groupIds;
   }
 
   private static Member getMember(ClusterState state, int nodeId) throws RefusalException {

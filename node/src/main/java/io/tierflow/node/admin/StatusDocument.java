@@ -145,6 +145,9 @@ public final class StatusDocument {
           "Node %d has lost its disk, and the control group has not recorded the new one"
               .formatted(member.getNodeId()));
     }
+    if (status == null) {
+      checkSilentNode(member.getNodeId());
+    }
     if (status != null && status.getWarmingUp()) {
       problems.add("Node %d is warming up".formatted(member.getNodeId()));
     }
@@ -161,6 +164,18 @@ public final class StatusDocument {
       problems.add(
           "The disk of node %d is nearly full; its partitions refuse new instances and messages"
               .formatted(member.getNodeId()));
+    }
+  }
+
+  private void checkSilentNode(int nodeId) {
+    List<Integer> groupIds =
+        view.getMetadata().getGroupsList().stream()
+            .filter(group -> Groups.isHostedBy(group, nodeId))
+            .map(Group::getGroupId)
+            .toList();
+    if (!groupIds.isEmpty()) {
+      problems.add(
+          "Node %d does not answer, so groups %s lack a replica".formatted(nodeId, groupIds));
     }
   }
 
