@@ -59,7 +59,5 @@ CPU in total, hence the limit of 1,000.
 A deletion is an entry in the sequence of deployments, so it inherits their order, acknowledgement and handoff rule. It
 removes the records by which an instance starts, and keeps the definition. Version 1 still places idempotent creations.
 
-The contents are not reclaimed. That needs proof that no slot refers to the definition: either a count per slot, which
-adds a write to every creation and end, or a scan of all instances that stays valid across slot moves and pending
-cross-slot starts. A mistake in either loses running instances, so the 1 GiB limit counts only undeleted resources, and a
-nearly full disk stops further deployments.
+The contents are [reclaimed](bugs/deleted-deployments.md) once two scans have found no reference in any slot. That can take as long as the last
+instance, so the 1 GiB limit counts only undeleted resources, and a nearly full disk stops further deployments.

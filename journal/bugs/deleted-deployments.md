@@ -1,18 +1,39 @@
-# Deleted deployments stay on disk (open)
+# Deleted deployments stayed on disk (contents fixed, ids open)
 
 **Found by** an independent model tester of storage; it was a documented limit.
 
-**Symptom.** 60 deployments and deletions of 3 MiB left 180 MiB of metadata and 440 MiB of state. The ids of deleted versions also stay on the heap, so deployment is refused after about 100,000 versions.
+**Symptom.** 60 deployments and deletions of 3 MiB left 180 MiB of metadata and 440 MiB of state. The ids of deleted versions also stay on the heap, so deployment is finally refused.
 
-**Cause.** A deletion keeps the definition for running instances, and nothing finds out when the last one has ended.
+**Cause.** A deletion keeps the definition for running instances, and nothing found out when the last one had ended.
 
-**Not fixed.** These designs were considered, and none was built:
+## Fix for the contents
 
-| Design | Why not |
+The control leader orders a scan of all slots (`DefinitionReclaimer`, `ReferenceScanner`). A first scan without a reference seals a resource, and a second one removes it.
+Both steps are entries in the sequence of deployments. The removal deletes the partitions' records, and rewrites the control group's row and each node's file.
+
+| Danger | Rule |
 | --- | --- |
-| A limit that counts deleted resources | It refuses deployments for good, sooner than a full disk would, and breaks the documented way to free the 1 GiB limit |
-| A count of instances per slot and definition | Stored instances have none, so it needs the scan below as well |
-| A scan of all instances, called instances and pending starts | It must stay valid across slot moves, and a restored replica can bring an instance back. New partitions replay all deployments, and version 1 places idempotent creations even after its deletion. An error strands running instances |
-| Freeing only definitions that never had an instance | It would pass the tester's script, and help no real cluster |
+| An element moves between its instance's record and its own during a scan | One snapshot shows a whole slot |
+| A pending start creates its instance in a slot that is already scanned | The second scan |
+| A restored partition repeats a start that was carried out | A start of a sealed definition is only acknowledged |
+| A slot moves | A move ends the scan and discards its result |
+| A restored only replica brings back an instance, and then replays the removal | A partition removes only what its own log has scanned for. Otherwise it keeps the definitions, and sends them along with every later move |
+| A new partition replays a deployment without contents | It skips that version; a deletion names the next latest one |
+| Version 1 places idempotent creations | Its file and its control row keep their contents |
+| A record cannot be decoded | The scan does not finish |
 
-**Tests**, both expected to fail: `DeploymentTest.aDeletedDefinitionWithoutInstancesLeavesTheDisk` and `DeploymentRegistryTest.deletedVersionsCountAgainstNoLimitOnIds`.
+Rejected: a limit on deleted bytes refuses deployments for good; a count per slot costs a write per instance, and stored instances have none.
+
+**Cost.** Scans read the whole state, for at most a tenth of the time. A start from another slot reads one more cached record.
+Each seal and each removal is an entry that counts against the limit on ids. They are shared by the deletions since the previous scan; if every
+deletion gets its own two, the limit is reached about a third sooner (calculated).
+
+**Tests.** `ReclamationTest`, `ManyStartsTest.recordsReferToEveryDefinitionFromThePublicationOn` and `DeploymentTest.aDeletedDefinitionWithoutInstancesLeavesTheDisk`.
+They fail if the scan ignores spilled elements, deferred starts or outbox entries, or if a move omits the retained definitions.
+No test restores a partition between the two scans. `scripts/operator/deleted-definitions-under-faults.py` runs real processes.
+
+## The ids (open)
+
+The heap could drop the summaries of removed versions. That alone would replace the refusal by unbounded growth: each entry is a file that every start reads,
+and that every new node and partition replays. The sequence needs a checkpoint, which is not built.
+`DeploymentRegistryTest.deletedVersionsCountAgainstNoLimitOnIds` is expected to fail.

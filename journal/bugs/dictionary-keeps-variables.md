@@ -17,15 +17,18 @@ Each partition trained dictionaries on its values, and never deleted one.
 The training is removed, and every value is compressed alone. Deleting old dictionaries would need a rewrite of all values that use them, again and again.
 Training only on frequent fragments does not help: the tester's secret was in every instance.
 
-The dictionaries that release 0.2.0 stored remain, because any old record may use them. Removing them needs one rewrite of the whole state, which is not built.
+Any old record may use a dictionary that release 0.2.0 stored. `DictionaryRemover` rewrites those records once, in the background, and then deletes the dictionaries.
+It uses no transactions: they can still read records of a deleted range, and cannot reach the released or staged slots of a move. It omits the keys that changed during its read instead.
+A new term starts the pass again, and only reads what is already rewritten. The bytes leave the disk with later compactions, as those of any deleted variable.
 
 ## Cost
 
-On the sample in [value-compression.md](../value-compression.md), a stored value has 498 bytes instead of 385.
+On the sample in [value-compression.md](../value-compression.md), a stored value has 498 bytes instead of 385. After an upgrade from 0.2.0, most of the state passes through the log once.
 
 ## Test
 
-`ValueCompressionTest.deletedValuesLeaveNoFragmentInTheStore`. `PartitionFeatureLevelTest.deletesTheUnusedDictionariesOfAnEarlierRelease` is expected to fail.
+`ValueCompressionTest.deletedValuesLeaveNoFragmentInTheStore`. `PartitionFeatureLevelTest.deletesTheUnusedDictionariesOfAnEarlierRelease`.
+`DictionaryRemoverTest` fails if concurrent writes or range deletions are ignored.
 
 ## Disk rule
 

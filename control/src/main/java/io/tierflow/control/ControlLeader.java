@@ -55,6 +55,7 @@ final class ControlLeader {
   private final MetadataPublisher publisher;
   private final MemberMonitor members;
   private final PurgeWatermark watermark;
+  private final DefinitionReclaimer reclaimer;
   private final SlotMover mover;
   private final ResizeCoordinator resizes;
   private final HotPartitionBalancer hotPartitions;
@@ -96,6 +97,8 @@ final class ControlLeader {
     publisher = new MetadataPublisher(channel, session.getTerm(), committed);
     members = new MemberMonitor(state, channel, settings.replacementDelayMillis());
     watermark = new PurgeWatermark(state, channel);
+    reclaimer =
+        new DefinitionReclaimer(state, deployments, session, channel.context, this::proposeChanges);
     mover = new SlotMover(state, statistics, settings.moveBytesPerSecond());
     resizes = new ResizeCoordinator(mover);
     hotPartitions = new HotPartitionBalancer(mover, settings.hotPartitionDelayMillis());
@@ -255,6 +258,7 @@ final class ControlLeader {
       state.putGroup(LeaderRecord.mergeReport(group, nodeId, report));
       mover.applyReport(report);
       watermark.addReport(report, tagged.getPurgeRound());
+      reclaimer.addReferences(report.getReferences());
     }
   }
 
@@ -283,6 +287,7 @@ final class ControlLeader {
     elapsedMillis += TICK_MILLIS;
     members.onTick(TICK_MILLIS);
     watermark.onTick(TICK_MILLIS);
+    reclaimer.onTick(TICK_MILLIS);
     status.onTick(TICK_MILLIS);
     if (elapsedMillis % PLAN_INTERVAL_MILLIS == 0) {
       planReplicas();

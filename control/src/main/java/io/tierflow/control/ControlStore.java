@@ -82,6 +82,15 @@ final class ControlStore {
     putRow(batch, DEPLOYMENT_TABLE, deployment.getSequence(), deployment);
   }
 
+  /** The store plans its compactions by the size of deleted ranges, not of overwritten rows. */
+  static void replaceDeployment(MutationBatch.Builder batch, Deployment deployment) {
+    batch
+        .addMutationsBuilder()
+        .setKey(createKey(DEPLOYMENT_TABLE, deployment.getSequence()))
+        .setRangeEnd(createKey(DEPLOYMENT_TABLE, deployment.getSequence() + 1));
+    putDeployment(batch, deployment);
+  }
+
   static void putCallLog(MutationBatch.Builder batch, ControlCallLog log) {
     putRow(batch, CALL_LOG_TABLE, log.getNodeId(), log);
   }

@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's copy of the metadata on disk: one file for each deployment, written once, and one for
- * the rest, replaced atomically. A file holds a CRC32C of what follows it, the format version, and
- * a protobuf message. All methods block.
+ * A node's copy of the metadata on disk: one file for each deployment, and one for the rest. An
+ * intact file is replaced atomically. A file holds a CRC32C of what follows it, the format version,
+ * and a protobuf message. All methods block.
  */
 final class MetadataFiles {
   /**
@@ -42,6 +42,7 @@ final class MetadataFiles {
 
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
   private static final String TEMPORARY_FILE = "metadata.tmp";
+  private static final String TEMPORARY_DEPLOYMENT_FILE = "deployment.tmp";
   private static final String PROCESS_FILE = "processes";
   private static final int MAX_PROCESS_COUNT = 1_000;
   private static final int FORMAT_VERSION = 1;
@@ -79,9 +80,17 @@ final class MetadataFiles {
     return readFile(getDeploymentFile(sequence), Deployment.parser());
   }
 
+  /** Also applies reclamations. No snapshot counts them before that, so a crash repeats it. */
   void saveDeployments(List<Deployment> deployments) {
-    deployments.forEach(
-        deployment -> writeFile(getDeploymentFile(deployment.getSequence()), deployment));
+    for (Deployment deployment : deployments) {
+      writeFile(getDeploymentFile(deployment.getSequence()), deployment);
+      for (Deployment rewritten :
+          Deployments.readWithoutRemovedContents(
+              this::readDeployment, deployment.getReclamation())) {
+        writeFile(TEMPORARY_DEPLOYMENT_FILE, rewritten);
+        files.renameFile(TEMPORARY_DEPLOYMENT_FILE, getDeploymentFile(rewritten.getSequence()));
+      }
+    }
     files.syncDirectory();
   }
 

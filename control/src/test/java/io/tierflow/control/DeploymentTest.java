@@ -7,7 +7,6 @@ import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,13 +74,12 @@ class DeploymentTest {
     cluster.expectOk(deletion);
 
     cluster.runSeconds(60);
-    assertThat(cluster.submitRequest(deploy).getDeployment().getSequence()).isEqualTo(4);
+    assertThat(getVersions(cluster.submitRequest(deploy).getDeployment())).containsExactly(3);
     assertThat(cluster.submitRequest(deletion).getStatus())
         .isEqualTo(ControlResponse.Status.NOT_FOUND);
   }
 
   @Test
-  @ExpectedFailure(message = "the stored contents")
   void aDeletedDefinitionWithoutInstancesLeavesTheDisk() {
     TestCluster cluster = TestCluster.startCluster(1, 3, 1);
     cluster.expectOk(TestCluster.createDeploy("a", FIRST));

@@ -71,6 +71,10 @@ final class PartitionLedger {
         GroupReport.newBuilder()
             .setGroupId(partitionId)
             .setDeploymentSequence(deploymentSequenceById.merge(partitionId, installed, Math::max));
+    if (metadata.hasReferenceScan()
+        && installed >= metadata.getReferenceScan().getDeploymentSequence()) {
+      report.getReferencesBuilder().setScanId(metadata.getReferenceScan().getId());
+    }
     for (SlotMove move : metadata.getMovesList()) {
       if (move.getSourcePartitionId() == partitionId) {
         report
@@ -89,6 +93,11 @@ final class PartitionLedger {
     int partitionId = report.getGroupId();
     int[] slots =
         IntStream.range(0, Slots.COUNT).filter(slot -> ownerBySlot[slot] == partitionId).toArray();
+    if (report.hasReferences()) {
+      Arrays.stream(slots)
+          .forEach(
+              slot -> report.getReferencesBuilder().addSlots(Slots.createRange(slot, slot + 1)));
+    }
     long boundMillis = getTimeMillis();
     for (Map.Entry<Integer, Long> held : heldBoundBySlot.entrySet()) {
       boundMillis =

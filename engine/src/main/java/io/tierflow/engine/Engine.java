@@ -5,6 +5,8 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +35,17 @@ public interface Engine {
   }
 
   /**
-   * Reads and compiles what the deployment {@code summary} needs. Unlike all other methods, it
-   * blocks and runs on another thread. Returns null while the node's copy of the contents is
-   * damaged. The host runs each deployment's steps once over the partition's life, in order.
+   * Reads and compiles what the deployment {@code summary} needs. It blocks and runs on another
+   * thread. Returns null while the node's copy of the contents is damaged. The host runs each
+   * deployment's steps once over the partition's life, in order.
    */
   @Nullable Installation prepareInstallation(Deployment summary, long nowMillis);
+
+  /**
+   * Passes the keys of the definitions that a slot's {@code record} needs to {@code consumer}. It
+   * runs on another thread.
+   */
+  void findDefinitionKeys(KeyValue record, LongConsumer consumer);
 
   void updateJobDemand(GatewayId gateway, JobDemand demand);
 

@@ -29,6 +29,7 @@ import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.DefinitionCache;
+import io.tierflow.engine.state.DefinitionKeys;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The engine: wires the transaction logic to the host and to the background indexes. */
@@ -168,6 +170,11 @@ public final class WorkflowEngine implements Engine {
   @Override
   public @Nullable Installation prepareInstallation(Deployment summary, long nowMillis) {
     return installations.planInstallation(summary, nowMillis);
+  }
+
+  @Override
+  public void findDefinitionKeys(KeyValue record, LongConsumer consumer) {
+    DefinitionKeys.findKeys(record, consumer);
   }
 
   @Override

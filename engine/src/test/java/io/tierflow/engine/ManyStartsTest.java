@@ -9,12 +9,16 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.state.DefinitionKeys;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.KeyValue;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +55,24 @@ class ManyStartsTest extends EngineFixture {
     assertThat(cluster.statistics.maxMutationCount).isLessThan(200);
     assertThat(cluster.statistics.writtenBytes).isLessThan(3_000L * MAX_PROCESS_COUNT);
     assertOneJobPerProcess(MAX_PROCESS_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recordsReferToEveryDefinitionFromThePublicationOn(Trigger trigger) {
+    deployProcesses(trigger, 100, createTask("work"));
+    long callId = client.submitRequest(createRequest(trigger, "{}"), 0);
+    while (!cluster.countRecords().containsKey(RecordKind.DEFERRED_STARTS)) {
+      cluster.runNextEvent();
+    }
+
+    do {
+      Set<Long> definitionKeys = new HashSet<>();
+      cluster.values.forEach(
+          (key, value) -> DefinitionKeys.findKeys(new KeyValue(key, value), definitionKeys::add));
+      assertThat(definitionKeys).filteredOn(key -> key != 0).hasSize(100);
+      cluster.runNextEvent();
+    } while (cluster.hasPendingEvent() && !cluster.responses.containsKey(callId));
   }
 
   @ParameterizedTest

@@ -6,11 +6,14 @@ import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.ReferenceScan;
 import io.tierflow.protocol.schema.RequestBatch;
 import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A running engine with its request intake, handoffs and reports, for one term. */
 final class ActivePartition {
@@ -26,9 +29,11 @@ final class ActivePartition {
   private final DeploymentInstaller deployments;
   private final HandoffSource handoffSource;
   private final HandoffTarget handoffTarget;
+  private final DictionaryRemover dictionaryRemover;
   private final BatchTrigger reportTrigger;
   private List<SlotMove> outgoingMoves = List.of();
   private List<SlotMove> incomingMoves = List.of();
+  private @Nullable ReferenceScanner referenceScanner;
   private long reportSequence;
   private long nextReportMillis;
   private long reportedAssignmentEpoch;
@@ -42,6 +47,7 @@ final class ActivePartition {
     intake = new RequestIntake(state, engine, loadCounter);
     reportTrigger = new BatchTrigger(state.environment.context.loop(), 0, this::sendReport);
     deployments = new DeploymentInstaller(state, engine, reportTrigger::requestRun);
+    dictionaryRemover = new DictionaryRemover(state);
     handoffSource = new HandoffSource(state, engine, reportTrigger::requestRun);
     handoffTarget = new HandoffTarget(state, engine, reportTrigger::requestRun);
   }
@@ -61,6 +67,7 @@ final class ActivePartition {
     state.scheduler.stop();
     handoffSource.close();
     deployments.close();
+    closeReferenceScanner();
   }
 
   EngineStatus getStatus() {
@@ -164,6 +171,8 @@ final class ActivePartition {
     }
     engine.onTick();
     advanceControlOrders();
+    advanceReferenceScan();
+    dictionaryRemover.onTick();
     long nowMillis = state.environment.getMonotonicMillis();
     if (nowMillis >= nextReportMillis) {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;
@@ -178,8 +187,30 @@ final class ActivePartition {
   private void advanceControlOrders() {
     deployments.installNextDeployment();
     if (state.session.isAcceptingProposals()) {
-      handoffSource.advanceMoves(outgoingMoves);
+      // A reclamation decides whether a handoff includes the definitions.
+      if (outgoingMoves.isEmpty() || !deployments.hasPendingReclamation()) {
+        handoffSource.advanceMoves(outgoingMoves);
+      }
       incomingMoves.forEach(handoffTarget::advanceMove);
+    }
+  }
+
+  private void advanceReferenceScan() {
+    ReferenceScan scan = state.environment.metadata.getReferenceScan();
+    if (referenceScanner != null && referenceScanner.getScanId() != scan.getId()) {
+      closeReferenceScanner();
+    }
+    if (referenceScanner != null) {
+      referenceScanner.onTick();
+    } else if (scan.getId() != 0) {
+      referenceScanner = new ReferenceScanner(state, engine, scan, reportTrigger::requestRun);
+    }
+  }
+
+  private void closeReferenceScanner() {
+    if (referenceScanner != null) {
+      referenceScanner.close();
+      referenceScanner = null;
     }
   }
 
@@ -206,6 +237,9 @@ final class ActivePartition {
             .setPurgeBoundMillis(Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
             .setIsCongested(state.environment.congestion.wasRecentlyCongested())
             .setStateBytes(stateBytes);
+    Optional.ofNullable(referenceScanner)
+        .map(ReferenceScanner::getResult)
+        .ifPresent(builder::setReferences);
     outgoingMoves.forEach(move -> builder.addMoves(handoffSource.createReport(move)));
     incomingMoves.forEach(move -> builder.addMoves(handoffTarget.createReport(move)));
     GroupReport report = builder.build();

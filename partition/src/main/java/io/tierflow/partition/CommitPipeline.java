@@ -12,8 +12,10 @@ import io.tierflow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ final class CommitPipeline {
   private PendingEntry entry = new PendingEntry();
   private EffectBatch effects = new EffectBatch();
   private PartitionHeader proposedHeader = PartitionHeader.getDefaultInstance();
+  private @Nullable List<Mutation> recordedMutations;
   private boolean headerWriteRequested;
   private long lastProposedIndex;
   private int unreleasedBatchCount;
@@ -102,6 +105,17 @@ final class CommitPipeline {
 
   void removeCommitListener(Consumer<MutationBatch> listener) {
     commitListeners.remove(listener);
+  }
+
+  void startRecording() {
+    recordedMutations = new ArrayList<>();
+  }
+
+  /** Returns at least the keys and ranges of all mutations since {@link #startRecording}. */
+  List<Mutation> stopRecording() {
+    List<Mutation> proposed = Objects.requireNonNull(recordedMutations);
+    recordedMutations = null;
+    return Stream.concat(proposed.stream(), entry.streamMutations()).toList();
   }
 
   long getProposedTimeMillis() {
@@ -190,6 +204,12 @@ final class CommitPipeline {
             .setValue(proposedHeader.toByteString())
             .build());
     MutationBatch mutations = entry.proposeEntry(session, compressor);
+    if (recordedMutations != null) {
+      for (Mutation mutation : mutations.getMutationsList()) {
+        recordedMutations.add(
+            mutation.hasValue() ? mutation.toBuilder().clearValue().build() : mutation);
+      }
+    }
     lastProposedIndex = entry.getIndex();
     unappliedEntries.add(new UnappliedEntry(lastProposedIndex, entry.getSizeBytes()));
     addUnappliedBytes(entry.getSizeBytes());

@@ -6,9 +6,11 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.Reclamation;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -44,6 +46,13 @@ final class DeploymentInstaller {
     return failure;
   }
 
+  boolean hasPendingReclamation() {
+    List<Deployment> summaries = state.environment.metadata.getDeploymentsList();
+    int installedCount = (int) Math.min(state.counters.deploymentSequence, summaries.size());
+    return summaries.subList(installedCount, summaries.size()).stream()
+        .anyMatch(Deployment::hasReclamation);
+  }
+
   void installNextDeployment() {
     Metadata metadata = state.environment.metadata;
     if (isInstalling
@@ -67,10 +76,11 @@ final class DeploymentInstaller {
   private void prepareInstallation(Deployment summary) {
     LoopContext context = state.environment.context;
     long nowMillis = state.counters.timeMillis;
+    Deployment permitted = excludeUnverifiedRemovals(summary);
     context
         .bindExecutor(context.deploymentPool())
         .submit(
-            () -> Optional.ofNullable(engine.prepareInstallation(summary, nowMillis)),
+            () -> Optional.ofNullable(engine.prepareInstallation(permitted, nowMillis)),
             installation -> {
               if (!state.ended) {
                 installation.ifPresentOrElse(
@@ -78,6 +88,22 @@ final class DeploymentInstaller {
                     () -> retryLater("the leader is replacing its damaged copy of the contents"));
               }
             });
+  }
+
+  /** A log that was restored from before the scan may hold instances that the scan did not see. */
+  private Deployment excludeUnverifiedRemovals(Deployment summary) {
+    Reclamation reclamation = summary.getReclamation();
+    boolean isVerified =
+        reclamation.getRemovedList().stream()
+            .allMatch(removed ->
+                reclamation.getScanId() <= state.counters.referenceScanId
+                    && Collections.disjoint(
+                        removed.getDefinitionKeysList(), state.counters.referencedSealedKeys));
+    if (isVerified || !state.directory.hasSlots()) {
+      return summary;
+    }
+    state.counters.retainsDefinitions = true;
+    return summary.toBuilder().setReclamation(reclamation.toBuilder().clearRemoved()).build();
   }
 
   private void submitStep(Installation installation) {

@@ -136,6 +136,9 @@ final class HandoffTarget {
     // Staged records bypass the overlay, so they can be read only after the store holds them.
     state.pipeline.runAfterApply(() -> {
       state.overlay.invalidateSlots(slots);
+      if (state.counters.retainsDefinitions) {
+        state.overlay.invalidateAbsentDefinitions(state.session.getAppliedIndex());
+      }
       state.directory.startServing(slots);
       state.environment.observer.onSlotsAcquired(state.getPartitionId(), slots, epoch);
       engine.onSlotsAcquired(slots);

@@ -7,6 +7,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.UnverifiedDowntime;
+import java.util.List;
 
 /** The values of the partition header, including the effects of uncommitted transactions. */
 final class PartitionCounters {
@@ -30,6 +31,9 @@ final class PartitionCounters {
 
   long deploymentSequence;
   int deploymentPosition;
+  long referenceScanId;
+  List<Long> referencedSealedKeys = List.of();
+  boolean retainsDefinitions;
 
   /** Every entry carries the header, so no record commits before the level that permitted it. */
   int featureLevel = FeatureLevels.SUPPORTED.getMin();
@@ -47,6 +51,7 @@ final class PartitionCounters {
     FeatureLevels.checkReadable("a partition", header.getFeatureLevel(), FeatureLevels.SUPPORTED);
     featureLevel = Math.max(featureLevel, header.getFeatureLevel());
     nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
+    retainsDefinitions |= header.getRetainsDefinitions();
   }
 
   PartitionHeader toHeader() {
@@ -62,6 +67,9 @@ final class PartitionCounters {
         .setIsTimeUnconfirmed(isTimeUnconfirmed)
         .setDeploymentSequence(deploymentSequence)
         .setDeploymentPosition(deploymentPosition)
+        .setReferenceScanId(referenceScanId)
+        .addAllReferencedSealedKeys(referencedSealedKeys)
+        .setRetainsDefinitions(retainsDefinitions)
         .setFeatureLevel(featureLevel)
         .build();
   }

@@ -50,6 +50,8 @@ final class PartitionState {
     isFirstTermAfterLevel1 = header.getFeatureLevel() == 0 && header.getTimeMillis() != 0;
     counters.deploymentSequence = header.getDeploymentSequence();
     counters.deploymentPosition = header.getDeploymentPosition();
+    counters.referenceScanId = header.getReferenceScanId();
+    counters.referencedSealedKeys = header.getReferencedSealedKeysList();
     clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
     directory = new SlotDirectory(session.getGroupId(), slots);
     reader = new DecompressingReader(session.getStore(), this::reportMissingDictionary);

@@ -7,6 +7,7 @@ import io.tierflow.raft.api.LeaderSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The mutations of the next log entry. */
@@ -26,6 +27,10 @@ final class PendingEntry {
 
   void removeMutation(int position) {
     sizeBytes -= Objects.requireNonNull(mutations.set(position, null)).getSerializedSize();
+  }
+
+  Stream<Mutation> streamMutations() {
+    return mutations.stream().filter(Objects::nonNull);
   }
 
   boolean isEmpty() {

@@ -1,5 +1,6 @@
 package io.tierflow.partition;
 
+import io.tierflow.engine.state.Definitions;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
@@ -28,8 +29,8 @@ final class SlotCopyStream {
   private long laterMutationBytes;
   private KeyValueStore.@Nullable Snapshot snapshot;
 
-  /** Null once the whole snapshot has been read. */
-  private @Nullable KeyRange unreadRange;
+  /** Empty once the whole snapshot has been read. */
+  private final ArrayDeque<KeyRange> unreadRanges = new ArrayDeque<>();
 
   private @Nullable MutationBatch readBatch;
   private boolean closed;
@@ -38,7 +39,10 @@ final class SlotCopyStream {
     this.state = state;
     this.slots = slots;
     this.onReadable = onReadable;
-    this.unreadRange = SlotDirectory.getKeyRange(slots);
+    if (state.counters.retainsDefinitions) {
+      unreadRanges.add(Definitions.IMMUTABLE_RANGE);
+    }
+    unreadRanges.add(SlotDirectory.getKeyRange(slots));
   }
 
   void openSnapshot() {
@@ -59,7 +63,7 @@ final class SlotCopyStream {
       readAhead();
       return batch;
     }
-    if (unreadRange != null || laterMutations.isEmpty()) {
+    if (!unreadRanges.isEmpty() || laterMutations.isEmpty()) {
       return null;
     }
     MutationBatch.Builder builder = MutationBatch.newBuilder();
@@ -73,7 +77,7 @@ final class SlotCopyStream {
   }
 
   boolean isSnapshotConsumed() {
-    return unreadRange == null;
+    return unreadRanges.isEmpty();
   }
 
   /** The size of the committed mutations that have not been polled. */
@@ -96,7 +100,7 @@ final class SlotCopyStream {
 
   private void readAhead() {
     KeyValueReader reader = Objects.requireNonNull(snapshot);
-    KeyRange range = Objects.requireNonNull(unreadRange);
+    KeyRange range = unreadRanges.getFirst();
     int maxBytes = state.environment.settings.handoffChunkBytes();
     state.runInBackground(
         () -> state.reader.scanSnapshot(reader, range, maxBytes),
@@ -109,11 +113,13 @@ final class SlotCopyStream {
   }
 
   private void completeRead(KeyRange range, List<KeyValue> records) {
-    if (records.isEmpty()) {
-      unreadRange = null;
+    unreadRanges.removeFirst();
+    if (records.isEmpty() && unreadRanges.isEmpty()) {
       closeSnapshot();
+    } else if (records.isEmpty()) {
+      readAhead();
     } else {
-      unreadRange = range.getRangeAfter(records.getLast().key());
+      unreadRanges.addFirst(range.getRangeAfter(records.getLast().key()));
       MutationBatch.Builder batch = MutationBatch.newBuilder();
       for (KeyValue record : records) {
         batch.addMutations(Mutation.newBuilder().setKey(record.key()).setValue(record.value()));

@@ -66,6 +66,10 @@ final class StateOverlay {
       pinCount--;
     }
 
+    private boolean isUnapplied(long appliedIndex) {
+      return lastWriter != null && lastWriter.getIndex() > appliedIndex;
+    }
+
     private long getSizeBytes() {
       return (long) CELL_OVERHEAD_BYTES + key.size() + (value == null ? 0 : value.size());
     }
@@ -135,6 +139,18 @@ final class StateOverlay {
     }
   }
 
+  /** Evicts what says that a definition is absent, after a handoff may have stored it. */
+  void invalidateAbsentDefinitions(long appliedIndex) {
+    for (Cell cell : evictionQueue) {
+      if (!cell.removed
+          && cell.value == null
+          && !cell.isUnapplied(appliedIndex)
+          && StorageKeys.getSlotOrNamespace(cell.key) == StorageKeys.DEFINITION_NAMESPACE) {
+        removeCell(cell);
+      }
+    }
+  }
+
   void evictCells(long appliedIndex, long maxBytes) {
     int blockedCount = 0;
     while (sizeBytes > maxBytes && blockedCount < MAX_BLOCKED_CELLS_PER_PASS) {
@@ -142,8 +158,7 @@ final class StateOverlay {
       if (cell.removed) {
         continue;
       }
-      boolean unapplied = cell.lastWriter != null && cell.lastWriter.getIndex() > appliedIndex;
-      if (unapplied || !cell.loaded || cell.pinCount > 0) {
+      if (cell.isUnapplied(appliedIndex) || !cell.loaded || cell.pinCount > 0) {
         blockedCount++;
         evictionQueue.addLast(cell);
       } else if (cell.referenced) {

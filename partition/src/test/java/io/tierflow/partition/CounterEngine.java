@@ -14,8 +14,10 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /**
  * Each message adds 1 to the counter of its correlation key, and is answered with the new value.
@@ -88,6 +90,9 @@ record CounterEngine(EngineHost host) implements Engine {
       return position + 1 < summary.getResourcesCount() ? position + 1 : Installation.FINISHED;
     };
   }
+
+  @Override
+  public void findDefinitionKeys(KeyValue record, LongConsumer consumer) {}
 
   @Override
   public void updateJobDemand(GatewayId gateway, JobDemand demand) {}

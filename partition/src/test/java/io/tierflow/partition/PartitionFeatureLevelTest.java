@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.PartitionHeader;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +41,6 @@ class PartitionFeatureLevelTest {
   }
 
   @Test
-  @ExpectedFailure(message = "the unused dictionary")
   void deletesTheUnusedDictionariesOfAnEarlierRelease() {
     ByteString key = ByteString.fromHex("ff01640001");
     Mutation.Builder put =

@@ -12,6 +12,7 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
@@ -142,12 +143,16 @@ final class Scenario {
   }
 
   long createRegister(Machine gateway, int slot) {
+    return createInSlot(gateway, Commands.createRegister("register"), slot).getInstanceKey();
+  }
+
+  InstanceView createInSlot(Machine gateway, Request.Builder creation, int slot) {
     List<CallResult> results = new ArrayList<>();
     RunningNode node = gateway.getNode();
-    Request request = Commands.createRegister("register").setSlot(slot).build();
+    Request request = creation.setSlot(slot).build();
     node.loop()
         .execute(() -> node.core().getGateway().submitRequest(request, 20_000, null, results::add));
-    return waitForResult(results).response().getInstance().getInstanceKey();
+    return waitForResult(results).response().getInstance();
   }
 
   void writeRegister(Machine gateway, long instanceKey, int value) {

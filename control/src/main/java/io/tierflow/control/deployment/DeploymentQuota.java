@@ -120,7 +120,7 @@ final class DeploymentQuota {
     return resource.getProcesses(name.getProcessIndex()).getProcessId();
   }
 
-  private static long getContentBytes(Deployment deployment) {
+  static long getContentBytes(Deployment deployment) {
     return deployment.getResourcesList().stream().mapToLong(Resource::getContentBytes).sum();
   }
 

@@ -8,6 +8,7 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
+import io.tierflow.protocol.schema.Reclamation;
 import io.tierflow.protocol.schema.Resource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ public final class DeploymentRegistry {
   private record Definition(Deployment deployment, Resource resource, ProcessDefinition process) {}
 
   private final DeploymentQuota quota = new DeploymentQuota();
+  private final DeletedResources deletedResources = new DeletedResources();
   private final Map<Long, Definition> undeletedByKey = new HashMap<>();
   private final Map<String, NavigableMap<Integer, Definition>> undeletedByProcessId =
       new HashMap<>();
@@ -106,7 +108,11 @@ public final class DeploymentRegistry {
   private Deployment addVersions(Deployment request) throws RefusalException {
     long key = lastKey + 1;
     Deployment.Builder builder =
-        request.toBuilder().clearDeletion().setSequence(entryCount + 1L).setDeploymentKey(key);
+        request.toBuilder()
+            .clearDeletion()
+            .clearReclamation()
+            .setSequence(entryCount + 1L)
+            .setDeploymentKey(key);
     for (Resource.Builder resource : builder.getResourcesBuilderList()) {
       for (ProcessDefinition.Builder process : resource.getProcessesBuilderList()) {
         int lastVersion = lastVersionByProcessId.getOrDefault(process.getProcessId(), 0);
@@ -142,11 +148,22 @@ public final class DeploymentRegistry {
           .setRestored(restored.process())
           .setRestoredSequence(restored.deployment().getSequence());
     }
-    Deployment entry =
-        Deployment.newBuilder().setSequence(entryCount + 1L).setDeletion(deletion).build();
+    appendEntry(Deployment.newBuilder().setDeletion(deletion));
+    return true;
+  }
+
+  public DeletedResources getDeletedResources() {
+    return deletedResources;
+  }
+
+  public void addReclamation(Reclamation reclamation) {
+    appendEntry(Deployment.newBuilder().setReclamation(reclamation));
+  }
+
+  private void appendEntry(Deployment.Builder builder) {
+    Deployment entry = builder.setSequence(entryCount + 1L).build();
     indexEntry(entry);
     unstoredEntries.add(entry);
-    return true;
   }
 
   private static void checkResources(Deployment request) throws RefusalException {
@@ -204,6 +221,7 @@ public final class DeploymentRegistry {
       lastDeletionSequence = summary.getSequence();
       removeDefinition(summary.getDeletion().getDefinition());
     }
+    deletedResources.applyReclamation(summary.getReclamation(), summary.getSequence());
     lastKey = Math.max(lastKey, summary.getDeploymentKey());
     for (Resource resource : summary.getResourcesList()) {
       for (ProcessDefinition process : resource.getProcessesList()) {
@@ -217,13 +235,14 @@ public final class DeploymentRegistry {
   }
 
   private void removeDefinition(ProcessDefinition process) {
-    Resource resource =
-        requireNonNull(undeletedByKey.remove(process.getDefinitionKey())).resource();
+    Definition removed = requireNonNull(undeletedByKey.remove(process.getDefinitionKey()));
+    Resource resource = removed.resource();
     getVersions(process.getProcessId()).remove(process.getVersion());
     quota.releaseDefinition(resource, process.getProcessId());
     if (resource.getProcessesList().stream()
         .noneMatch(sibling -> undeletedByKey.containsKey(sibling.getDefinitionKey()))) {
       quota.releaseResource(resource);
+      deletedResources.addResource(removed.deployment(), resource, lastDeletionSequence);
     }
   }
 }

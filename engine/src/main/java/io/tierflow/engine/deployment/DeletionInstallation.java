@@ -1,5 +1,6 @@
 package io.tierflow.engine.deployment;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.engine.Installation;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.LatestDefinition;
@@ -10,10 +11,12 @@ import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes every record by which an instance of a definition can start. The definition and its
- * resource remain, because running instances refer to them, and can move here from any partition.
+ * resource remain until a reclamation, because running instances refer to them, and can move here
+ * from any partition.
  *
  * @param onPublished receives the result of {@link LatestVersions#applyChanges}
  */
@@ -30,13 +33,23 @@ record DeletionInstallation(
             transaction,
             Definitions.createNameKey(RecordKind.LATEST_VERSION, processId),
             LatestDefinition.parser());
-    if (latest != null && latest.getDefinition().getDefinitionKey() == deleted.getDefinitionKey()) {
+    // A partition that has skipped removed versions can have another latest version than the
+    // deleted.
+    if (deletion.hasRestored()
+        || (latest != null
+            && latest.getDefinition().getDefinitionKey() == deleted.getDefinitionKey())) {
       LatestVersions.Change change =
-          new LatestVersions.Change(
-              processId, deletion.hasRestored() ? deletion.getRestored() : null, restoredEvents);
+          new LatestVersions.Change(processId, findRestored(transaction), restoredEvents);
       List<String> timerProcessIds = LatestVersions.applyChanges(List.of(change), transaction);
       transaction.runAfterSuccess(() -> onPublished.accept(timerProcessIds));
     }
     return FINISHED;
+  }
+
+  /** Returns null also for a skipped version, whose own deletion follows. */
+  private @Nullable ProcessDefinition findRestored(Transaction transaction) {
+    ProcessDefinition restored = deletion.getRestored();
+    ByteString key = Definitions.createVersionKey(restored.getProcessId(), restored.getVersion());
+    return deletion.hasRestored() && transaction.get(key) != null ? restored : null;
   }
 }

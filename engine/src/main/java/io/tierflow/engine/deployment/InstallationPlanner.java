@@ -6,6 +6,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.Installation;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
@@ -42,6 +43,9 @@ public final class InstallationPlanner {
     if (summary.hasDeletion()) {
       return planDeletion(summary.getDeletion(), nowMillis);
     }
+    if (summary.hasReclamation()) {
+      return new ReclamationInstallation(summary.getReclamation());
+    }
     Deployment deployment = reader.readDeployment(summary.getSequence());
     if (deployment == null) {
       return null;
@@ -74,6 +78,9 @@ public final class InstallationPlanner {
 
   /** A resource that does not compile can run no instance, and must not block later deployments. */
   private List<StartEvents> evaluateStartEvents(Resource resource, long nowMillis) {
+    if (Deployments.isContentRemoved(resource)) {
+      return Collections.nCopies(resource.getProcessesCount(), StartEvents.NONE);
+    }
     try {
       CompiledResource compiled =
           processes.getOrCompileDeployed(

@@ -7,24 +7,32 @@ import io.tierflow.engine.Installation;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.DefinitionRecord;
 import io.tierflow.engine.state.Definitions;
+import io.tierflow.engine.state.KeyBuilder;
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Stores the resources of a deployment, to which nothing refers yet, and then publishes all their
  * definitions in one step. A position is an index into the resources followed by the definitions.
+ *
+ * <p>A resource whose content is removed is skipped. It keeps its positions, because the next
+ * leader's copy of the deployment may still have the content.
  */
 final class ResourceInstallation implements Installation {
   private record Publication(LatestVersions.Change change, long resourceKey) {}
 
   private final List<KeyValue> resources = new ArrayList<>();
   private final List<Publication> publications = new ArrayList<>();
+  private final Set<Long> skippedResourceKeys = new HashSet<>();
   private final Consumer<List<String>> onPublished;
 
   /** {@code onPublished} receives the result of {@link LatestVersions#applyChanges}. */
@@ -35,6 +43,9 @@ final class ResourceInstallation implements Installation {
   /** {@code events} has one element for each process of {@code resource}. */
   void addResource(Resource resource, List<StartEvents> events) {
     long resourceKey = resource.getProcesses(0).getDefinitionKey();
+    if (Deployments.isContentRemoved(resource)) {
+      skippedResourceKeys.add(resourceKey);
+    }
     resources.add(
         new KeyValue(
             Definitions.createNumberKey(RecordKind.RESOURCE, resourceKey),
@@ -53,7 +64,9 @@ final class ResourceInstallation implements Installation {
     int next = position;
     for (long bytes = 0; next < resources.size() && bytes < Limits.BATCH_BYTES; next++) {
       KeyValue resource = resources.get(next);
-      transaction.put(resource.key(), resource.value());
+      if (!skippedResourceKeys.contains(KeyBuilder.readLastLong(resource.key()))) {
+        transaction.put(resource.key(), resource.value());
+      }
       bytes += resource.value().size();
     }
     return next > position ? next : publishDefinitions(position - resources.size(), transaction);
@@ -62,7 +75,10 @@ final class ResourceInstallation implements Installation {
   /** Only a deployment of feature level 1 can have more definitions than one step publishes. */
   private int publishDefinitions(int start, Transaction transaction) {
     int end = Math.min(publications.size(), start + Limits.MAX_DEPLOYED_PROCESSES);
-    List<Publication> batch = publications.subList(start, end);
+    List<Publication> batch =
+        publications.subList(start, end).stream()
+            .filter(publication -> !skippedResourceKeys.contains(publication.resourceKey()))
+            .toList();
     List<String> timerProcessIds =
         LatestVersions.applyChanges(batch.stream().map(Publication::change).toList(), transaction);
     for (Publication publication : batch) {

@@ -12,6 +12,7 @@ import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.ThrownSignal;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.Definitions;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.protocol.Keys;
@@ -122,7 +123,10 @@ public final class Signals {
     }
     if (signal.hasStart()) {
       long definitionKey = signal.getStart().getDefinitionKey();
-      if (execution.getState().getDefinitions().findByKey(definitionKey) != null) {
+      Definitions definitions = execution.getState().getDefinitions();
+      if (definitions.isSealed(definitionKey)) {
+        acknowledgeSignal(signal.getOutboxId());
+      } else if (definitions.findByKey(definitionKey) != null) {
         long key = publishThrown(signal, ByteString.EMPTY);
         Channel channel = getChannel(signal.getName());
         execution

@@ -11,12 +11,21 @@ import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.StartSubscriptions;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.runtime.KeyRange;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the definition namespace. */
 public final class Definitions {
+  /**
+   * The resources and definitions: all that a running instance needs, and nothing that starts one.
+   */
+  public static final KeyRange IMMUTABLE_RANGE =
+      new KeyRange(
+          RecordKind.RESOURCE.startDefinitionKey().build(),
+          RecordKind.DEFINITION.startDefinitionKey().buildRange().end());
+
   private final Transaction transaction;
   private final DefinitionCache cache;
 
@@ -37,6 +46,11 @@ public final class Definitions {
   public @Nullable Definition findByKey(long definitionKey) {
     Definition cached = cache.findDefinition(definitionKey);
     return cached == null ? loadDefinition(definitionKey) : cached;
+  }
+
+  /** Returns whether the definition is deleted, and all its pending starts were carried out. */
+  public boolean isSealed(long definitionKey) {
+    return transaction.get(createNumberKey(RecordKind.SEALED_DEFINITION, definitionKey)) != null;
   }
 
   /** Returns null for a deleted definition. */

@@ -11,6 +11,7 @@ import io.tierflow.engine.schema.TimerRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,15 @@ public final class Instance {
     mayHideRemoval = attributes.getUndrainedSubscriptionCount() > 0 || attributes.hasAgenda();
     this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
     this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
+  }
+
+  /** The elements' own keys are relative to the unknown instance key, and therefore invalid. */
+  static List<StoredElement> parseInlineElements(RecordSection stored) {
+    RecordReader reader = new RecordReader(stored);
+    reader.readInt();
+    reader.readSection();
+    int inlineCount = reader.readInt();
+    return Stream.generate(() -> StoredElement.decode(reader)).limit(inlineCount).toList();
   }
 
   /** Reserves a block of keys and returns its first. */

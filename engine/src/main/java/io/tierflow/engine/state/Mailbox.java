@@ -102,6 +102,13 @@ public final class Mailbox {
     return getChannels().getSize() > getInlineChannels().size();
   }
 
+  /** Reads the embedded instance from a record of the kind {@link RecordKind#MAILBOX}. */
+  static RecordSection parseInstanceSection(ByteString mailboxRecord) {
+    RecordReader reader = new RecordReader(RecordSection.copyFrom(mailboxRecord));
+    reader.readKey();
+    return reader.readSection();
+  }
+
   /** Reads the name from a record of the kind {@link RecordKind#CHANNEL}. */
   public static String parseChannelName(ByteString channelRecord) {
     return new RecordReader(RecordSection.copyFrom(channelRecord)).readString();

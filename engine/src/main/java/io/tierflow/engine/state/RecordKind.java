@@ -49,7 +49,8 @@ public enum RecordKind {
   LATEST_VERSION(0x33),
   MESSAGE_START(0x34),
   SIGNAL_START(0x35),
-  TIMER_START(0x36);
+  TIMER_START(0x36),
+  SEALED_DEFINITION(0x37);
 
   private final int code;
 

@@ -11,6 +11,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.state.Groups;
 import io.tierflow.node.NodeCore;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Resource;
@@ -200,9 +201,12 @@ public final class WarmUp {
     long remainingBytes = BpmnCompiler.MAX_COMPILED_BYTES;
     for (Deployment summary : summaries.reversed()) {
       Deployment deployment =
-          summary.hasDeletion() ? summary : reader.readDeployment(summary.getSequence());
+          summary.getResourcesCount() == 0 ? summary : reader.readDeployment(summary.getSequence());
       for (Resource resource :
           deployment == null ? List.<Resource>of() : deployment.getResourcesList()) {
+        if (Deployments.isContentRemoved(resource)) {
+          continue;
+        }
         remainingBytes -=
             processes
                 .getOrCompileDeployed(

@@ -23,6 +23,7 @@ public final class DecompressingReader implements KeyValueReader {
   private final KeyValueReader store;
   private final IntConsumer missingDictionaryListener;
   private final Map<Integer, ValueDecoder> decodersById = new ConcurrentHashMap<>();
+  private final Map<ByteString, ByteString> retainedDictionariesByKey = new ConcurrentHashMap<>();
 
   /**
    * @param missingDictionaryListener receives the id of a dictionary that {@code store} lacks, as
@@ -41,6 +42,29 @@ public final class DecompressingReader implements KeyValueReader {
   public List<KeyValue> scanSnapshot(KeyValueReader snapshot, KeyRange range, int maxBytes) {
     List<KeyValue> page = snapshot.scan(List.of(range), Integer.MAX_VALUE, maxBytes).getFirst();
     return decodePage(snapshot, range, page, Integer.MAX_VALUE, maxBytes);
+  }
+
+  /**
+   * Returns the keys of the stored dictionaries, and keeps their contents for the snapshots and
+   * reads that outlast their deletion. Blocks.
+   */
+  public List<ByteString> retainDictionaries() {
+    List<KeyValue> dictionaries =
+        store
+            .scan(List.of(ValueFormat.getDictionaryRange()), Integer.MAX_VALUE, Integer.MAX_VALUE)
+            .getFirst();
+    dictionaries.forEach(record -> retainedDictionariesByKey.put(record.key(), record.value()));
+    return dictionaries.stream().map(KeyValue::key).toList();
+  }
+
+  /**
+   * Returns the original of a {@code stored} value that needs a stored dictionary, or else null.
+   */
+  public @Nullable ByteString decodeDictionaryValue(ByteString stored) {
+    return ValueFormat.hasMarker(stored)
+            && ValueFormat.getDictionaryId(stored) != ValueFormat.EMPTY_DICTIONARY_ID
+        ? decodeValue(stored)
+        : null;
   }
 
   @Override
@@ -121,7 +145,8 @@ public final class DecompressingReader implements KeyValueReader {
   }
 
   private @Nullable ValueDecoder loadDecoder(int dictionaryId) {
-    ByteString dictionary = store.get(ValueFormat.createDictionaryKey(dictionaryId));
+    ByteString key = ValueFormat.createDictionaryKey(dictionaryId);
+    ByteString dictionary = retainedDictionariesByKey.getOrDefault(key, store.get(key));
     if (dictionary == null) {
       missingDictionaryListener.accept(dictionaryId);
       return null;

@@ -2,6 +2,7 @@ package io.tierflow.partition.compression;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.protocol.StorageKeys;
+import io.tierflow.runtime.KeyRange;
 import java.nio.ByteBuffer;
 
 /**
@@ -63,6 +64,10 @@ final class ValueFormat {
 
   static ByteString createDictionaryKey(int dictionaryId) {
     return DICTIONARY_PREFIX.concat(encodeId(dictionaryId));
+  }
+
+  static KeyRange getDictionaryRange() {
+    return new KeyRange(DICTIONARY_PREFIX, createDictionaryKey(0xFFFF).concat(encodeId(0)));
   }
 
   private static ByteString encodeId(int dictionaryId) {

@@ -133,7 +133,7 @@ public final class Commands {
     return request.build();
   }
 
-  static ControlRequest deployModel(String processId, String model) {
+  public static ControlRequest deployModel(String processId, String model) {
     Deployment.Builder deployment = Deployment.newBuilder();
     deployment
         .addResourcesBuilder()
@@ -144,7 +144,7 @@ public final class Commands {
     return ControlRequest.newBuilder().setDeploy(deployment).build();
   }
 
-  static String readModel(String processId) {
+  public static String readModel(String processId) {
     try (InputStream stream = Commands.class.getResourceAsStream(processId + ".bpmn")) {
       return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException exception) {

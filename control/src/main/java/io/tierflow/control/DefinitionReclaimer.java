@@ -1,0 +1,166 @@
+package io.tierflow.control;
+
+import io.tierflow.control.deployment.DeletedResources;
+import io.tierflow.control.deployment.DeploymentRegistry;
+import io.tierflow.control.state.ClusterState;
+import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.DefinitionReferences;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.protocol.schema.Reclamation;
+import io.tierflow.protocol.schema.ReferenceScan;
+import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.BlockingExecutor;
+import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.LoopContext;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the deleted resources to which no slot refers.
+ *
+ * <p>A scan reads each slot from one snapshot that follows the deletion. From then on, a reference
+ * arises only from a pending start, which can create its instance in a slot that is already
+ * scanned. A scan without a reference therefore proves only that no start is pending, and seals the
+ * resource. After that no reference can arise, so a later scan without one permits the removal.
+ *
+ * <p>No slot moves between a scan and its reclamations. Each partition can thus check that its own
+ * log has finished the scan, which a restored one has not.
+ */
+final class DefinitionReclaimer {
+  private static final long MIN_DELAY_MILLIS = 2_000;
+  private static final long MAX_DELAY_MILLIS = 3_600_000;
+
+  /** A scan reads the whole state, so the next one waits at least this many times its duration. */
+  private static final int DELAY_PER_SCAN_DURATION = 10;
+
+  private final ClusterState state;
+  private final DeploymentRegistry registry;
+  private final LeaderSession session;
+  private final BlockingExecutor diskExecutor;
+  private final Consumer<MutationBatch.Builder> proposeChanges;
+  private final BitSet scannedSlots = new BitSet(Slots.COUNT);
+  private final Set<Long> referencedKeys = new HashSet<>();
+
+  /** Stays set after the partitions have finished, until all its reclamations are proposed. */
+  private @Nullable ReferenceScan scan;
+
+  private @Nullable PreparedEntry preparedEntry;
+  private boolean isPreparing;
+  private long scannedSequence;
+  private long moveEpochAtScan;
+  private long scanMillis;
+  private long idleMillis;
+  private long backoffMillis = MIN_DELAY_MILLIS;
+
+  private record PreparedEntry(Reclamation reclamation, List<Deployment> rewrittenDeployments) {}
+
+  DefinitionReclaimer(
+      ClusterState state,
+      DeploymentRegistry registry,
+      LeaderSession session,
+      LoopContext context,
+      Consumer<MutationBatch.Builder> proposeChanges) {
+    this.state = state;
+    this.registry = registry;
+    this.session = session;
+    this.proposeChanges = proposeChanges;
+    diskExecutor = context.bindExecutor(context.backgroundPool());
+  }
+
+  void addReferences(DefinitionReferences references) {
+    if (scan != null && references.getScanId() == scan.getId()) {
+      references
+          .getSlotsList()
+          .forEach(slots -> scannedSlots.set(slots.getStart(), slots.getEnd()));
+      scanMillis = Math.max(scanMillis, references.getDurationMillis());
+      referencedKeys.addAll(references.getDefinitionKeysList());
+    }
+  }
+
+  void onTick(long tickMillis) {
+    if (isPreparing) {
+      return;
+    }
+    if (scan == null || state.getHeader().getLastMoveEpoch() != moveEpochAtScan) {
+      scan = null;
+      preparedEntry = null;
+      withdrawScan();
+      idleMillis += tickMillis;
+      startScanIfDue();
+    } else if (preparedEntry == null && scannedSlots.cardinality() == Slots.COUNT) {
+      prepareEntry(scan);
+    } else if (preparedEntry != null && session.isAcceptingProposals()) {
+      proposeEntry(preparedEntry);
+    }
+  }
+
+  private void withdrawScan() {
+    if (state.getHeader().hasReferenceScan()) {
+      state.editHeader().clearReferenceScan();
+    }
+  }
+
+  /** The scans become rarer while they find only the same resources in use. */
+  private void startScanIfDue() {
+    DeletedResources deleted = registry.getDeletedResources();
+    long delayMillis =
+        Math.clamp(
+            scanMillis * DELAY_PER_SCAN_DURATION,
+            deleted.getLastChangeSequence() > scannedSequence ? MIN_DELAY_MILLIS : backoffMillis,
+            MAX_DELAY_MILLIS);
+    if (deleted.isEmpty() || idleMillis < delayMillis || !state.getMoves().isEmpty()) {
+      return;
+    }
+    backoffMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS);
+    scannedSequence = registry.getEntryCount();
+    moveEpochAtScan = state.getHeader().getLastMoveEpoch();
+    scanMillis = 0;
+    idleMillis = 0;
+    scannedSlots.clear();
+    referencedKeys.clear();
+    Metadata.Builder header = state.editHeader();
+    scan =
+        ReferenceScan.newBuilder()
+            .setId(state.getPendingIndex())
+            .setDeploymentSequence(scannedSequence)
+            .build();
+    header.setReferenceScan(scan);
+  }
+
+  private void prepareEntry(ReferenceScan finishedScan) {
+    Reclamation reclamation =
+        registry.getDeletedResources().planReclamation(finishedScan, referencedKeys);
+    if (reclamation == null) {
+      scan = null;
+      return;
+    }
+    isPreparing = true;
+    KeyValueReader store = session.getStore();
+    diskExecutor.submit(
+        () ->
+            Deployments.readWithoutRemovedContents(
+                sequence -> ControlStore.readDeployment(store, sequence), reclamation),
+        rewritten -> {
+          isPreparing = false;
+          preparedEntry = new PreparedEntry(reclamation, rewritten);
+        });
+  }
+
+  private void proposeEntry(PreparedEntry entry) {
+    preparedEntry = null;
+    MutationBatch.Builder batch = MutationBatch.newBuilder();
+    entry
+        .rewrittenDeployments()
+        .forEach(deployment -> ControlStore.replaceDeployment(batch, deployment));
+    registry.addReclamation(entry.reclamation());
+    state.editHeader().setDeploymentCount(registry.getEntryCount());
+    proposeChanges.accept(batch);
+  }
+}
