@@ -348,12 +348,14 @@ class RestoreTest {
 
     scenario.cluster.forgetHistory();
     scenario.cluster.ignoreMetadataOf(later);
+    later.setStoresObserved(false);
     later.start();
 
     assertThatThrownBy(() -> scenario.runForMillis(10_000))
         .hasMessageContaining("The data directory of node 3 does not belong to the history");
     later.stop(Termination.KILL);
     later.getDisk().wipe();
+    later.setStoresObserved(true);
     later.start();
     scenario.runForMillis(10_000);
     scenario.waitForConvergence();

@@ -48,6 +48,7 @@ public final class Machine {
   private @Nullable RunningNode node;
   private EventLoop.@Nullable Timer restartTimer;
   private boolean ioErrorExpected;
+  private boolean areStoresObserved = true;
 
   Machine(SimulatedCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -65,6 +66,11 @@ public final class Machine {
 
   public SimulatedClock getClock() {
     return clock;
+  }
+
+  /** The invariants must not compare the replayed log of another history with the cluster's. */
+  public void setStoresObserved(boolean areObserved) {
+    areStoresObserved = areObserved;
   }
 
   public MachineDisk getDisk() {
@@ -194,8 +200,10 @@ public final class Machine {
           RaftAppliedState.parseFrom(store.get(StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE)))
               .getIndex();
       scheduler.addToTrace(store.getStateHash());
-      cluster.notifyObservers(
-          observer -> observer.onStoreWritten(nodeId, groupId, appliedIndex, store));
+      if (areStoresObserved) {
+        cluster.notifyObservers(
+            observer -> observer.onStoreWritten(nodeId, groupId, appliedIndex, store));
+      }
     } catch (InvalidProtocolBufferException exception) {
       throw new IllegalStateException(
           "Group " + groupId + " has a malformed applied state", exception);

@@ -173,7 +173,7 @@ final class SimulatedWorker {
       closed = true;
       workload
           .getClient()
-          .retryLater(() -> {
+          .reconnectLater(() -> {
             if (connection == this) {
               reconnect();
             }
