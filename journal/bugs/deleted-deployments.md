@@ -30,7 +30,8 @@ deletion gets its own two, the limit is reached about a third sooner (calculated
 
 **Tests.** `ReclamationTest`, `ManyStartsTest.recordsReferToEveryDefinitionFromThePublicationOn` and `DeploymentTest.aDeletedDefinitionWithoutInstancesLeavesTheDisk`.
 They fail if the scan ignores spilled elements, deferred starts or outbox entries, or if a move omits the retained definitions.
-No test restores a partition between the two scans. `scripts/operator/deleted-definitions-under-faults.py` runs real processes.
+No test restores a partition between the two scans. `scripts/operator/deleted-definitions-under-faults.py` runs real processes: its 20 versions of 2 MiB left 2 MiB of metadata.
+Its state fell from 80 to 28 MiB; that the rest awaits a compaction is not confirmed. The tester's script passes, with 3 MiB of metadata.
 
 ## The ids (open)
 

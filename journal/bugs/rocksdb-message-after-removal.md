@@ -6,3 +6,4 @@
 so its native part prints this line, and the call throws `IllegalArgumentException`. `RocksStore.callIfOpen` expects that for a deleted store, and for no other.
 
 **Not changed.** The line goes from native code to standard error. Avoiding it would make a removal wait for a whole compaction.
+The binding's `CompactionOptions` also has no way to cancel the compaction first. Two resizes and six kills on three nodes did not print the line.
