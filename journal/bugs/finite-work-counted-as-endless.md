@@ -41,7 +41,7 @@ Two calls are still acknowledged early, and are expected failures:
 
 | Call | Why it does not wait |
 | --- | --- |
-| One that ends an instance whose successor loops | The attempt kept the start lock in transition. The next message arrived, but a search named only the ended instance, so an endless successor could not be found and cancelled |
+| One that ends an instance whose successor loops | The attempt kept the start lock in transition. The next message arrived, but a search named both instances at once, and a cancellation of the ended one stayed unanswered. That one would also keep its closes, which block broadcasts |
 | A broadcast | Not built. One endless instance would stop every throw event of that signal, and after 256 signals every broadcast of its name |
 
 **Cost.** A call that advances an instance with a truly endless loop and a condition now times out, although it takes effect. After a publication to it, its process gets no further message of that name and key
