@@ -13,3 +13,18 @@ minority of two nodes. New workers are accepted and then ended, because their de
 **Cost.** If the whole cluster has no leader for 5 s, streams reconnect.
 
 **Test.** `PollAnswerSimulationTest.isolatedNodeSendsItsWorkersAwayUntilItIsReachableAgain`.
+
+## It also kept its other clients
+
+**Found by** another independent model tester of clients.
+
+**Symptom.** Behind `examples/haproxy.cfg`, 4 of 12 stock Java clients failed every publication for as long as the cut lasted.
+
+**Cause.** Only polls and streams closed their connections.
+
+**Fix.** A command that is refused because its replicas are unreachable closes its connection, if no leader at all has answered for 5 s. So does one that a node refuses because it has not joined.
+Without that condition, one lost partition would make the clients of every node reconnect with each refusal.
+
+**Not covered.** Feeds, which report failures within their stream, and a minority of several nodes in which another replica still answers.
+
+**Tests.** `CutOffNodeTest` and `scripts/clients/cut-off-node-keeps-publishers.py`.

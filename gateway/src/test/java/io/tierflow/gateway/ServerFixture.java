@@ -54,6 +54,7 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
   final GatewayCore core = new GatewayCore(context, GatewaySettings.createDefault());
   final ClientServer server;
   final ManagedChannel channel;
+  volatile boolean isCutOff;
 
   private final Queue<Throwable> loopFailures = new ConcurrentLinkedQueue<>();
   private final long startNanos = System.nanoTime();
@@ -120,7 +121,9 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
 
   @Override
   public void send(int nodeId, Envelope envelope) {
-    execute(() -> cluster.receiveBatch(nodeId, context.nodeId(), envelope.getRequests()));
+    if (!isCutOff) {
+      execute(() -> cluster.receiveBatch(nodeId, context.nodeId(), envelope.getRequests()));
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.tierflow.gateway.core.RoutingFailures;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -88,6 +89,9 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
       public void streamClosed(Status status) {
         if (connection != null) {
           connection.countCalls(-1);
+          if (RoutingFailures.requiresNewConnection(status.getDescription())) {
+            connection.closeGracefully();
+          }
         }
       }
     };
