@@ -60,6 +60,8 @@ Less gathering only returns more leases, each of which is exposed while it commi
 | `--workers 12 --rate 240 --backlog 480` | 15.3 | 14.3 |
 | None: 200 workers at 60 jobs/s | 9.5, of which 0.1 in the gateway | 15.1, of which 0.25 in the gateway |
 
+With that backlog and `--retry-completions`, three planned stops and three kills delayed no job beyond 12.2 s, and repeated none.
+
 **What remains.** Streaming workers with many threads still expose more lease time than in 0.2.0, whose larger stream windows overfilled them.
 
 **Cost.** A poll that follows its predecessor within 25 ms no longer finds a held job, and waits for one commit. A gateway's only poller costs each partition two demands per answer.

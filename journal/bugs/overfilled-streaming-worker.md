@@ -47,5 +47,12 @@ a poll could be answered before the lease had been read. A lease counted only un
 with the default name and `maxJobsActive` 2, got 0 of 20 jobs in 45 s. Release 0.2.0 gave it all within 0.5 s. A poll does not say whether its worker also streams,
 so every rule that blocks one worker's polls blocks the other's. The older bug needs a streaming worker with `maxJobsActive` 1 or 2, and 4 or more avoids it.
 
+**A second attempt: polls only for such a worker.** A stream got no job for 80 s after a small poll of its name. In the simulator, a worker with one permit then kept to one job through its node's kill.
+But after 400 s without work, its next job waited for 57 s without any fault, because the client pauses between its polls. The audit allows a default worker 30 s. The attempt replaced a stall after a kill by one in plain use, so it was not kept.
+By reasoning, one small poll would also stop a worker of that name that only streams, and a stream that opens during a pause would not know of the polls.
+
+**Why each rule has a price.** After the kill, a small poll may come from the worker that still runs the stream's job, or from another one. The nodes see the same in both histories.
+So they must risk the excess, delay that other worker, or give such streams no job.
+
 **Tests.** `smallWorkerKeepsTheJobOfAStreamWhoseNodeIsKilled` is expected to fail, as are the tests of the extended lease and the reopened stream.
 `workerThatOnlyPollsDoesNotWaitForTheJobOfALostStream` and `scripts/clients/lost-stream-stalls-polling-worker.py` fail with the attempt.
