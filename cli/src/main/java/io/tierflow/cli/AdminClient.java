@@ -17,12 +17,15 @@ import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** Calls the first node of a list that answers. */
 final class AdminClient implements AutoCloseable {
@@ -69,22 +72,29 @@ final class AdminClient implements AutoCloseable {
     };
   }
 
-  /**
-   * A node that has not joined knows nothing of the cluster, and cannot reach its control group.
-   */
+  /** Avoids a node that has not joined or is cut off, which cannot reach the control group. */
   Answer<ClusterView> queryMember(ClusterViewRequest request) {
     return queryAnyNode(
-        AdminService.GET_CLUSTER_VIEW, request, view -> view.getMetadata().getClusterId() != 0);
+        AdminService.GET_CLUSTER_VIEW,
+        request,
+        view ->
+            view.hasControlStatus()
+                || countReachedMembers(view) > view.getMetadata().getMembersCount() / 2,
+        AdminClient::countReachedMembers);
+  }
+
+  private static int countReachedMembers(ClusterView view) {
+    return view.getMetadata().getClusterId() == 0 ? 0 : view.getNodesCount();
   }
 
   /** Tries each node in turn, so {@code method} must not change anything. */
   <Q, R> Answer<R> queryAnyNode(MethodDescriptor<Q, R> method, Q request) {
-    return queryAnyNode(method, request, _ -> true);
+    return queryAnyNode(method, request, _ -> true, _ -> 0);
   }
 
-  /** Returns the first preferred answer, or else the first. */
+  /** Returns the first preferred answer, or else the first with the highest rank. */
   private <Q, R> Answer<R> queryAnyNode(
-      MethodDescriptor<Q, R> method, Q request, Predicate<R> isPreferred) {
+      MethodDescriptor<Q, R> method, Q request, Predicate<R> isPreferred, ToIntFunction<R> rank) {
     List<Answer<R>> answers = new ArrayList<>();
     List<String> failures = new ArrayList<>();
     boolean hasAnswer = false;
@@ -101,7 +111,8 @@ final class AdminClient implements AutoCloseable {
       }
     }
     if (!answers.isEmpty()) {
-      return answers.getFirst();
+      return Collections.max(
+          answers, Comparator.comparingInt(answer -> rank.applyAsInt(answer.response())));
     }
     String causes = String.join("; ", failures);
     throw new CommandException(

@@ -2,6 +2,7 @@ package io.tierflow.cli;
 
 import static io.tierflow.cli.CertificateAuthority.encodePem;
 
+import com.google.common.net.InetAddresses;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.security.Role;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the spec and the required options.
 final class CertificatesCommand implements Callable<Integer> {
   private static final String CA_KEY_FILE_NAME = "ca.key";
+  private static final String REMOVED_NAMES_FILE_NAME = "removed-names";
   private static final String HOST_NAME = "[A-Za-z0-9][A-Za-z0-9.-]{0,252}";
   private static final int TOKEN_BYTES = 24;
 
@@ -97,6 +100,7 @@ final class CertificatesCommand implements Callable<Integer> {
       checkTokensAreCurrent(knownHosts);
     }
     Set<String> inheritedNames = readExtraNames(knownHosts);
+    removeNames(inheritedNames, updateRemovedNames());
     for (String host : hosts) {
       if (knownHosts.contains(host)) {
         writeNodeFiles(authority, host, readExtraNames(List.of(host)));
@@ -160,6 +164,29 @@ final class CertificatesCommand implements Callable<Integer> {
     return extra;
   }
 
+  /** Returns the names that all runs have removed. A former host's certificate still has them. */
+  private Set<String> updateRemovedNames() throws IOException {
+    Path file = outputDirectory.resolve(REMOVED_NAMES_FILE_NAME);
+    Set<String> names = new LinkedHashSet<>(removedNames);
+    if (Files.exists(file)) {
+      names.addAll(Files.readAllLines(file));
+    }
+    removeNames(names, extraNames);
+    Files.write(file, names);
+    return names;
+  }
+
+  private static void removeNames(Collection<String> names, Collection<String> removed) {
+    List<String> normalized = removed.stream().map(CertificatesCommand::normalizeName).toList();
+    names.removeIf(name -> normalized.contains(normalizeName(name)));
+  }
+
+  private static String normalizeName(String name) {
+    return InetAddresses.isInetAddress(name)
+        ? InetAddresses.forString(name).getHostAddress()
+        : name.toLowerCase(Locale.ROOT);
+  }
+
   /** A new host gets the shared tokens, which must not be older than those of another host. */
   private void checkTokensAreCurrent(List<String> knownHosts) throws IOException {
     for (String host : knownHosts) {
@@ -192,7 +219,7 @@ final class CertificatesCommand implements Callable<Integer> {
     createPrivateDirectory(directory);
     KeyPair keys = CertificateAuthority.generateKeyPair();
     List<String> keptNames = new ArrayList<>(earlierNames);
-    keptNames.removeAll(removedNames);
+    removeNames(keptNames, removedNames);
     List<String> names =
         Stream.of(List.of(host), LOOPBACK_NAMES, keptNames, extraNames)
             .flatMap(Collection::stream)

@@ -53,6 +53,29 @@ class AdminClientTest {
     assertThat(servers).extracting(Server::isShutdown).containsExactly(true, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsANodeThatIsCutOff(boolean hasControlQuorum) throws IOException {
+    ClusterView.Builder view = ClusterView.newBuilder();
+    view.getMetadataBuilder().setClusterId(7);
+    for (int nodeId = 0; nodeId < 5; nodeId++) {
+      view.getMetadataBuilder().addMembersBuilder().setNodeId(nodeId);
+    }
+    view.addNodesBuilder();
+    int cutOffPort = startServer("127.0.0.1", view.clone());
+    if (hasControlQuorum) {
+      view.getControlStatusBuilder();
+    } else {
+      view.addNodesBuilder().setNodeId(1);
+    }
+    String addresses =
+        "127.0.0.1:%d,127.0.0.1:%d".formatted(cutOffPort, startServer("127.0.0.1", view));
+
+    TestCluster.runCommand("resize", "--partitions=2", "--address=" + addresses);
+
+    assertThat(servers).extracting(Server::isShutdown).containsExactly(false, true);
+  }
+
   @Test
   void connectsToAnIpv6Address() throws IOException {
     assumeTrue(
@@ -79,6 +102,11 @@ class AdminClientTest {
   private int startServer(String host, long clusterId) throws IOException {
     ClusterView.Builder view = ClusterView.newBuilder();
     view.getMetadataBuilder().setClusterId(clusterId);
+    view.addNodesBuilder();
+    return startServer(host, view);
+  }
+
+  private int startServer(String host, ClusterView.Builder view) throws IOException {
     int serverIndex = servers.size();
     ServerServiceDefinition service =
         ServerServiceDefinition.builder(AdminService.SERVICE_NAME)

@@ -39,6 +39,28 @@ class CertificateRenewalTest {
   }
 
   @Test
+  void removesANameInAnotherNotation() throws Exception {
+    runCertificates("--hosts=a", "--extra-names=fd00::1");
+
+    runCertificates("--hosts=a", "--remove-names=fd00::1,LB");
+
+    assertThat(readNames("nodes/a")).containsExactly("a", "localhost", "127.0.0.1", "10.0.0.1");
+  }
+
+  @Test
+  void newHostInheritsARemovedNameOnlyAfterItIsAddedAgain() throws Exception {
+    runCertificates("--hosts=former");
+    runCertificates("--hosts=a", "--remove-names=lb");
+
+    runCertificates("--hosts=c");
+    assertThat(readNames("nodes/c")).containsExactly("c", "localhost", "127.0.0.1", "10.0.0.1");
+
+    runCertificates("--hosts=a", "--extra-names=lb");
+    runCertificates("--hosts=d");
+    assertThat(readNames("nodes/d")).contains("lb");
+  }
+
+  @Test
   void renewalContainsNoToken() {
     assertThat(runCertificates("--hosts=a").output())
         .contains("renewals/a")
