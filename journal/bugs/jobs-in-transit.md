@@ -14,7 +14,7 @@ A claim by the gateway before each write would only move the window. The promise
 
 **Test.** `WorkerSimulationTest.jobOnItsWayToAKilledGatewayGoesToAnotherWorker`, an expected failure.
 
-## A kill delayed more jobs than in 0.2.0
+## A kill delays more jobs than in 0.2.0
 
 **Measured** with `bin/worker-faults --signals KILL`, changed to 34 handler threads per worker. Both versions ran at once on four saturated cores, with the C1 compiler only,
 at about 200 jobs/s. So the counts compare the versions, and do not predict a real cluster's.
@@ -63,6 +63,7 @@ Less gathering only returns more leases, each of which is exposed while it commi
 With that backlog and `--retry-completions`, three planned stops and three kills delayed no job beyond 12.2 s, and repeated none.
 
 **What remains.** Streaming workers with many threads still expose more lease time than in 0.2.0, whose larger stream windows overfilled them.
+In 9 kills with `--workers 20 --threads 34 --rate 200`, both versions at once on four cores, the fix left 21 jobs waiting and 0.2.0 left 7. So the counts do not confirm the gain in lease time.
 
 **Cost.** A poll that follows its predecessor within 25 ms no longer finds a held job, and waits for one commit. A gateway's only poller costs each partition two demands per answer.
 
