@@ -137,7 +137,10 @@ final class HeartbeatSender {
       return;
     }
     ControlMessage.Heartbeat.Builder heartbeat =
-        template.clone().setMetadataIndex(copy.getNewest().getIndex());
+        template
+            .clone()
+            .setMetadataIndex(copy.getNewest().getIndex())
+            .setIsDiskStalled(copy.isSaveStalled());
     for (Entry entry : entryByGroup.values()) {
       heartbeat.addReportsBuilder().setReport(entry.report()).setPurgeRound(entry.purgeRound());
     }

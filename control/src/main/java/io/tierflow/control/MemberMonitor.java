@@ -65,6 +65,7 @@ final class MemberMonitor {
   boolean onHeartbeat(int nodeId, ControlMessage.Heartbeat heartbeat) {
     Member member = state.findMember(nodeId);
     if (member == null
+        || heartbeat.getIsDiskStalled()
         || !AddressCheck.isAddressAllowed(
             member, heartbeat.getMember(), state.getMembers().size())) {
       return false;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * count, and publishes a version only when all of it is on disk.
  */
 final class MetadataCopy {
+  private static final long STALL_TIMEOUT_MILLIS = 10_000;
+
   private final ControlChannel channel;
   private final VersionRange featureLevels;
   private final MetadataFiles files;
@@ -31,6 +33,7 @@ final class MetadataCopy {
   private long loadedIndex;
   private boolean initialized;
   private boolean saving;
+  private long saveStartMillis;
 
   private final long processId;
 
@@ -88,6 +91,10 @@ final class MetadataCopy {
 
   long getLoadedIndex() {
     return loadedIndex;
+  }
+
+  boolean isSaveStalled() {
+    return saving && channel.getNowMillis() - saveStartMillis > STALL_TIMEOUT_MILLIS;
   }
 
   boolean isLoaded() {
@@ -152,6 +159,7 @@ final class MetadataCopy {
   private void saveNewest() {
     Metadata snapshot = newest;
     saving = true;
+    saveStartMillis = channel.getNowMillis();
     diskExecutor.run(
         () -> files.saveSnapshot(snapshot),
         () -> {

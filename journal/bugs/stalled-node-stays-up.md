@@ -1,0 +1,9 @@
+# A node with a stalled disk stayed up
+
+- **Found by** an independent model tester of consensus, with `scripts/core/stalled-node-receives-replicas.py` and `disk-stall-blocks-partition-creation.py`.
+- **Symptom.** Its replicas were never replaced, it was chosen as a dead node's successor, and a growth waited for the partitions that it had begun to create.
+- **Cause.** Raft took a stall for a failure, but the control leader saw only the heartbeats, which continued.
+- **Fix.** A heartbeat says whether a save of the metadata has been pending for 10 s, and then does not keep the node up. Any plan that involves the node changes the metadata, and so reveals the stall.
+- **Rejected.** Sending no heartbeats: their answers bring the metadata by which the node still routes calls.
+- **Cost.** `status` shows such a node as `DOWN`, although it serves calls. A stall that spares the metadata's files is not detected.
+- **Test.** `StalledMemberTest`.
