@@ -28,7 +28,7 @@ Also, a channel has one pending delivery per process, so each wait takes two com
 **Fix of the first.** After a wait has ended, the next one gets as many buffered messages as that one took. The commands shrink from 40 KB per wait to under 2 KB, for messages of 500 bytes.
 A wait that takes more costs one further round trip.
 
-**Wrong guess.** The profile blamed the batches, but the script only went from 60 to 54 s, in one run each. The time is linear: 2,500 waits take 10 s.
+**Wrong guess.** The profile blamed the batches, but the script only went from 60 to 54 s, in one run each. The repeated opens were blamed next, but with a resend timeout of 4 s the script took 62 s on a busier machine. The time is about linear: 2,500 waits take 10 s.
 
 **Not built.** Concurrent deliveries. A wait can take any number of messages, or none if it has ended, so the second wait's message is known only after the first has answered. Sending it earlier would break the order of a key's messages.
 

@@ -13,8 +13,14 @@
 `TimerProgress` looks for such a timer in the index, among the held inputs, and among the instances that a timer has left unsettled. None of those waits for a signal, so there is no deadlock,
 and later timers do not count, so a loop over a past date does not starve it.
 
-**Limits.** An instance whose steps have run long enough to be cancellable is not awaited, or one instance could stop all signals for hours. The unsettled instances are known only in memory,
-up to 100,000, so a step whose timer fired before a change of leader or a slot move is not awaited either.
+**Interrupted steps.** The unsettled instances were first known only in memory, so a change of leader or a slot move let a signal pass. Such a step now leaves an entry in the index at its timer's due time, which the next owner finds
+like an overdue timer. That costs a put and a delete. Queueing that entry as a held input was rejected, because the steps of a burst would then all count as awaited.
+
+**Long steps.** An instance whose steps had run long enough to be cancellable was first not awaited, or one instance could stop all signals for hours. The barrier's answer now lists the constant signal names of such instances,
+and only those signals are postponed, to a round every 500 ms. They can time out meanwhile, and take at most half of the barrier's capacity.
+
+**What remains.** A computed name, or that of a called process, is unknown until the wait begins. Awaiting those would stop all signals behind any long run with a call activity.
+`SignalAfterTimerTest.signalWithAComputedNameWaitsForALongRunningStep` is expected to fail.
 
 **Cost.** A signal waits for the backlog of due timers in every partition, and for the buffered messages that their steps take. Beyond its deadline the outcome is unknown, as for a large fan-out.
 
@@ -32,7 +38,7 @@ without any wait got no answer in 60 s. TTL 0 is the default of REST, so one par
 It must either wait for that partition, or answer and later compare the due time with the time of the publication. Those come from two clocks, so a message without a TTL could then reach a wait that began after its acknowledgement.
 
 **Fix with a TTL.** The waits of a timer's step begin at its due time, as those of a delayed delivery begin at its match time. No publication waits, and the delay travels as a duration, so this holds for every key.
-A partition's purge bound stays below its first unhandled due task, or the message could be deleted first.
+A partition's purge bound stays below its first unhandled due task, or the message could be deleted first. Expired messages therefore stay on disk during a backlog.
 
 **Fix without a TTL.** `PublicationGate` queues the publication behind the overdue timers and unfinished timer steps of the instances that its key has placed, if their process may catch its name.
 A check in memory lets it pass at once while its slot has no unfinished timer.
@@ -44,7 +50,6 @@ A check in memory lets it pass at once while its slot has no unfinished timer.
 | Check only the instance in the key's mailbox | Not built. It needs no scan, but misses a second process with the same main key |
 
 **Cost.** While its slot has an unfinished timer, a publication without a TTL takes a scan, a second transaction and up to 32 reads. It waits for as long as a timer's step of its own key takes.
-Expired messages stay on disk during a backlog of due tasks.
 
 **What remains.** TTL 0 for a key that has not placed the instance, or for more than 32 instances of one key. For a key in another slot, a delay under 500 ms does not count, as for any wait.
 Stored steps do not hold the purge bound, so a message can be deleted during a step that outlasts the watermark's lag of 5 to 10 s. A cycle that counts as endless ends the timer's step.

@@ -259,9 +259,11 @@ public final class WorkflowEngine implements Engine {
 
   @Override
   public long getPurgeBoundMillis() {
+    // The waits that an overdue timer opens begin at its due time.
+    long timerBoundMillis = services.dueTasks().getHandledBoundMillis();
     return outboxes.stream()
         .mapToLong(Outbox::getPurgeBoundMillis)
-        .reduce(host.getTimeMillis(), Math::min);
+        .reduce(Math.min(host.getTimeMillis(), timerBoundMillis), Math::min);
   }
 
   private static boolean tryLoadMailbox(Transaction transaction, String correlationKey) {

@@ -63,7 +63,7 @@ abstract class EngineFixture {
     runTasksSlowlyUntil(() -> cluster.responses.containsKey(callId));
   }
 
-  private void runTasksSlowlyUntil(BooleanSupplier condition) {
+  void runTasksSlowlyUntil(BooleanSupplier condition) {
     cluster.waitUntil(() -> {
       cluster.runPausedTasksOnce();
       return condition.getAsBoolean();

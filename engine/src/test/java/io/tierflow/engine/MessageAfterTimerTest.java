@@ -17,7 +17,6 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,7 +57,6 @@ class MessageAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "the received value")
   void expiredMessageIsRetainedWhileATimerIsOverdue() {
     long key = startSteps("remote", 0);
     client.publishMessage("scan", "remote", 20_000, "{'value':1}");

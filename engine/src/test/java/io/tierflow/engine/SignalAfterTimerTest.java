@@ -94,7 +94,6 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "received")
   void longRunningStepDelaysOnlyTheSignalsOfItsProcess() {
     long key = startSteps(200_000);
     cluster.nowMillis += 20_000;
@@ -153,6 +152,22 @@ class SignalAfterTimerTest extends EngineFixture {
     runTasksSlowlyUntilAnswered(submitBroadcast());
 
     assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+  }
+
+  @Test
+  void thrownSignalWaitsForALongRunningStep() {
+    client.deployResource(
+        createProcess(
+            "thrower", connectItems(START, createNode("intermediateThrowEvent", "throw", SIGNAL))));
+    long key = startSteps(200_000);
+    beginTimerStep("none");
+    client.createInstance("thrower", "remote", "{}");
+    runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.THROWN_SIGNAL));
+    cluster.resumeTasks();
+
+    assertThat(client.getActiveElementIds(key))
+        .as("elements after the throw")
+        .containsExactly("received");
   }
 
   private long startSteps(int count) {

@@ -8,9 +8,11 @@ import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 
@@ -19,6 +21,9 @@ import java.util.Set;
  * A round asks each partition, which answers with the slots that it owns once their overdue timers
  * have taken effect and the opens up to then are acknowledged. It ends when the answers cover all
  * slots. One round runs at a time, for all signals that arrived before it began.
+ *
+ * <p>No round waits for a long-running instance. The answer names the signals that such an instance
+ * may miss, and only those are postponed to a later round.
  *
  * <p>Nothing here is durable: a delayed signal has had no effect, and its sender repeats it.
  */
@@ -38,11 +43,23 @@ public final class SignalBarrier {
   /** By source, in arrival order. Those up to the key {@link #roundId} are in the current round. */
   private final SequencedMap<Object, DelayedSignal> signals = new LinkedHashMap<>();
 
+  /** By source. They join {@link #signals} again once per resend interval. */
+  private final Map<Object, DelayedSignal> postponedSignals = new LinkedHashMap<>();
+
+  /** When the first round began of each signal that has been postponed. */
+  private final Map<Object, Long> firstRoundMillisBySource = new HashMap<>();
+
+  /** The maxima of the current round's answers. */
+  private final Map<String, Long> overdueMillisByName = new HashMap<>();
+
   /** The unanswered queries. */
   private final Map<Long, Query> queriesByRoundId = new LinkedHashMap<>();
 
   private final BitSet uncoveredSlots = new BitSet();
   private long signalBytes;
+  private long postponedBytes;
+  private long resumeAtMillis;
+  private long roundStartMillis;
 
   /** The key of the last signal in the current round. Answers go to that key's slot. */
   private long roundId = NO_ROUND;
@@ -56,7 +73,12 @@ public final class SignalBarrier {
    * @param key a new key in the slot of the signal's name
    * @param task publishes the signal in that slot
    */
-  public record DelayedSignal(Object source, long key, int sizeBytes, EngineHost.Task task) {}
+  public record DelayedSignal(NamedSource source, long key, int sizeBytes, EngineHost.Task task) {}
+
+  /**
+   * The source of a signal that waits for the long-running instances which may catch {@code name}.
+   */
+  public record NamedSource(Object id, String name) {}
 
   private static final class Query {
     /** The calendar time up to which timers are awaited. */
@@ -64,6 +86,9 @@ public final class SignalBarrier {
 
     /** The outbox's next open sequence when those timers had taken effect. */
     long openSequence = UNKNOWN_SEQUENCE;
+
+    /** As of the same instant, so that a step is either named here or its opens are awaited. */
+    Map<String, Long> overdueMillisByName = Map.of();
 
     Query(long arrivalMillis) {
       this.arrivalMillis = arrivalMillis;
@@ -81,7 +106,8 @@ public final class SignalBarrier {
   }
 
   public void addSignal(DelayedSignal signal) {
-    if (signals.putIfAbsent(signal.source(), signal) == null) {
+    if (!postponedSignals.containsKey(signal.source())
+        && signals.putIfAbsent(signal.source(), signal) == null) {
       signalBytes += signal.sizeBytes();
       startRoundIfIdle();
     }
@@ -100,13 +126,16 @@ public final class SignalBarrier {
       return;
     }
     answer.getSlotsList().forEach(slots -> uncoveredSlots.clear(slots.getStart(), slots.getEnd()));
+    answer
+        .getOverdueMillisByNameMap()
+        .forEach((name, millis) -> overdueMillisByName.merge(name, millis, Math::max));
     if (!uncoveredSlots.isEmpty()) {
       return;
     }
     while (roundId != NO_ROUND) {
       DelayedSignal signal = signals.pollFirstEntry().getValue();
       signalBytes -= signal.sizeBytes();
-      host.submitTask(Keys.getSlot(signal.key()), signal.task());
+      releaseOrPostpone(signal);
       if (signal.key() == roundId) {
         roundId = NO_ROUND;
       }
@@ -116,6 +145,10 @@ public final class SignalBarrier {
 
   public void onTick() {
     answerQueries();
+    if (!postponedSignals.isEmpty() && host.getMonotonicMillis() >= resumeAtMillis) {
+      resumePostponedSignals();
+      startRoundIfIdle();
+    }
     if (host.getMonotonicMillis() >= resendAtMillis) {
       sendQueries();
     }
@@ -128,12 +161,14 @@ public final class SignalBarrier {
 
   public void releaseSlots(SlotRange slots) {
     ownedSlots.clear(slots.getStart(), slots.getEnd());
+    resumePostponedSignals();
     signals.values().removeIf(signal -> Slots.containsSlot(slots, Keys.getSlot(signal.key())));
+    firstRoundMillisBySource.keySet().retainAll(signals.keySet());
     signalBytes = signals.values().stream().mapToLong(DelayedSignal::sizeBytes).sum();
     if (Slots.containsSlot(slots, Keys.getSlot(roundId))) {
       roundId = NO_ROUND;
-      startRoundIfIdle();
     }
+    startRoundIfIdle();
   }
 
   /** Sends the current round's query to one uncovered slot of each partition. */
@@ -149,10 +184,40 @@ public final class SignalBarrier {
         .forEach(slot -> host.sendSlotCommand(slot, query));
   }
 
+  /**
+   * A timer precedes the signal if it has been overdue for at least as long as the signal has
+   * waited, which compares no two clocks. Postponed signals get half of the capacity, so that other
+   * names keep the rest. A further one is dropped, and its sender repeats it or times out.
+   */
+  private void releaseOrPostpone(DelayedSignal signal) {
+    long arrivalMillis =
+        Objects.requireNonNullElse(
+            firstRoundMillisBySource.remove(signal.source()), roundStartMillis);
+    Long overdueMillis = overdueMillisByName.get(signal.source().name());
+    if (overdueMillis == null || overdueMillis < roundStartMillis - arrivalMillis) {
+      host.submitTask(Keys.getSlot(signal.key()), signal.task());
+    } else if (postponedSignals.size() < MAX_SIGNAL_COUNT / 2
+        && postponedBytes < MAX_SIGNAL_BYTES / 2) {
+      postponedSignals.put(signal.source(), signal);
+      firstRoundMillisBySource.put(signal.source(), arrivalMillis);
+      postponedBytes += signal.sizeBytes();
+    }
+  }
+
+  private void resumePostponedSignals() {
+    resumeAtMillis = host.getMonotonicMillis() + RESEND_INTERVAL_MILLIS;
+    signals.putAll(postponedSignals);
+    signalBytes += postponedBytes;
+    postponedSignals.clear();
+    postponedBytes = 0;
+  }
+
   /** A round's id is sent only after all its signals arrived, and no later round reuses it. */
   private void startRoundIfIdle() {
     if (roundId == NO_ROUND && !signals.isEmpty()) {
       roundId = signals.lastEntry().getValue().key();
+      roundStartMillis = host.getMonotonicMillis();
+      overdueMillisByName.clear();
       uncoveredSlots.set(0, Slots.COUNT);
       sendQueries();
     }
@@ -170,7 +235,7 @@ public final class SignalBarrier {
         .removeIf(query -> {
           boolean isAnswerable = query.getValue().openSequence <= oldestSequence;
           if (isAnswerable) {
-            sendAnswer(query.getKey());
+            sendAnswer(query.getKey(), query.getValue());
           }
           return isAnswerable;
         });
@@ -182,11 +247,13 @@ public final class SignalBarrier {
     if (query.openSequence == UNKNOWN_SEQUENCE
         && !timerProgress.hasUnfinishedTimers(ownedSlots, query.arrivalMillis)) {
       query.openSequence = outbox.getNextSignalOpenSequence();
+      query.overdueMillisByName = timerProgress.getOverdueMillisByName(query.arrivalMillis);
     }
   }
 
-  private void sendAnswer(long queryRoundId) {
+  private void sendAnswer(long queryRoundId, Query query) {
     BarrierAnswer.Builder answer = BarrierAnswer.newBuilder().setRoundId(queryRoundId);
+    answer.putAllOverdueMillisByName(query.overdueMillisByName);
     for (int start = ownedSlots.nextSetBit(0); start >= 0; ) {
       int end = ownedSlots.nextClearBit(start);
       answer.addSlots(Slots.createRange(start, end));

@@ -63,7 +63,8 @@ public final class Signals {
    * Runs {@code task} in this slot after the next barrier round. Returns false, and has no effect,
    * if too many signals are delayed.
    */
-  public boolean tryDelaySignal(Object source, int sizeBytes, EngineHost.Task task) {
+  public boolean tryDelaySignal(
+      SignalBarrier.NamedSource source, int sizeBytes, EngineHost.Task task) {
     SignalBarrier barrier = execution.getServices().signalBarrier();
     if (barrier.isFull()) {
       return false;
@@ -139,7 +140,10 @@ public final class Signals {
       }
     } else {
       EngineHost.Task task = createPublishTask(execution.getServices(), signal);
-      tryDelaySignal(signal.getOutboxId(), signal.getSerializedSize(), task);
+      tryDelaySignal(
+          new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
+          signal.getSerializedSize(),
+          task);
     }
   }
 

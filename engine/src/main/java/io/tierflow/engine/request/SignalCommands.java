@@ -3,6 +3,7 @@ package io.tierflow.engine.request;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.background.SignalBarrier;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.PendingSignals;
 import io.tierflow.engine.execution.Signals;
@@ -39,7 +40,10 @@ final class SignalCommands {
     if (!hasPassedBarrier) {
       EngineHost.Task task =
           RequestExecutor.createTask(execution.getServices(), gateway, request, true, null);
-      if (!signals.tryDelaySignal(call, request.getSerializedSize(), task)) {
+      if (!signals.tryDelaySignal(
+          new SignalBarrier.NamedSource(call, command.getName()),
+          request.getSerializedSize(),
+          task)) {
         throw new Rejection(
             Response.Status.OVERLOADED, "Too many signals wait for the other partitions");
       }
