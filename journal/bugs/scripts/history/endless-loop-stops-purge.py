@@ -1,6 +1,6 @@
 """Shows that one message to an instance with an endless loop stops the deletion of expired messages in all partitions.
 
-The message's key is in another slot than the instance. With --control, it is the instance's main key.
+With --control, the loop ends at once.
 """
 
 import subprocess
@@ -20,15 +20,16 @@ def get_watermark_lag_s(cluster: Cluster) -> float:
 
 
 def check_bug(launcher: str, base_port: int, is_control: bool) -> bool:
-    correlation_key = "main" if is_control else "other"
     with Cluster(launcher, base_port, flags=["--partitions=4"]) as cluster:
-        instance_key = create_loop_instance(cluster, "main", correlation_key, -1)
+        instance_key = create_loop_instance(cluster, "main", "main", 1 if is_control else -1)
         print("Publication:", cluster.send_command(
-            "/messages/publication", {"name": "scan", "correlationKey": correlation_key}))
+            "/messages/publication", {"name": "scan", "correlationKey": "main"}))
         time.sleep(OBSERVATION_S)
         lag_s = get_watermark_lag_s(cluster)
         print(f"The purge watermark lags by {lag_s:.0f} s; expected at most {MAX_LAG_S} s", flush=True)
         subprocess.run([cluster.launcher, "status", "--address", f"127.0.0.1:{base_port}"], check=False, timeout=60)
+        if is_control:
+            return lag_s > MAX_LAG_S
         require_success(cluster.send_command(f"/process-instances/{instance_key}/cancellation", {}))
         time.sleep(25)
         print(f"After the cancellation of {instance_key}, it lags by {get_watermark_lag_s(cluster):.0f} s")
