@@ -172,7 +172,7 @@ public final class Jobs {
             .getServices()
             .jobDispatcher()
             .recordHeldJob(execution.getTransaction(), type, entry.key());
-        HeldJob.holdJob(execution, element);
+        HeldJob.holdJob(execution, element, consumer);
       }
     }
   }
@@ -283,7 +283,7 @@ public final class Jobs {
   }
 
   /** Returns false, and leaves the job unchanged, if it exceeds the consumer's payload limit. */
-  private boolean leaseJob(Element element, JobConsumer consumer) {
+  boolean leaseJob(Element element, JobConsumer consumer) {
     boolean isSkipped = false;
     try {
       execution.getStepGuard().beginStep(execution, element);

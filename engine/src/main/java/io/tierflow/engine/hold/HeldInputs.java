@@ -146,6 +146,14 @@ public final class HeldInputs {
     sources.reversed().forEach(requireNonNull(queuesByInstanceKey.get(instanceKey))::moveToFront);
   }
 
+  /** Makes the input of {@code source} the next one, if it is held. It must not unsettle. */
+  public void prioritizeInput(long instanceKey, Object source) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    if (queue != null && queue.entries.containsKey(source)) {
+      queue.moveToFront(source);
+    }
+  }
+
   /** Lets a held cancellation overtake the other inputs of an instance that is still unsettled. */
   public void resumeCancellation(long instanceKey) {
     InputQueue queue = queuesByInstanceKey.get(instanceKey);

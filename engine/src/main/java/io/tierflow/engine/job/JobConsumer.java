@@ -11,12 +11,17 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.WorkerMix;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A gateway's subscription to one job type, with the credit that it has used. */
 public final class JobConsumer {
   /** The oldest job's time is reported again once it has moved by this, plus 1/16 of its age. */
   private static final long MIN_AGE_CHANGE_MILLIS = 100;
+
+  /** Bounds how long an instance that waits for an unavailable partition delays another job. */
+  private static final long RESERVATION_TIMEOUT_MILLIS = 250;
 
   final GatewayRegistration registration;
   final ReturnWait returnWait = new ReturnWait();
@@ -33,6 +38,9 @@ public final class JobConsumer {
 
   /** The submitted lease tasks for this consumer. */
   int reservedCount;
+
+  /** The held jobs that have reserved one credit each, with monotonic deadlines. */
+  private final Map<Long, Long> reservationDeadlinesByJobKey = new HashMap<>();
 
   private long issuedCount;
   private boolean hasReportedBacklog;
@@ -68,8 +76,30 @@ public final class JobConsumer {
 
   /** Returns the credit that is neither used nor reserved. */
   int getCredit() {
+    long unusedCredit = subscription.getIssueLimit() - issuedCount;
     return Math.clamp(
-        subscription.getIssueLimit() - issuedCount - reservedCount, 0, Integer.MAX_VALUE);
+        unusedCredit - reservedCount - reservationDeadlinesByJobKey.size(), 0, Integer.MAX_VALUE);
+  }
+
+  /** Reserves one credit for a held job. Its queue must be dispatched afterwards. */
+  public void reserveCredit(long jobKey, long monotonicMillis) {
+    reservationDeadlinesByJobKey.put(jobKey, monotonicMillis + RESERVATION_TIMEOUT_MILLIS);
+  }
+
+  public void releaseCredit(long jobKey) {
+    reservationDeadlinesByJobKey.remove(jobKey);
+  }
+
+  public boolean canTakeHeldJob(long jobKey) {
+    return reservationDeadlinesByJobKey.containsKey(jobKey) && canTakeReservedJob();
+  }
+
+  boolean awaitsHeldJob() {
+    return !reservationDeadlinesByJobKey.isEmpty();
+  }
+
+  void expireReservations(long monotonicMillis) {
+    reservationDeadlinesByJobKey.values().removeIf(deadline -> deadline <= monotonicMillis);
   }
 
   /** Returns whether a task that has reserved credit may still use it. */

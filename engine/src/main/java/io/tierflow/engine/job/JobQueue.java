@@ -209,7 +209,7 @@ final class JobQueue {
   }
 
   private boolean hasBacklog() {
-    return window.getSize() > 0 || window.hasOverflow() || !tasks.isEmpty();
+    return window.getSize() > 0 || window.hasOverflow() || !tasks.isEmpty() || consumers.stream().anyMatch(JobConsumer::awaitsHeldJob);
   }
 
   /** Spends credit on the window, refills the window, and reports changes to the consumers. */
@@ -222,6 +222,12 @@ final class JobQueue {
       consumers.forEach(consumer -> consumer.reportOtherWorkers(describeOtherWorkers(consumer)));
     }
     long nowMillis = host.getMonotonicMillis();
+    for (JobConsumer consumer : consumers) {
+      if (consumer.awaitsHeldJob()) {
+        consumer.expireReservations(nowMillis);
+        listener.onQueueWaiting(this);
+      }
+    }
     while (window.hasNextEntry() && tasks.size() < MAX_OUTSTANDING_TASKS) {
       JobConsumer consumer = selector.selectConsumer(List.of(), nowMillis);
       if (consumer == null) {
