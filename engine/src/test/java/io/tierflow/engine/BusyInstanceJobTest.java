@@ -100,6 +100,8 @@ class BusyInstanceJobTest extends EngineFixture {
 
   private void waitForJobs(long durationMillis) {
     cluster.runFor(durationMillis);
-    client.takePushedJobs().stream().map(LeasedJob::getInstanceKey).forEach(servedInstanceKeys::add);
+    client.takePushedJobs().stream()
+        .map(LeasedJob::getInstanceKey)
+        .forEach(servedInstanceKeys::add);
   }
 }

@@ -415,6 +415,32 @@ class JobDispatchTest extends EngineFixture {
     assertThat(getBacklog()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 7_000})
+  void switchKeepsAConfirmedLeaseUntilItsDeadline(long earlierSilenceMillis) {
+    cluster.failedGatewayLeaseMillis = 10_000;
+    cluster.restartPartition(0);
+    createJobs(WORK, 2, "");
+    client.sendDemand(OTHER, 1, createSubscription(WORK, 2));
+    Lease lease = client.takePushedJobs().getFirst().getLease();
+    cluster.silentGateways.add(OTHER);
+    cluster.runFor(earlierSilenceMillis);
+
+    UpdateJob.Builder confirmation =
+        UpdateJob.newBuilder()
+            .setJobKey(lease.getJobKey())
+            .setLeaseId(lease.getLeaseId())
+            .setConfirmDelivery(true);
+    client.sendAndExpectOk(
+        client.startRequestForKey(lease.getJobKey()).clearRequestId().setUpdateJob(confirmation));
+    cluster.restartPartition(0);
+
+    cluster.runFor(lease.getDeadlineMillis() - cluster.nowMillis - 100);
+    assertThat(getBacklog()).isOne();
+    cluster.runFor(200);
+    assertThat(getBacklog()).isEqualTo(2);
+  }
+
   private void createJobs(String type, int count, String payload) {
     String variables =
         "{'type':'%s','index':%d,'payload':'%s','items':%s}"

@@ -16,7 +16,8 @@ import io.tierflow.engine.state.Element;
  * job that was requeued before therefore keeps the credit of {@code consumer}, and precedes the
  * other inputs. A first hold does not, or an outage would let each new job delay the others.
  */
-record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer) implements EngineHost.Task {
+record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer)
+    implements EngineHost.Task {
   /** The backoff of a job beyond the limit of held inputs. */
   private static final long BACKOFF_MILLIS = 1_000;
 
@@ -26,10 +27,12 @@ record HeldJob(EngineServices services, ElementRef job, JobConsumer consumer) im
     // See Jobs.addToBacklog.
     boolean wasRequeued = element.getDetails().getJob().getSequence() == element.getKey();
     if (task.holdOrDelayJob(execution, element) && wasRequeued) {
-      execution.getTransaction().runAfterSuccess(() -> {
-        consumer.reserveCredit(element.getKey(), services.host().getMonotonicMillis());
-        services.holds().getInputs().prioritizeInput(element.getInstance().getKey(), task.job);
-      });
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> {
+            consumer.reserveCredit(element.getKey(), services.host().getMonotonicMillis());
+            services.holds().getInputs().prioritizeInput(element.getInstance().getKey(), task.job);
+          });
     }
   }
 

@@ -396,7 +396,7 @@ public final class Jobs {
     }
   }
 
-  private ByteString createLeaseKey(Element element) {
+  ByteString createLeaseKey(Element element) {
     long deadlineMillis = element.getDetails().getJob().getDeadlineMillis();
     int slot = execution.getTransaction().getSlot();
     return execution

@@ -209,7 +209,10 @@ final class JobQueue {
   }
 
   private boolean hasBacklog() {
-    return window.getSize() > 0 || window.hasOverflow() || !tasks.isEmpty() || consumers.stream().anyMatch(JobConsumer::awaitsHeldJob);
+    return window.getSize() > 0
+        || window.hasOverflow()
+        || !tasks.isEmpty()
+        || consumers.stream().anyMatch(JobConsumer::awaitsHeldJob);
   }
 
   /** Spends credit on the window, refills the window, and reports changes to the consumers. */

@@ -5,6 +5,7 @@ import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Jobs;
+import io.tierflow.engine.execution.LeaseShortening;
 import io.tierflow.engine.job.PollClaims;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.Element;
@@ -97,6 +98,8 @@ final class JobCommands {
     }
     if (command.hasTimeoutMillis()) {
       execution.getJobs().extendLease(element, command.getTimeoutMillis());
+    } else if (command.getConfirmDelivery()) {
+      LeaseShortening.confirmDelivery(execution, element);
     }
     return OK;
   }

@@ -261,9 +261,11 @@ public final class GatewayCore {
     router.expireCalls();
   }
 
-  /** Returns whether no call is pending, and no serving partition may still push a job. */
+  /** Returns whether no call is pending or due, and no serving partition may still push a job. */
   public boolean isIdle() {
-    return router.getCallCount() == 0 && !jobs.hasUnsettledSession();
+    return router.getCallCount() == 0
+        && !jobs.hasUnsettledSession()
+        && !jobs.hasUnsentConfirmation();
   }
 
   /** Returns the newest metadata. Thread-safe. */

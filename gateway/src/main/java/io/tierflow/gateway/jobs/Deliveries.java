@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * looked up whenever its age has doubled.
  *
  * <p>A worker is not told of a cancellation, so such a job can count until the worker's result.
+ *
+ * <p>During a shutdown, each lookup also confirms the delivery. A partition would otherwise treat
+ * the lease like one of a failed gateway, and might end it early.
  */
 final class Deliveries {
   private static final long FIRST_CHECK_NANOS = SECONDS.toNanos(1);
@@ -39,6 +42,7 @@ final class Deliveries {
     private final long deliveredNanos;
     private long checkNanos;
     private boolean isCancelled;
+    private boolean isConfirmationSent;
 
     private Delivery(Lease lease, Worker worker, long deliveredNanos) {
       this.lease = lease;
@@ -67,6 +71,11 @@ final class Deliveries {
 
   int getUnfinishedCount() {
     return deliveriesByJobKey.size();
+  }
+
+  boolean hasUnsentConfirmation() {
+    return isDraining
+        && deliveriesByJobKey.values().stream().anyMatch(delivery -> !delivery.isConfirmationSent);
   }
 
   long getTotalCount() {
@@ -163,12 +172,20 @@ final class Deliveries {
       UpdateJob.Builder query =
           UpdateJob.newBuilder()
               .setJobKey(delivery.lease.getJobKey())
-              .setLeaseId(delivery.lease.getLeaseId());
+              .setLeaseId(delivery.lease.getLeaseId())
+              .setConfirmDelivery(isDraining);
+      boolean isFirstConfirmation = isDraining && !delivery.isConfirmationSent;
+      delivery.isConfirmationSent = isDraining;
       runningCheckCount++;
       host.submitCommand(
           Request.newBuilder().setUpdateJob(query),
           CHECK_TIMEOUT_MILLIS,
-          result -> handleCheckResult(delivery, result));
+          result -> {
+            handleCheckResult(delivery, result);
+            if (isFirstConfirmation) {
+              startDueChecks();
+            }
+          });
     }
   }
 
@@ -179,7 +196,7 @@ final class Deliveries {
     }
     if (result == CommandResult.JOB_NOT_FOUND || result == CommandResult.WRONG_STATE) {
       endLease(delivery.lease);
-      // Only a check that has found an end starts another before the next tick, which paces them.
+      // Only a check that makes progress starts another before the next tick, which paces them.
       startDueChecks();
     } else if (delivery.equals(deliveriesByJobKey.get(delivery.lease.getJobKey()))) {
       scheduleCheck(delivery);

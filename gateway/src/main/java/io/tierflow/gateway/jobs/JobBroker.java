@@ -124,6 +124,11 @@ public final class JobBroker {
     return sessions.values().stream().anyMatch(JobSession::isServing);
   }
 
+  /** Returns whether a shutdown has yet to confirm a delivery, and reaches a partition. */
+  public boolean hasUnsentConfirmation() {
+    return hasServingSession() && deliveries.hasUnsentConfirmation();
+  }
+
   public boolean hasUnsettledSession() {
     return sessions.values().stream()
         .anyMatch(session -> session.isServing() && session.isUnsettled());

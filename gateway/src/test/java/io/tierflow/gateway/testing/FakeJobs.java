@@ -67,6 +67,8 @@ public final class FakeJobs {
   /** The leases that a ReturnJob ended. */
   public final Set<Long> returnedLeaseIds = ConcurrentHashMap.newKeySet();
 
+  public final Set<Long> confirmedLeaseIds = ConcurrentHashMap.newKeySet();
+
   private final FakeCluster cluster;
   private final Supplier<Long> clockMillis;
   private final Map<Long, Job> jobsByKey = new LinkedHashMap<>();
@@ -264,6 +266,9 @@ public final class FakeJobs {
       return job == null ? Response.Status.NOT_FOUND : Response.Status.OK;
     }
     if (request.hasUpdateJob() && !request.hasRequestId()) {
+      if (request.getUpdateJob().getConfirmDelivery()) {
+        confirmedLeaseIds.add(request.getUpdateJob().getLeaseId());
+      }
       return jobsByKey.containsKey(request.getUpdateJob().getJobKey())
           ? Response.Status.OK
           : Response.Status.NOT_FOUND;
