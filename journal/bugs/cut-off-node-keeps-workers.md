@@ -22,9 +22,12 @@ minority of two nodes. New workers are accepted and then ended, because their de
 
 **Cause.** Only polls and streams closed their connections.
 
-**Fix.** A command that is refused because its replicas are unreachable closes its connection, if no leader at all has answered for 5 s. So does one that a node refuses because it has not joined.
-Without that condition, one lost partition would make the clients of every node reconnect with each refusal.
+**First attempt.** A command that was refused because its replicas were unreachable closed its connection, if no leader had answered this gateway for 5 s.
+That missed deployments, topology calls, feeds, and a minority of several nodes in which another replica still answers. It also closed the connection with each refusal if a node's clients used only a lost partition.
 
-**Not covered.** Feeds, which report failures within their stream, and a minority of several nodes in which another replica still answers.
+**Fix.** One rule at the end of every call: a failure retires its connection if the node has heard of no running engine for 3 s. That is the evidence behind readiness, and it does not depend on the clients' traffic.
+A failure is any gRPC status but OK, or an HTTP status from 500.
 
-**Tests.** `CutOffNodeTest` and `scripts/clients/cut-off-node-keeps-publishers.py`.
+**Cost.** During an outage of all partitions, each failed call costs a new connection.
+
+**Tests.** `CutOffNodeTest`, `ConnectionRetirementTest` and `scripts/clients/cut-off-node-keeps-publishers.py`.

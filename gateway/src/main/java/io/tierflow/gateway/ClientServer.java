@@ -107,7 +107,7 @@ public final class ClientServer {
       ProcessCache processCache,
       DeploymentReader deployments) {
     ioThreads = settings.ioLoops();
-    connectionLimiter = createConnectionLimiter(settings.grpcAuthorizer());
+    connectionLimiter = createConnectionLimiter(settings.grpcAuthorizer(), core);
     BufferBudget uploadBudget = new BufferBudget(System::nanoTime);
     FrameListeners frameListeners =
         new FrameListeners(core.getAdmissionGates(), settings.grpcAuthorizer(), uploadBudget);
@@ -193,14 +193,16 @@ public final class ClientServer {
     }
   }
 
-  private static ConnectionLimiter createConnectionLimiter(GrpcAuthorizer authorizer) {
+  private static ConnectionLimiter createConnectionLimiter(
+      GrpcAuthorizer authorizer, GatewayCore core) {
     int maxCount =
         (int)
             Math.min(
                 FileDescriptors.getMaxClientConnectionCount(),
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION);
     boolean requiresToken = !authorizer.checkCall(GatewayGrpc.SERVICE_NAME, null).isOk();
-    return new ConnectionLimiter(maxCount, requiresToken ? MAX_ANONYMOUS_CONNECTIONS : maxCount);
+    return new ConnectionLimiter(
+        maxCount, requiresToken ? MAX_ANONYMOUS_CONNECTIONS : maxCount, core::getClusterHealth);
   }
 
   private ServerChannel createGrpcListener(FrameListeners frameListeners) {

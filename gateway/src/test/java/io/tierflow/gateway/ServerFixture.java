@@ -12,6 +12,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.gateway.core.ClusterHealth;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.gateway.testing.FakeCluster;
@@ -35,7 +36,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** A real server and core on loopback ports, in front of a fake cluster on the core's thread. */
-final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop, Network {
+final class ServerFixture
+    implements WallClock.Source, AutoCloseable, EventLoop, Network, ClusterHealth {
   private final WallClock wallClock = new WallClock(this);
   final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(1);
   final FakeCluster cluster = new FakeCluster(4, System::currentTimeMillis, this::sendToGateway);
@@ -56,6 +58,9 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
   final ManagedChannel channel;
   volatile boolean isCutOff;
 
+  /** The node hears of no running engine, although it reaches other nodes. */
+  volatile boolean hasNoEngine;
+
   private final Queue<Throwable> loopFailures = new ConcurrentLinkedQueue<>();
   private final long startNanos = System.nanoTime();
 
@@ -64,6 +69,7 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
   }
 
   ServerFixture(ClientServerSettings settings) throws Exception {
+    core.setClusterHealth(this);
     execute(() -> core.onMetadata(cluster.getMetadata()));
     server = startServer(settings);
     channel =
@@ -82,6 +88,9 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
   }
 
   private ControlResponse applyDeployment(Deployment request) {
+    if (isCutOff) {
+      return ControlResponse.newBuilder().setStatus(ControlResponse.Status.TIMEOUT).build();
+    }
     Deployment.Builder deployment =
         request.toBuilder()
             .setSequence(core.getMetadata().getDeploymentsCount() + 1L)
@@ -124,6 +133,21 @@ final class ServerFixture implements WallClock.Source, AutoCloseable, EventLoop,
     if (!isCutOff) {
       execute(() -> cluster.receiveBatch(nodeId, context.nodeId(), envelope.getRequests()));
     }
+  }
+
+  @Override
+  public boolean hasAnyEngine() {
+    return !isCutOff && !hasNoEngine;
+  }
+
+  @Override
+  public boolean hasEngine(int partitionId) {
+    return hasAnyEngine();
+  }
+
+  @Override
+  public boolean isNodeReachable(int nodeId) {
+    return !isCutOff;
   }
 
   @Override

@@ -29,11 +29,13 @@ public final class ClusterHealthTracker implements ClusterHealth {
   private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
   private final Map<Integer, Long> announcedNanosByPartition = new HashMap<>();
   private long nextAnnouncementNanos;
+  private volatile long lastEngineNanos;
 
   ClusterHealthTracker(LoopContext context) {
     this.context = context;
     startNanos = context.loop().getMonotonicNanos();
     nextAnnouncementNanos = startNanos;
+    lastEngineNanos = startNanos - TIMEOUT_NANOS;
   }
 
   /** Call several times a second with the local engines. */
@@ -54,8 +56,9 @@ public final class ClusterHealthTracker implements ClusterHealth {
         .forEach(member -> context.network().send(member.getNodeId(), envelope));
   }
 
+  @Override
   public boolean hasAnyEngine() {
-    return announcedNanosByPartition.values().stream().anyMatch(this::isRecent);
+    return isRecent(lastEngineNanos);
   }
 
   @Override
@@ -75,7 +78,8 @@ public final class ClusterHealthTracker implements ClusterHealth {
   }
 
   void recordEngine(int partitionId) {
-    announcedNanosByPartition.put(partitionId, context.loop().getMonotonicNanos());
+    lastEngineNanos = context.loop().getMonotonicNanos();
+    announcedNanosByPartition.put(partitionId, lastEngineNanos);
   }
 
   private boolean isRecent(long nanos) {

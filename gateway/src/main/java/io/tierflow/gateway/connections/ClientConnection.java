@@ -3,8 +3,10 @@ package io.tierflow.gateway.connections;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
+import io.tierflow.gateway.core.ClusterHealth;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Counts the calls in progress on one accepted connection. Thread-safe. */
 public final class ClientConnection {
@@ -13,13 +15,18 @@ public final class ClientConnection {
 
   private final Channel channel;
   private final Consumer<ClientConnection> authenticationListener;
+  private final Supplier<ClusterHealth> healthSource;
   private final AtomicInteger callCount = new AtomicInteger();
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile boolean isAuthenticated;
 
-  private ClientConnection(Channel channel, Consumer<ClientConnection> authenticationListener) {
+  private ClientConnection(
+      Channel channel,
+      Consumer<ClientConnection> authenticationListener,
+      Supplier<ClusterHealth> healthSource) {
     this.channel = channel;
     this.authenticationListener = authenticationListener;
+    this.healthSource = healthSource;
   }
 
   /** Records that a call on {@code channel} had a valid token. Call on the channel's loop. */
@@ -45,9 +52,26 @@ public final class ClientConnection {
     }
   }
 
+  /** Like {@link #isNodeIsolated()}, if a limiter has admitted {@code channel}. */
+  public static boolean isNodeIsolated(Channel channel) {
+    ClientConnection connection = channel.attr(KEY).get();
+    return connection != null && connection.isNodeIsolated();
+  }
+
+  /**
+   * Returns whether the node reaches no serving partition. A failed call must then retire its
+   * connection, because a load balancer sends only new connections to another node.
+   */
+  boolean isNodeIsolated() {
+    return !healthSource.get().hasAnyEngine();
+  }
+
   static ClientConnection attachTo(
-      Channel channel, Consumer<ClientConnection> authenticationListener) {
-    ClientConnection connection = new ClientConnection(channel, authenticationListener);
+      Channel channel,
+      Consumer<ClientConnection> authenticationListener,
+      Supplier<ClusterHealth> healthSource) {
+    ClientConnection connection =
+        new ClientConnection(channel, authenticationListener, healthSource);
     channel.attr(KEY).set(connection);
     return connection;
   }

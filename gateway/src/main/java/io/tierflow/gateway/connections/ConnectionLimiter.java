@@ -9,12 +9,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.tierflow.gateway.core.RoutingFailures;
+import io.tierflow.gateway.core.ClusterHealth;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
 
   private final int maxCount;
   private final int maxAnonymousCount;
+  private final Supplier<ClusterHealth> healthSource;
   private final Map<Addresses, ClientConnection> connectionByAddresses = new ConcurrentHashMap<>();
 
   // Guarded by this.
@@ -45,6 +47,12 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
   private long nextWarningNanos = System.nanoTime();
 
   public ConnectionLimiter(int maxCount, int maxAnonymousCount) {
+    this(maxCount, maxAnonymousCount, () -> ClusterHealth.ALWAYS_HEALTHY);
+  }
+
+  public ConnectionLimiter(
+      int maxCount, int maxAnonymousCount, Supplier<ClusterHealth> healthSource) {
+    this.healthSource = healthSource;
     this.maxCount = maxCount;
     this.maxAnonymousCount = maxAnonymousCount;
   }
@@ -89,7 +97,7 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
       public void streamClosed(Status status) {
         if (connection != null) {
           connection.countCalls(-1);
-          if (RoutingFailures.requiresNewConnection(status.getDescription())) {
+          if (!status.isOk() && connection.isNodeIsolated()) {
             connection.closeGracefully();
           }
         }
@@ -121,7 +129,8 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
       }
       evictConnection(oldest);
     }
-    ClientConnection connection = ClientConnection.attachTo(channel, this::removeAnonymous);
+    ClientConnection connection =
+        ClientConnection.attachTo(channel, this::removeAnonymous, healthSource);
     anonymousConnections.add(connection);
     Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
     connections.add(connection);

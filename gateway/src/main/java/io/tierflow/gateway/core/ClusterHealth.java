@@ -6,6 +6,11 @@ public interface ClusterHealth {
   ClusterHealth ALWAYS_HEALTHY =
       new ClusterHealth() {
         @Override
+        public boolean hasAnyEngine() {
+          return true;
+        }
+
+        @Override
         public boolean hasEngine(int partitionId) {
           return true;
         }
@@ -15,6 +20,9 @@ public interface ClusterHealth {
           return true;
         }
       };
+
+  /** Returns whether this node reaches any serving partition. Thread-safe. */
+  boolean hasAnyEngine();
 
   boolean hasEngine(int partitionId);
 

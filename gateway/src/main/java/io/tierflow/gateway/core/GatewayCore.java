@@ -35,7 +35,7 @@ public final class GatewayCore {
   private final RecordListings listings;
   private final InstanceQueries instanceQueries;
   private boolean isWarmingUp;
-  private ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
+  private volatile ClusterHealth clusterHealth = ClusterHealth.ALWAYS_HEALTHY;
   private final JobBroker jobs;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
@@ -328,6 +328,7 @@ public final class GatewayCore {
     clusterHealth = health;
   }
 
+  /** Thread-safe. */
   public ClusterHealth getClusterHealth() {
     return clusterHealth;
   }

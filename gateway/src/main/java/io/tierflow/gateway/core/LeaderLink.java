@@ -23,7 +23,7 @@ final class LeaderLink {
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(250);
   private static final long MIN_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-  static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(5_000);
+  private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(5_000);
   private static final long NOT_WAITING = -1;
 
   /** A read-only query. A leader answers it, and any other replica refuses it with a hint. */

@@ -1,6 +1,5 @@
 package io.tierflow.gateway.core;
 
-import static io.tierflow.gateway.core.RoutingFailures.CUT_OFF;
 import static io.tierflow.gateway.core.RoutingFailures.DISK_FULL;
 import static io.tierflow.gateway.core.RoutingFailures.NOT_JOINED;
 import static io.tierflow.gateway.core.RoutingFailures.OVERLOADED;
@@ -52,15 +51,11 @@ final class RequestRouter {
 
   private long lastCallNumber;
 
-  /** When the leader of any partition last answered. */
-  private long engineAnswerNanos;
-
   /** {@code linkListener} learns of each channel that is new, or whose link may have changed. */
   RequestRouter(CoreContext context, Consumer<PartitionChannel> linkListener) {
     this.context = context;
     this.linkListener = linkListener;
     startNanos = context.getNanos();
-    engineAnswerNanos = startNanos;
     largeCalls = new LargeCallQueue(context, this::admitCall);
     tickTimer = new DeadlineTimer(context, this::checkTimeouts);
   }
@@ -95,8 +90,7 @@ final class RequestRouter {
       context.deferCallback(() -> callback.accept(NOT_JOINED));
     } else if (call.channel.link.isUnreachable()) {
       context.unavailableCallCount++;
-      boolean isCutOff = call.submittedNanos - engineAnswerNanos > LeaderLink.UNREACHABLE_NANOS;
-      context.deferCallback(() -> callback.accept(isCutOff ? CUT_OFF : UNREACHABLE));
+      context.deferCallback(() -> callback.accept(UNREACHABLE));
     } else if (call.channel.admitCall(call) && hasMemoryFor(call, request)) {
       addCall(call);
     } else {
@@ -258,7 +252,6 @@ final class RequestRouter {
     routingTable.mergeLeader(batch.getLeader());
     if (!adoptLeader(channel) && channel.link.isLeader(fromNodeId)) {
       if (isEngineAnswer) {
-        engineAnswerNanos = nowNanos;
         resumeLink(channel);
       } else if (!isStaleProbeAnswer) {
         suspendLink(channel);

@@ -1,7 +1,5 @@
 package io.tierflow.gateway.core;
 
-import org.jspecify.annotations.Nullable;
-
 /** The results of calls that no partition has answered. */
 public final class RoutingFailures {
   // Messages of outcomes that are safe to retry avoid the word "partition", which makes the Node.js
@@ -37,22 +35,7 @@ public final class RoutingFailures {
           Outcome.UNAVAILABLE,
           "This node cannot reach the replicas for this request. It was not applied; try another node");
 
-  static final CallResult CUT_OFF =
-      CallResult.createFailure(
-          Outcome.UNAVAILABLE,
-          "This node cannot reach the replicas for this request, and has not heard from any leader"
-              + " recently. It was not applied; try another node");
-
   private RoutingFailures() {}
-
-  /**
-   * Returns whether the connection of a call that failed with {@code errorMessage} must be closed.
-   * A load balancer sends a client to another node only with a new connection.
-   */
-  public static boolean requiresNewConnection(@Nullable String errorMessage) {
-    return CUT_OFF.response().getErrorMessage().equals(errorMessage)
-        || NOT_JOINED.response().getErrorMessage().equals(errorMessage);
-  }
 
   /** Returns {@link #UNKNOWN}, with {@code awaitedInstanceKey} in its message unless that is 0. */
   static CallResult createUnknownOutcome(long awaitedInstanceKey) {

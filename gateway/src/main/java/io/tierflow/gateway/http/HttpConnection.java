@@ -212,7 +212,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     if (call.getPath().startsWith(API_PATH_PREFIX)) {
       reusableUntilNanos = System.nanoTime() + REUSE_NANOS;
     }
-    boolean isKeepAlive = call.isKeepAlive && server.isKeepingConnections();
+    boolean needsOtherNode =
+        response.status().code() >= 500 && ClientConnection.isNodeIsolated(channel);
+    boolean isKeepAlive = call.isKeepAlive && server.isKeepingConnections() && !needsOtherNode;
     HttpUtil.setKeepAlive(response, isKeepAlive);
     if (isKeepAlive) {
       response.headers().set("keep-alive", "timeout=" + KEEP_ALIVE_SECONDS);

@@ -6,7 +6,6 @@ import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.InvalidRequestException;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
-import io.tierflow.gateway.core.RoutingFailures;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
@@ -63,9 +62,6 @@ final class RestCalls {
 
   static void sendFailure(HttpCall call, CallResult failure) {
     String detail = failure.response().getErrorMessage();
-    if (RoutingFailures.requiresNewConnection(detail)) {
-      call.disableKeepAlive();
-    }
     switch (failure.outcome()) {
       case INVALID_ARGUMENT -> call.respondWithProblem(400, "INVALID_ARGUMENT", detail);
       case NOT_FOUND -> call.respondWithProblem(404, "NOT_FOUND", detail);
