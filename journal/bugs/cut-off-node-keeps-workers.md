@@ -23,7 +23,7 @@ minority of two nodes. New workers are accepted and then ended, because their de
 **Cause.** Only polls and streams closed their connections.
 
 **First attempt.** A command that was refused because its replicas were unreachable closed its connection, if no leader had answered this gateway for 5 s.
-That missed deployments, topology calls, feeds, and a minority of several nodes in which another replica still answers. It also closed the connection with each refusal if a node's clients used only a lost partition.
+That missed deployments, topology calls, feeds, and a minority of several nodes in which another replica still answers. By reading, it also closed the connection with each refusal if a node's clients used only a lost partition.
 
 **Fix.** One rule at the end of every call: a failure retires its connection if the node has heard of no running engine for 3 s. That is the evidence behind readiness, and it does not depend on the clients' traffic.
 A failure is any gRPC status but OK, or an HTTP status from 500.
@@ -31,3 +31,4 @@ A failure is any gRPC status but OK, or an HTTP status from 500.
 **Cost.** During an outage of all partitions, each failed call costs a new connection.
 
 **Tests.** `CutOffNodeTest`, `ConnectionRetirementTest` and `scripts/clients/cut-off-node-keeps-publishers.py`.
+With two of five replicas left on real nodes, a failed REST publication had `Connection: close`. No test covers a feed.
