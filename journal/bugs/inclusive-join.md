@@ -14,7 +14,7 @@ A loop into one branch passes no dominator, so joins can still wait for each oth
 can end it, and fires the join that the others postdominate, or else the one that dominates their missing flows, or else the lowest id.
 
 An independent model tester found that this rule alone broke a model that 0.2.0 ran: with a rework loop into its branches, a join waited for an unrelated parallel branch. So a path
-also ends at a later join that needs this join's token. And the exception of BPMN 2.0 applies to a token that arrives only through a later join that returns into several branches.
+also ends at a later join that needs this join's token. And the exception of BPMN 2.0 applies to a token that arrives only through an element behind the join that returns into several branches.
 
 Three earlier versions took a loop's return from a depth-first search. Independent model testers broke each one; their scripts are `scripts/bpmn/inclusive-join-*.py`.
 
@@ -40,17 +40,21 @@ with the engine's rule. It then ran other rules on 10,000 models of `JoinModel` 
 | Wait for every token that can reach an empty flow | 399 | 653 | 1,104 | It never fires early, but hangs |
 | The same, and one join of a deadlock fires | 0 | 0 | 18 | In an ordinary loop, a join waits for every parallel branch |
 | A path ends at a loop's return, and at a join that is nearer to the end | 0 | 4 | 27 | It needs no wait graph, but a wrong order fires a join while its branch is active |
-| The previous rule | 0 | 1 | 51 | |
+| **The rule above** | 0 | 1 | 51 | Chosen |
 | The same, and a deadlock first fires a join that BPMN 2.0 enables | 0 | 6 | 61 | Worse |
 | The same without the exception of BPMN 2.0 | 0 | 0 | 14 | The rework model with a bypass waits for its unrelated branch, which 0.2.0 did not |
-| **The exception only for a token that must pass a later join** | 0 | 0 | 19 | Chosen |
+| The exception only for a token that must pass a later join | 0 | 0 | 19 | Committed as 2b8d6d3d and reverted: a rework model that 0.2.0 ran hangs |
 
-The exception was too wide: a jump from behind the join made a task of the join's own branch look like part of a rework loop. An unrelated branch differs in that
-a later join merges it. That fixes seeds 205, 228, 444 and 595. Six other ways to order the joins of a deadlock, by distances in the graph, changed the count by at most five, and none was kept.
+In seeds 205, 228, 444 and 595, a jump from behind the join makes a task of the join's own branch look like part of a rework loop. The last rule fixed them, on the wrong guess that a later join merges
+every unrelated branch. An independent model tester showed one that just ends: an optional amendment behind the join, which can return to either branch
+([script](scripts/bpmn/inclusive-join-awaits-token-behind-it.py)). Keeping the exception also for the elements that the join dominates was not built, since a bypass around the join would bring the hang back.
+A hang in a plain model is worse than failures that BPMN 2.0 shares.
 
-**What remains.** Seeds 665 and 905, and about 2 in 1,000 models with four jumps: an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
+Six other ways to order the joins of a deadlock, by distances in the graph, changed the count by at most five, and none was kept.
+
+**What remains.** Those four seeds, seeds 665 and 905, and about 5 in 1,000 models with four jumps: an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
 that no jump will be taken. No rule meets it in every model. Take two symmetric joins behind one fork, each followed by a task that may continue to the other join.
-Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and seed 905 are expected failures. This does not show that each of the 19 is undecidable.
+Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and five of the seeds are expected failures. This does not show that each of the 51 is undecidable.
 
 **Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps one set of elements per incoming flow, and three more.
 

@@ -245,6 +245,30 @@ class InclusiveJoinTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactlyInAnyOrder("book", "confirm");
   }
 
+  /** With a bypass, the join does not dominate the waiting token. */
+  @ParameterizedTest
+  @ValueSource(strings = {"end", "merge", "amend"})
+  void doesNotWaitForATokenBehindItThatCanReturnToEitherBranch(String bypassTargetId) {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createNode("exclusiveGateway", "bypass"), "=true", SPLIT),
+            connectItems("bypass", "=false", bypassTargetId),
+            connectItems("split", createTask("papers"), JOIN),
+            connectItems("split", createTask("book"), "join"),
+            connectItems(
+                "join", MERGE, createNode("parallelGateway", "fork"), createTask("check"), "book"),
+            connectItems(
+                "fork", createTask("amend"), createNode("exclusiveGateway", "route"), "=true", END),
+            connectItems("route", "=false", "book"),
+            connectItems("route", "=false", "papers"));
+
+    Stream.of("book", "papers", "check", "book").forEach(type -> client.completeJob(type, "{}"));
+
+    assertThat(client.getActiveElementIds(key))
+        .containsExactlyInAnyOrder("amend", "amend", "check");
+  }
+
   /**
    * Both runs are equal until a join fires, and need opposite orders, so no rule passes this test.
    * By the rule of BPMN 2.0, neither join ever fires.

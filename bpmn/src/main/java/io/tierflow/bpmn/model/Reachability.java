@@ -18,7 +18,6 @@ final class Reachability {
   private final List<StartEvent> startEvents;
   private final List<FlowNode> endNodes;
   private final List<FlowNode> joins;
-  private final BitSet joinIndexes = new BitSet();
   private final Dominators dominators;
 
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
@@ -37,7 +36,6 @@ final class Reachability {
             .filter(node -> node instanceof ParallelGateway || node instanceof InclusiveGateway)
             .filter(node -> node.getIncoming().size() > 1)
             .toList();
-    joins.forEach(join -> joinIndexes.set(join.getIndex()));
     dominators = new Dominators(listPostorder(), this::listPredecessors);
   }
 
@@ -65,8 +63,7 @@ final class Reachability {
     }
     gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
 
-    // What remains are the joins behind the gateway that can return into several branches.
-    loopIndexes.and(joinIndexes);
+    // What remains are the elements behind the gateway that can return into several branches.
     loopIndexes.and(findSharedIndexes(upstreamIndexes.values()));
     loopIndexes.and(gateway.bypassingIndexes);
     excluded.or(loopIndexes);

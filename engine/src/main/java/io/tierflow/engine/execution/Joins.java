@@ -76,9 +76,9 @@ public final class Joins {
   }
 
   /**
-   * A token is awaited if it can reach an incoming flow without a token. A loop from a later join
-   * into the gateway's branches lets that join's other tokens reach it too. As in BPMN 2.0, those
-   * must not also reach a flow with a token.
+   * A token is awaited if it can reach an incoming flow without a token. A loop into the gateway's
+   * branches lets unrelated tokens reach it too. As in BPMN 2.0, those must not also reach a flow
+   * with a token.
    */
   private static boolean isAwaited(Element scope, InclusiveGateway gateway, FlowNode position) {
     chargeTokenSearch(scope, gateway);
