@@ -37,15 +37,16 @@ But it is not *quiescent* until its agenda is empty, and the answers that promis
 Nothing new is stored. A process without a condition, multi-instance or call activity repeats the same flows, so its loop is certainly endless, and is acknowledged as before.
 That is wrong only if its forks alone multiply one token into tens of thousands.
 
-Two calls are still acknowledged early, and are expected failures:
+Three calls are still acknowledged early, and are expected failures:
 
 | Call | Why it does not wait |
 | --- | --- |
 | One that ends an instance whose successor loops | The attempt kept the start lock in transition. The next message arrived, but a search named both instances at once, and a cancellation of the ended one stayed unanswered. That one would also keep its closes, which block broadcasts |
 | A broadcast | Not built. One endless instance would stop every throw event of that signal, and after 256 signals every broadcast of its name |
+| A publication whose loop outlasts 5 s | [Without that bound](endless-loop-blocks-messages.md), one endless instance stopped feeds and the purge |
 
-**Cost.** A call that advances an instance with a truly endless loop and a condition now times out, although it takes effect. After a publication to it, its process gets no further message of that name and key
-until the loop ends or is cancelled, and meanwhile the delivery is repeated and holds back the purge watermark. A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
+**Cost.** A command that advances an instance with a truly endless loop and a condition now times out, although it takes effect.
+A long multi-instance answers no call but a cancellation until it has started all its items, and the call that began it may time
 out. An endless loop whose iterations change variables and cost more than 300 simple steps takes inputs later than before. A loop that was endless before the upgrade is counted again.
 
 **Test.** `LongRunTest`, `LongCycleTest` and `scripts/bpmn/long-cycle-acknowledged-before-its-waits.py`. `CorrelationPropertyTest` and `SettlementPropertyTest` also passed in a build

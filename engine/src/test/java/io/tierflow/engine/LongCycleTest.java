@@ -13,18 +13,24 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cycle that counts as endless takes inputs, but its call is answered only after its end. */
 class LongCycleTest extends EngineFixture {
   /** The cycle counts as endless after at most 40,000 repetitions. */
   private static final int FINITE_LIMIT = 50_000;
+
+  /** The default deadline of a call. */
+  private static final long DEADLINE_MILLIS = 10_000;
 
   private static final int UNREACHABLE_LIMIT = -1;
   private static final String MESSAGE_START =
@@ -212,6 +218,83 @@ class LongCycleTest extends EngineFixture {
     assertThat(client.isRunning(instanceKey)).isFalse();
     assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
     cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k, false", "k, true", "remote, false", "remote, true"})
+  void endlessLoopBlocksNeitherItsChannelNorThePurge(String key, boolean isInterrupting) {
+    long endlessKey =
+        deployAndStart(
+            formatVariables(key, UNREACHABLE_LIMIT),
+            connectItems(START, createTask("work")),
+            connectItems(
+                createBoundary("begin", "work", isInterrupting, createMessage("stop")), CYCLE));
+
+    publishBeforeDeadline("stop", key);
+
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.OUTBOX);
+    long otherKey = client.createInstance(PROCESS, "other", formatVariables(key, 1));
+    publishBeforeDeadline("stop", key);
+    assertThat(client.isRunning(otherKey)).isNotEqualTo(isInterrupting);
+    List.of(endlessKey, otherKey).forEach(client::cancelInstance);
+    cluster.assertNoRecordRemains();
+  }
+
+  /** The instance is quiescent only between two transactions, which no repeated delivery meets. */
+  @ParameterizedTest
+  @ValueSource(strings = {"k", "remote"})
+  void seriesOfLongCyclesDoesNotBlockAChannel(String key) {
+    deployAndStart(
+        formatVariables(key, FINITE_LIMIT),
+        connectItems(START, createTask("work")),
+        connectItems(
+            createBoundary("begin", "work", false, createMessage("stop")),
+            CYCLE,
+            createCatch("pause", createTimer("timeDuration", "PT0S")),
+            createScript("reset", "count", "=0"),
+            "cycle"));
+
+    publishBeforeDeadline("stop", key);
+  }
+
+  @Test
+  void correlationReturnsTheKeyOfTheEndlessInstanceThatItStarts() {
+    deployModel(connectItems(MESSAGE_START, CYCLE));
+    Request.Builder correlation =
+        client.createPublishRequest("order", "", 0, formatVariables("k", UNREACHABLE_LIMIT));
+    correlation.getPublishMessageBuilder().setRequireCorrelation(true);
+
+    Response response = sendBeforeDeadline(correlation);
+
+    long key = response.getInstance().getInstanceKey();
+    assertThat(cluster.heldNotices.get(response.getCallId()).getKey()).isEqualTo(key);
+    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  @ExpectedFailure(message = "answered calls")
+  void publicationIsNotAnsweredDuringAFiniteCycleOfManySeconds() {
+    deployAndStart(
+        formatVariables("k", 1_000_000),
+        connectItems(START, createCatch("begin", createMessage("scan")), "cycle"),
+        WAIT_AFTER_CYCLE);
+    long callId = client.submitHeldRequest(client.createPublishRequest("scan", "k", 0, "{}"));
+
+    cluster.runFor(DEADLINE_MILLIS);
+
+    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+  }
+
+  private void publishBeforeDeadline(String name, String key) {
+    sendBeforeDeadline(client.createPublishRequest(name, key, 0, "{}"));
+  }
+
+  private Response sendBeforeDeadline(Request.Builder request) {
+    long startMillis = cluster.nowMillis;
+    Response response = client.sendAndExpectOk(request);
+    assertThat(cluster.nowMillis - startMillis).isLessThan(DEADLINE_MILLIS);
+    return response;
   }
 
   private void deployModel(String... parts) {

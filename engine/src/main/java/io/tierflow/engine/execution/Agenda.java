@@ -70,6 +70,12 @@ final class Agenda {
     return isEndless(record) ? 0 : record.getStartMillis();
   }
 
+  /** Returns the time since the stored steps of {@code instance} were due, or 0 without any. */
+  static long getAgeMillis(Instance instance, long nowMillis) {
+    long startMillis = instance.getAttributes().getAgenda().getStartMillis();
+    return startMillis == 0 ? 0 : nowMillis - startMillis;
+  }
+
   /**
    * Returns whether the steps of {@code instance} have run for so long that a user may end them.
    */

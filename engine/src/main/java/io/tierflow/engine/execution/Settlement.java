@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  * finite, a call that promises the waits of its steps needs more: a <em>quiescent</em> instance.
  */
 public final class Settlement {
+  /**
+   * How long an applied message waits for quiescence. Meanwhile it blocks its channel, its feed and
+   * the purge watermark, so an endless loop must confirm it within a call's default deadline.
+   */
+  static final long QUIESCENCE_TIMEOUT_MILLIS = 5_000;
+
   private final Execution execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
 
@@ -67,7 +73,10 @@ public final class Settlement {
    * not wait for quiescence, or one endless loop would block each instance that throws it.
    */
   boolean mayConfirmMessages(Instance instance, String channelName) {
-    return channelName.equals(Channel.SIGNAL_NAME) ? isSettled(instance) : isQuiescent(instance);
+    boolean awaitsQuiescence =
+        !channelName.equals(Channel.SIGNAL_NAME)
+            && Agenda.getAgeMillis(instance, execution.getTimeMillis()) < QUIESCENCE_TIMEOUT_MILLIS;
+    return awaitsQuiescence ? isQuiescent(instance) : isSettled(instance);
   }
 
   /**

@@ -188,7 +188,7 @@ final class SubscriptionCommands {
       return;
     }
     boolean hasApplied = unapplied.size() < command.getDelivery().getMessagesCount();
-    if (hasApplied && !settlement.mayConfirmMessages(instance, address.getName())) {
+    if (hasApplied && !mayConfirmDelivery(instance)) {
       // A held delivery would block the loop's task. The channel repeats it instead.
       answerDeferred();
       return;
@@ -208,7 +208,7 @@ final class SubscriptionCommands {
         holdDelivery(instance);
         return;
       }
-      if (!settlement.mayConfirmMessages(instance, address.getName())) {
+      if (!mayConfirmDelivery(instance)) {
         answerDeferred();
         return;
       }
@@ -218,6 +218,14 @@ final class SubscriptionCommands {
       }
     }
     answerAccepted(subscription);
+  }
+
+  /** The delivery's own age counts too, since each of its repeats may find a new loop. */
+  private boolean mayConfirmDelivery(Instance settledInstance) {
+    long ageMillis =
+        command.getSentAtMillis() - command.getDelivery().getMessages(0).getMatchTimeMillis();
+    return ageMillis >= Settlement.QUIESCENCE_TIMEOUT_MILLIS
+        || execution.getSettlement().mayConfirmMessages(settledInstance, address.getName());
   }
 
   /** Returns whether the message was applied and the subscription is still open. */

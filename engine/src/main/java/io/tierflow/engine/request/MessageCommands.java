@@ -100,7 +100,11 @@ final class MessageCommands {
     long messageKey = pendingKey == 0 ? startCorrelation(channel) : pendingKey;
     HeldAnswers answers = execution.getServices().holds().getAnswers();
     GatewayCall call = new GatewayCall(gateway, request.getCallId());
-    List<HeldAnswers.Condition> conditions = List.of(new HeldAnswers.OutcomeKnown(messageKey));
+    execution.runUntilIdle();
+    // These conditions let a timeout name the started instance.
+    List<HeldAnswers.Condition> conditions =
+        new RequestGate(execution, request).listConditions(null, Response.getDefaultInstance());
+    conditions.add(new HeldAnswers.OutcomeKnown(messageKey));
     execution
         .getTransaction()
         .runAfterSuccess(() -> answers.addAnswer(call, Response.getDefaultInstance(), conditions));

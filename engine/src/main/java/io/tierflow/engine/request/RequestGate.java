@@ -101,15 +101,13 @@ final class RequestGate {
     }
   }
 
-  /** Returns whether the response says that the request's tokens have reached their next waits. */
+  /**
+   * Returns whether the response says that the request's tokens have reached their next waits. For
+   * a publication, the confirmation of its message decides that.
+   */
   private boolean promisesWaits(Response response) {
     return switch (request.getCommandCase()) {
-      case CREATE_INSTANCE,
-          PUBLISH_MESSAGE,
-          COMPLETE_JOB,
-          THROW_ERROR,
-          COMPLETE_USER_TASK,
-          RESOLVE_INCIDENT ->
+      case CREATE_INSTANCE, COMPLETE_JOB, THROW_ERROR, COMPLETE_USER_TASK, RESOLVE_INCIDENT ->
           response.getStatus() == Response.Status.OK;
       default -> false;
     };
