@@ -67,4 +67,5 @@ In 9 kills with `--workers 20 --threads 34 --rate 200`, both versions at once on
 
 **Cost.** A poll that follows its predecessor within 25 ms no longer finds a held job, and waits for one commit. A gateway's only poller costs each partition two demands per answer.
 
-**Tests.** `UndeliveredLeaseTest`.
+**Tests.** `UndeliveredLeaseTest`. `StreamingWorkerSimulationTest.multithreadedWorkersCauseFewReturnedLeases` is expected to fail: it allows 1% of returned leases, and 3,000 jobs cause about 600.
+It needs random arrivals and a network delay of 1 ms for that count; without the delay, there are 170.

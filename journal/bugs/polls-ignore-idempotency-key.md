@@ -52,6 +52,7 @@ Long polls do not wait for each other, since they promise no complete answer.
 **Limit.** The calls still compete if the key's leader changes between their lookups, or the first call's node stalls for longer than the claim. A stored claim would cover only the first case, for one more commit per poll.
 
 **Tests.** `JobTest.secondCallWithAnIdempotencyKeyPollsOnlyAfterTheClaimOfTheFirst` and `scripts/history/repeated-poll-answers-no-jobs.py`.
+`PollClaimSimulationTest.concurrentPollsGetTheJobAcrossALeaderChange` shows the limit, and is expected to fail.
 
 ## A node that was cut off kept the workers whose polls had a key
 

@@ -18,7 +18,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs random models with timers, messages and signals. One engine has warm caches, and fires all
@@ -41,13 +42,14 @@ class BudgetIndependenceTest {
 
   private record Observation(List<String> elementIds, List<String> details) {}
 
-  @Test
-  void resultsDependOnNoCacheAndNoBudget() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultsDependOnNoCacheAndNoBudget(boolean interruptsRequests) {
     List<ObservedEngine> engines = List.of();
     for (int index = 0; index < SEED_COUNT; index++) {
       long seed = FIRST_SEED + index;
       if (index % MODELS_PER_CLUSTER == 0) {
-        engines = createEngines(seed);
+        engines = createEngines(seed, interruptsRequests);
       }
       Random random = new Random(new SplittableRandom(seed).nextLong());
       EventModel model = new EventModel(random, Instant.ofEpochMilli(beginPeriod(engines, 1)));
@@ -62,14 +64,20 @@ class BudgetIndependenceTest {
     engines.forEach(engine -> engine.cluster.assertNoRecordRemains());
   }
 
-  /** The first engine is the warm one. */
-  private static List<ObservedEngine> createEngines(long seed) {
+  /**
+   * The first engine is the warm one. The interrupted engine runs without the other cold ones: its
+   * timeouts advance the time, so that later inputs no longer arrive exactly at a timer's due time.
+   */
+  private static List<ObservedEngine> createEngines(long seed, boolean interruptsRequests) {
     List<ObservedEngine> engines = new ArrayList<>();
     engines.add(new ObservedEngine(seed, Integer.MAX_VALUE, false));
-    COLD_WORK_LIMITS.forEach(limit -> engines.add(new ObservedEngine(seed, limit, true)));
-    ObservedEngine interrupted = new ObservedEngine(seed, INTERRUPTED_WORK_LIMIT, true);
-    interrupted.interruptsRequests = true;
-    engines.add(interrupted);
+    if (interruptsRequests) {
+      ObservedEngine interrupted = new ObservedEngine(seed, INTERRUPTED_WORK_LIMIT, true);
+      interrupted.interruptsRequests = true;
+      engines.add(interrupted);
+    } else {
+      COLD_WORK_LIMITS.forEach(limit -> engines.add(new ObservedEngine(seed, limit, true)));
+    }
     return engines;
   }
 

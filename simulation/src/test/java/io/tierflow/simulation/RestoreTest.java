@@ -20,6 +20,8 @@ import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -337,6 +339,9 @@ class RestoreTest {
       scenario.submitOperation(ControlRequest.newBuilder().setRemoveNodeId(0));
       scenario.runForMillis(30_000);
     }
+    Map<Integer, Long> lastIndexByGroupId =
+        later.getNode().getReplicas().stream()
+            .collect(Collectors.toMap(ReplicaStatus::groupId, ReplicaStatus::lastIndex));
     later.stop(Termination.KILL);
     restored.forEach(machine -> restoreDisk(machine, backups.get(machine.getNodeId())));
     scenario.runForMillis(1_000);
@@ -348,14 +353,14 @@ class RestoreTest {
 
     scenario.cluster.forgetHistory();
     scenario.cluster.ignoreMetadataOf(later);
-    later.setStoresObserved(false);
+    later.ignoreStoreWritesUpTo(lastIndexByGroupId);
     later.start();
 
     assertThatThrownBy(() -> scenario.runForMillis(10_000))
         .hasMessageContaining("The data directory of node 3 does not belong to the history");
     later.stop(Termination.KILL);
     later.getDisk().wipe();
-    later.setStoresObserved(true);
+    later.ignoreStoreWritesUpTo(Map.of());
     later.start();
     scenario.runForMillis(10_000);
     scenario.waitForConvergence();

@@ -16,14 +16,12 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Bounds its work as Camunda's Java worker does, and runs one job of type "work" at a time. */
+/** Bounds its work as Camunda's Java worker does, and runs jobs of type "work". */
 final class StockWorkerModel {
   private record QueuedJob(long key, boolean isPolled) {}
 
@@ -39,6 +37,8 @@ final class StockWorkerModel {
 
   String name = "";
 
+  int threadCount = 1;
+
   /** When the last poll was answered without a job, or 0 if it has polled again since. */
   long pausedSinceNanos;
 
@@ -46,7 +46,10 @@ final class StockWorkerModel {
   private final Machine restGateway;
   private final JobSelection selection;
   private final Duration handlerTime;
-  private final Deque<QueuedJob> jobs = new ArrayDeque<>();
+
+  /** The first {@link #threadCount} jobs are running. */
+  private final List<QueuedJob> jobs = new ArrayList<>();
+
   private int capacity;
   private int polledCount;
   private boolean isPolling;
@@ -145,28 +148,29 @@ final class StockWorkerModel {
           UpdateJob.newBuilder().setJobKey(jobKey).setTimeoutMillis(extendedTimeout.toMillis());
       sendCommand(Request.newBuilder().setUpdateJob(update), () -> {});
     }
-    if (jobs.size() == 1) {
-      runNextJob();
+    if (jobs.size() <= threadCount) {
+      runJob(jobs.getLast());
     }
   }
 
-  private void runNextJob() {
+  private void runJob(QueuedJob job) {
     CompleteJob.Builder completion =
         CompleteJob.newBuilder()
-            .setJobKey(jobs.getFirst().key())
+            .setJobKey(job.key())
             .setVariables(ByteString.copyFromUtf8("{\"receipt\":1}"));
     scenario.scheduler.schedule(
         handlerTime,
-        () -> sendCommand(Request.newBuilder().setCompleteJob(completion), this::finishJob));
+        () -> sendCommand(Request.newBuilder().setCompleteJob(completion), () -> finishJob(job)));
   }
 
-  private void finishJob() {
-    if (jobs.removeFirst().isPolled()) {
+  private void finishJob(QueuedJob job) {
+    jobs.remove(job);
+    if (job.isPolled()) {
       polledCount--;
       pollJobs();
     }
-    if (!jobs.isEmpty()) {
-      runNextJob();
+    if (jobs.size() >= threadCount) {
+      runJob(jobs.get(threadCount - 1));
     }
   }
 

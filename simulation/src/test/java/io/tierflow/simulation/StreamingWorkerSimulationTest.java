@@ -8,6 +8,7 @@ import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -224,6 +225,43 @@ class StreamingWorkerSimulationTest {
     scenario.runForMillis(10_000);
 
     assertThat(pollingWorker.receivedJobKeys).hasSizeGreaterThanOrEqualTo(20);
+  }
+
+  /** A kill of a gateway makes each lease that it has yet to return wait for its timeout. */
+  @Test
+  @ExpectedFailure(message = "returned leases")
+  void multithreadedWorkersCauseFewReturnedLeases() {
+    scenario.network.addFilter((from, to, _) -> from == to ? 0 : Duration.ofMillis(1).toNanos());
+    List<StockWorkerModel> workers = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      Machine gateway = getMachine(index % 3);
+      StockWorkerModel worker =
+          new StockWorkerModel(scenario, gateway, DEFAULT_TIMEOUT, Duration.ofMillis(200));
+      worker.threadCount = 34;
+      if (index % 2 == 0) {
+        worker.openStream(() -> gateway);
+      }
+      worker.startPolling(32);
+      workers.add(worker);
+    }
+    scenario.runForMillis(4_000);
+
+    // Each instance has 3 jobs, so a mean interval of 15 ms gives 200 jobs/s.
+    for (int index = 0; index < 1_000; index++) {
+      StockWorkerModel.startInstance(scenario, index % 3);
+      double intervalNanos = scenario.scheduler.getRandom().nextExponential() * 15e6;
+      scenario.scheduler.runFor(Duration.ofNanos((long) intervalNanos));
+    }
+    scenario.runForMillis(5_000);
+
+    assertThat(workers.stream().flatMap(worker -> worker.receivedJobKeys.stream()))
+        .hasSize(3_000)
+        .doesNotHaveDuplicates();
+    long returnedCount =
+        scenario.cluster.getRunningNodes().stream()
+            .mapToLong(node -> node.core().getGateway().getStats().returnedJobCount())
+            .sum();
+    assertThat(returnedCount).as("returned leases for 3,000 jobs").isLessThan(30);
   }
 
   private StockWorkerModel startWorker(int capacity, Duration jobTimeout, long handlerMillis) {

@@ -24,6 +24,7 @@ import io.tierflow.runtime.testing.SimulatedStateStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +49,7 @@ public final class Machine {
   private @Nullable RunningNode node;
   private EventLoop.@Nullable Timer restartTimer;
   private boolean ioErrorExpected;
-  private boolean areStoresObserved = true;
+  private Map<Integer, Long> maxIgnoredIndexByGroupId = Map.of();
 
   Machine(SimulatedCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -69,8 +70,8 @@ public final class Machine {
   }
 
   /** The invariants must not compare the replayed log of another history with the cluster's. */
-  public void setStoresObserved(boolean areObserved) {
-    areStoresObserved = areObserved;
+  public void ignoreStoreWritesUpTo(Map<Integer, Long> indexByGroupId) {
+    maxIgnoredIndexByGroupId = indexByGroupId;
   }
 
   public MachineDisk getDisk() {
@@ -200,7 +201,7 @@ public final class Machine {
           RaftAppliedState.parseFrom(store.get(StorageKeys.getPrefix(StorageKeys.RAFT_NAMESPACE)))
               .getIndex();
       scheduler.addToTrace(store.getStateHash());
-      if (areStoresObserved) {
+      if (appliedIndex > maxIgnoredIndexByGroupId.getOrDefault(groupId, -1L)) {
         cluster.notifyObservers(
             observer -> observer.onStoreWritten(nodeId, groupId, appliedIndex, store));
       }

@@ -1,5 +1,6 @@
 package io.tierflow.simulation.fault;
 
+import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,12 +94,21 @@ final class OutageOperator {
             replica.lastIndex() >= commitIndex && replica.requiredNodeIds().contains(brokenId));
   }
 
-  /** A restored disk has caught up by now, but a crash may have preceded the record of that. */
+  /**
+   * A restored disk has caught up by now, but a crash may have preceded the record of that. Only
+   * that refusal is overridden, so any other one fails the run.
+   */
   private void confirmDisk(RunningNode node) {
     LOG.info("An operator confirms the disk of node {}", node.getNodeId());
-    node.confirmDisk(
-        cluster.getMachine(node.getNodeId()).getDisk().isRestored()
-            && node.core().getControlPlane().isDiskOutdated());
+    Consumer<ControlResponse> onResponse =
+        response -> {
+          if (cluster.getMachine(node.getNodeId()).getDisk().isRestored()
+              && response.getErrorMessage().contains("is older than the node's last run")) {
+            LOG.info("An operator accepts data loss on node {}", node.getNodeId());
+            node.confirmDisk(true);
+          }
+        };
+    node.loop().execute(() -> node.core().getRecoveryCommands().confirmDisk(false, onResponse));
   }
 
   private List<ReplicaStatus> getReplicas(int groupId, int brokenId) {

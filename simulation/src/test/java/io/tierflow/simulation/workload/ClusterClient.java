@@ -108,13 +108,6 @@ public final class ClusterClient {
     runLater(RETRY_DELAY.sampleNanos(random), retry);
   }
 
-  /**
-   * Not a pending step: workers are relocated for ever, so many of them are never all connected.
-   */
-  void reconnectLater(Runnable reconnect) {
-    scheduler.schedule(RETRY_DELAY.sampleNanos(random), reconnect);
-  }
-
   void runLater(long delayNanos, Runnable step) {
     pendingStepCount++;
     scheduler.schedule(

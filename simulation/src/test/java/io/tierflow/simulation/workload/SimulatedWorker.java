@@ -65,16 +65,17 @@ final class SimulatedWorker {
     long lifetimeNanos = CONNECTION_LIFETIME.sampleNanos(random);
     workload.getScheduler().schedule(lifetimeNanos, replace);
     if (streaming && lifetimeNanos % 4 == 0) {
-      WorkerCounts oneStream = WorkerCounts.newBuilder().setStreamCount(1).build();
       node.loop()
-          .execute(() ->
-              node.loop()
-                  .schedule(
-                      lifetimeNanos / 2,
-                      () -> node.core().getGateway().relocateWorkers(oneStream)));
+          .execute(() -> node.loop().schedule(lifetimeNanos / 2, () -> relocateStream(node)));
     }
     node.process().addTerminationListener(_ -> workload.getClient().retryLater(replace));
     node.loop().execute(opened::requestJobs);
+  }
+
+  private void relocateStream(RunningNode node) {
+    if (workload.isRelocationEnabled()) {
+      node.core().getGateway().relocateWorkers(WorkerCounts.newBuilder().setStreamCount(1).build());
+    }
   }
 
   private void handleJob(LeasedJob job) {
@@ -173,7 +174,7 @@ final class SimulatedWorker {
       closed = true;
       workload
           .getClient()
-          .reconnectLater(() -> {
+          .retryLater(() -> {
             if (connection == this) {
               reconnect();
             }

@@ -72,6 +72,7 @@ public final class Workload {
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private EventLoop.@Nullable Timer nextArrival;
   private boolean deployed;
+  private boolean isRelocationEnabled = true;
 
   /** {@code clocksCorrect} promises that no clock is skewed, which permits stricter checks. */
   public Workload(SimulatedCluster cluster, boolean clocksCorrect) {
@@ -158,8 +159,15 @@ public final class Workload {
     waitForDeployment();
     stopArrivals();
     cluster.waitUntilEmpty("the workload", this::getUnfinishedCases, timeout);
+    // Each reconnection is a pending step, so a gateway that keeps closing streams fails this wait.
+    isRelocationEnabled = false;
     cluster.waitUntil("the last calls", client::isIdle, timeout);
+    isRelocationEnabled = true;
     cases.values().forEach(WorkloadCase::verifyResult);
+  }
+
+  boolean isRelocationEnabled() {
+    return isRelocationEnabled;
   }
 
   private List<String> getUnfinishedCases() {

@@ -1,0 +1,97 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.PollResult;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.StorePollResult;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two polls that do not wait have one idempotency key, and one job exists. The test sends the
+ * commands of {@code IdempotentPoll} itself, because that class needs the server's threads.
+ */
+class PollClaimSimulationTest {
+  private static final String IDEMPOTENCY_KEY = "poll";
+  private static final JobSelection SELECTION = new JobSelection("work", 300_000, List.of());
+  private static final Duration CLAIM_DURATION = Duration.ofMillis(1_500);
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
+
+  @Test
+  void concurrentPollsGetTheJob() {
+    verifyConcurrentPolls(() -> {});
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs in the stored result")
+  void concurrentPollsGetTheJobAcrossALeaderChange() {
+    verifyConcurrentPolls(() -> scenario.getLeader(1).stop(Termination.KILL));
+  }
+
+  /** {@code fault} and the second call occur between the first call's poll and its commit. */
+  private void verifyConcurrentPolls(Runnable fault) {
+    Machine first = scenario.getFollowers(1).getFirst();
+    Machine second = scenario.getFollowers(1).getLast();
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0));
+    long startNanos = scenario.scheduler.getNowNanos();
+    assertThat(tryClaimKey(first, 1)).isTrue();
+    List<LeasedJob> firstJobs = pollJobs(first);
+    assertThat(firstJobs).hasSize(1);
+
+    fault.run();
+    if (tryClaimKey(second, 2)) {
+      storeResult(second, pollJobs(second));
+    }
+    List<LeasedJob> storedJobs = storeResult(first, firstJobs);
+
+    assertThat(Duration.ofNanos(scenario.scheduler.getNowNanos() - startNanos))
+        .isLessThan(CLAIM_DURATION);
+    assertThat(storedJobs).as("jobs in the stored result").isEqualTo(firstJobs);
+  }
+
+  private boolean tryClaimKey(Machine machine, long claimantId) {
+    Outcome outcome =
+        sendCommand(machine, StorePollResult.newBuilder().setClaimantId(claimantId)).outcome();
+    assertThat(outcome).isIn(Outcome.NOT_FOUND, Outcome.ALREADY_EXISTS);
+    return outcome == Outcome.NOT_FOUND;
+  }
+
+  private List<LeasedJob> pollJobs(Machine machine) {
+    List<List<LeasedJob>> answers = new ArrayList<>();
+    StockWorkerModel.callGateway(
+        machine, gateway -> gateway.pollJobs(SELECTION, 1, -1, answers::add));
+    return scenario.waitForResult(answers);
+  }
+
+  /** Returns the jobs of the first result that was stored for the key. */
+  private List<LeasedJob> storeResult(Machine machine, List<LeasedJob> jobs) {
+    PollResult.Builder pollResult = PollResult.newBuilder().addAllJobs(jobs);
+    CallResult result = sendCommand(machine, StorePollResult.newBuilder().setResult(pollResult));
+    assertThat(result.outcome()).isEqualTo(Outcome.OK);
+    return result.response().getPollResult().getJobsList();
+  }
+
+  private CallResult sendCommand(Machine machine, StorePollResult.Builder command) {
+    Request request =
+        Request.newBuilder()
+            .setSlot(Slots.getSlotOfCorrelationKey(IDEMPOTENCY_KEY))
+            .setStorePollResult(command.setJobType(SELECTION.jobType()))
+            .build();
+    List<CallResult> results = new ArrayList<>();
+    StockWorkerModel.callGateway(
+        machine, gateway -> gateway.submitRequest(request, 10_000, IDEMPOTENCY_KEY, results::add));
+    return scenario.waitForResult(results);
+  }
+}
