@@ -91,4 +91,14 @@ Each of the 60 rule removals failed the simulator, at `789383a9` or `e7f36db9` b
 its first failure. Four patches had to follow the code. `absent-answer` and `outdated-survivor` passed `DemotionTest` at first, because later checks also stop its scenarios;
 each now has one that only the rule stops.
 
-The third failing seed at `4e6a13c` is still unexamined. Its number and test were not recorded, and finding it takes up to 3,000 seeds at that commit.
+## The three failing seeds at `4e6a13c`
+
+Only one had been recorded, so seeds 1 to 1,000 of the three tests ran again at that commit. Exactly three failed, each after partitions had followed a backward step of all clocks.
+
+| Test | Seed | Step | Effect |
+| --- | --- | --- | --- |
+| `ShortLogSimulationTest` | 916 | See [clock errors](clock-errors.md#backward-steps-directly-after-a-start) | A message got no instance |
+| `ElementSimulationTest` | 958 | 365 days for 872 ms | A mailbox's expiry lay 365 days ahead |
+| `SignalSimulationTest` | 436 | 27 days for 4.3 s, beginning 4.1 s after the start | A mailbox's expiry lay 27 days ahead |
+
+So the unexamined seed had no further cause. Nodes no longer follow a backward step that is as short as these.
