@@ -19,10 +19,15 @@ like an overdue timer. That costs a put and a delete. Queueing that entry as a h
 **Long steps.** An instance whose steps had run long enough to be cancellable was first not awaited, or one instance could stop all signals for hours. The barrier's answer now lists the constant signal names of such instances,
 and only those signals are postponed, to a round every 500 ms. They can time out meanwhile, and take at most half of the barrier's capacity.
 
+**Buffered messages.** An independent history tester found that one instance which took 4,000 buffered messages after a timer blocked all signals for up to 36 s ([script](scripts/history/buffered-messages-block-signals.py)).
+Each message is a short run of its own, so the step never counted as long. It now does after 100 messages, counted in memory. Counting from the first message was not built: a called process behind one buffered message could then miss a signal.
+
+**Successors.** A review found that an instance which a timer ended caught nothing, so no signal awaited a successor that started in a later transaction. The ended instance now keeps its marker, with the names of the process's latest version, until the successor has settled.
+
 **What remains.** A computed name, or that of a called process, is unknown until the wait begins. Awaiting those would stop all signals behind any long run with a call activity.
 `SignalAfterTimerTest.signalWithAComputedNameWaitsForALongRunningStep` is expected to fail.
 
-**Cost.** A signal waits for the backlog of due timers in every partition, and for the buffered messages that their steps take. Beyond its deadline the outcome is unknown, as for a large fan-out.
+**Cost.** A signal waits for the backlog of due timers in every partition, and for the first 100 buffered messages that each step takes. Beyond its deadline the outcome is unknown, as for a large fan-out.
 
 An independent model tester found that 20 costly instances of a process without any signal delayed broadcasts by 24 s. The steps of such a process are no longer awaited.
 Another found that the timers which those steps hold still were (`scripts/bpmn/held-timer-blocks-signals.py`), so they are exempt too.
@@ -39,6 +44,10 @@ It must either wait for that partition, or answer and later compare the due time
 
 **Fix with a TTL.** The waits of a timer's step begin at its due time, as those of a delayed delivery begin at its match time. No publication waits, and the delay travels as a duration, so this holds for every key.
 A partition's purge bound stays below its first unhandled due task, or the message could be deleted first. Expired messages therefore stay on disk during a backlog.
+
+An independent history tester found that a second overdue date undid this, because a past date is due when its wait begins ([script](scripts/history/second-overdue-date-misses-message.py)).
+A date that follows the previous timer's due time now keeps its own time. Passing the previous due time on through `PT0S` and earlier dates was not built: a loop over such a timer would keep one time forever,
+so its waits would take long-expired messages and hold the purge bound. That case is an expected failure.
 
 **Fix without a TTL.** `PublicationGate` queues the publication behind the overdue timers and unfinished timer steps of the instances that its key has placed, if their process may catch its name.
 A check in memory lets it pass at once while its slot has no unfinished timer.

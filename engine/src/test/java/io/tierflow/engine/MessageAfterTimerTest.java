@@ -17,6 +17,8 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,6 +102,25 @@ class MessageAfterTimerTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "k, 11001, received",
+    "remote, 11001, received",
+    "k, 11000, wait",
+    "remote, 11000, wait"
+  })
+  void waitBeginsAtTheSecondOfTwoOverdueDates(String key, long ttlMillis, String expectedId) {
+    assertThat(runTwoOverdueTimers(key, 11_000, ttlMillis)).containsExactly(expectedId);
+  }
+
+  @Test
+  @ExpectedFailure(message = "elements after the outage")
+  void waitBehindAPastDateBeginsWhenTheTimerBeforeItWasDue() {
+    assertThat(runTwoOverdueTimers("k", 5_000, 11_000))
+        .as("elements after the outage")
+        .containsExactly("received");
+  }
+
   @Test
   void otherKeysAndNamesDoNotAwaitTheStepsOfATimer() {
     startSteps("k", 20_000);
@@ -163,6 +184,20 @@ class MessageAfterTimerTest extends EngineFixture {
     return deployAndStart(
         "{'key':'%s','items':%s}".formatted(correlationKey, formatRange(count)),
         connectItems(START, DELAY, STEPS, WAIT, RECEIVED));
+  }
+
+  /** Returns the active elements after an outage that covers both timers. */
+  private List<String> runTwoOverdueTimers(String key, long dateDelayMillis, long ttlMillis) {
+    String date = createCatch("date", createTimer("timeDate", "=date and time(due)"));
+    client.deployResource(createProcess(PROCESS, connectItems(START, DELAY, date, WAIT, RECEIVED)));
+    Instant due = Instant.ofEpochMilli(cluster.nowMillis + dateDelayMillis);
+    long instanceKey =
+        client.createInstance(PROCESS, "k", "{'key':'%s','due':'%s'}".formatted(key, due));
+    client.publishMessage("scan", key, ttlMillis, "{}");
+    cluster.nowMillis += 60_000;
+    restartPartitions();
+    cluster.runFor(1_000);
+    return client.getActiveElementIds(instanceKey);
   }
 
   private void publishUnrelatedMessages() {

@@ -6,6 +6,7 @@ import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createCatch;
 import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createScript;
@@ -168,6 +169,72 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key))
         .as("elements after the throw")
         .containsExactly("received");
+  }
+
+  @Test
+  void manyBufferedMessagesDelayOnlyTheSignalsOfTheirProcess() {
+    long key =
+        deployAndStart(
+            "{'key':'remote'}",
+            connectItems(
+                START,
+                DELAY,
+                createCatch("first", createMessage("scan")),
+                createCatch("second", createMessage("stop")),
+                createNode("exclusiveGateway", "again"),
+                "=remaining != 0",
+                "first"),
+            connectItems("again", "=remaining = 0", WAIT, RECEIVED));
+    for (int remaining = 200; remaining >= 0; remaining--) {
+      client.publishMessage("scan", "remote", MessageClient.HOUR_MILLIS, "{}");
+      client.publishMessage(
+          "stop", "remote", MessageClient.HOUR_MILLIS, "{'remaining':" + remaining + "}");
+    }
+    cluster.minDelayMillis = 10;
+    cluster.nowMillis += 20_000;
+    cluster.pauseTasks();
+    long callId = submitBroadcast();
+
+    runTasksSlowlyUntilAnswered(
+        client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
+    long otherAnswerMillis = cluster.nowMillis;
+    runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+
+    assertThat(cluster.nowMillis - otherAnswerMillis).isGreaterThan(2_000);
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2_000})
+  void signalWaitsForTheSuccessorOfAnInstanceThatATimerEnds(int stepCount) {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(
+                createNode("startEvent", "start", createMessage("order")),
+                createNode("exclusiveGateway", "before"),
+                "=isFirst",
+                DELAY,
+                STEPS,
+                createNode("exclusiveGateway", "after"),
+                "=isFirst",
+                Models.END),
+            connectItems("before", "=not(isFirst)", "each"),
+            connectItems("after", "=not(isFirst)", WAIT, RECEIVED)));
+    String format = "{'isFirst':%b,'items':%s}";
+    client.publishMessage("order", "k", 0, format.formatted(true, formatRange(stepCount)));
+    client.publishMessage(
+        "order", "k", MessageClient.HOUR_MILLIS, format.formatted(false, formatRange(20_000)));
+    cluster.nowMillis += 20_000;
+    cluster.pauseTasks();
+
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    cluster.resumeTasks();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+    client.findInstances("k").forEach(client::cancelInstance);
+    cluster.assertNoRecordRemains();
   }
 
   private long startSteps(int count) {

@@ -24,6 +24,9 @@ public final class TimerProgress {
   /** Bounds the heap. The marker of a further step counts as a dropped timer. */
   private static final int MAX_UNSETTLED_COUNT = 100_000;
 
+  /** A step that has taken this many messages is long-running: each can cost a round trip. */
+  private static final int LONG_RUNNING_MESSAGE_COUNT = 100;
+
   private final EngineHost host;
   private final DueIndex dueTasks;
   private final HeldInputs heldInputs;
@@ -35,6 +38,9 @@ public final class TimerProgress {
    * timers.
    */
   private final Map<Long, Set<String>> namesByLongRunningKey = new HashMap<>();
+
+  /** Has only keys of {@link #stepsByInstanceKey}. */
+  private final Map<Long, Integer> messageCountsByInstanceKey = new HashMap<>();
 
   /** The step of a timer that has left its instance unsettled. */
   private record TimerStep(long dueMillis, boolean mayWaitForSignal) {}
@@ -73,13 +79,23 @@ public final class TimerProgress {
     namesByLongRunningKey.put(instanceKey, signalNames);
   }
 
+  public void onMessageApplied(long instanceKey, Set<String> signalNames) {
+    if (stepsByInstanceKey.containsKey(instanceKey)
+        && messageCountsByInstanceKey.merge(instanceKey, 1, Integer::sum)
+            >= LONG_RUNNING_MESSAGE_COUNT) {
+      onLongRunning(instanceKey, signalNames);
+    }
+  }
+
   public void onSettled(long instanceKey) {
+    messageCountsByInstanceKey.remove(instanceKey);
     stepsByInstanceKey.remove(instanceKey);
     namesByLongRunningKey.remove(instanceKey);
   }
 
   public void releaseSlots(SlotRange slots) {
     stepsByInstanceKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
+    messageCountsByInstanceKey.keySet().retainAll(stepsByInstanceKey.keySet());
     namesByLongRunningKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
   }
 

@@ -269,17 +269,22 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
-      long runStartMillis = Agenda.getStartMillis(owner.getInstance());
       owner
           .editDetails()
-          .addTimers(
-              timer.getOverdueMillis() == 0 || runStartMillis == 0
-                  ? timer
-                  : timer.toBuilder()
-                      .setDeferredMillis(execution.getTimeMillis() - runStartMillis)
-                      .build());
+          .addTimers(timer.getOverdueMillis() == 0 ? timer : recordStartDelay(owner, timer));
       new TimerEntries(execution, owner.getInstance()).addTimer(owner, timer);
     }
+  }
+
+  /** Adds to the timer of a past date how the step that starts it was delayed. */
+  private TimerRecord recordStartDelay(Element owner, TimerRecord timer) {
+    long runStartMillis = Agenda.getStartMillis(owner.getInstance());
+    long waitStartMillis = owner.getInstance().getAttributes().getTimerWaitStartMillis();
+    long dateMillis = timer.getDueMillis() - timer.getOverdueMillis();
+    return timer.toBuilder()
+        .setDeferredMillis(runStartMillis == 0 ? 0 : execution.getTimeMillis() - runStartMillis)
+        .setIsStartedLate(waitStartMillis != 0 && dateMillis > waitStartMillis)
+        .build();
   }
 
   private void startEventSubProcess(Element scope, StartEvent start, List<JsonVariable> variables) {

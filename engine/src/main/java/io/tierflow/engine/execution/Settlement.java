@@ -99,7 +99,7 @@ public final class Settlement {
    * instance that may catch {@code messageName}.
    */
   public boolean hasUnfinishedTimer(Instance instance, String messageName, Object source) {
-    if (!TimerSteps.getCaughtNames(instance, ExecutableProcess::getCaughtMessages)
+    if (!TimerSteps.getCaughtNames(execution, instance, ExecutableProcess::getCaughtMessages)
         .mayContainName(messageName)) {
       return false;
     }

@@ -232,6 +232,7 @@ public final class Subscriptions {
     if (isLive) {
       subscription.setLastAppliedMessageKey(message.getKey());
       instance.getAttributes().clearTimerWaitStartMillis();
+      TimerSteps.countMessage(execution, instance);
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
       execution.getEvents().receiveMessage(owner, event, message.getVariables());

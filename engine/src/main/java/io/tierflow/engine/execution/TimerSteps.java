@@ -6,6 +6,7 @@ import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.background.TimerProgress;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
+import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import java.util.function.Function;
@@ -21,9 +22,14 @@ final class TimerSteps {
 
   private TimerSteps() {}
 
-  /** An instance that has ended catches nothing. */
+  /** An instance that has ended has the names of its pending successor, or none. */
   static CaughtNames getCaughtNames(
-      Instance instance, Function<ExecutableProcess, CaughtNames> getNames) {
+      Execution execution, Instance instance, Function<ExecutableProcess, CaughtNames> getNames) {
+    if (instance.getAttributes().hasSuccession()) {
+      String processId = instance.getAttributes().getSuccession().getProcessId();
+      Definition latest = execution.getState().getDefinitions().findLatest(processId);
+      return latest == null ? CaughtNames.NONE : getNames.apply(latest.process());
+    }
     Element root = instance.findElement(instance.getKey());
     return root == null ? CaughtNames.NONE : getNames.apply(root.getDefinition().process());
   }
@@ -31,11 +37,12 @@ final class TimerSteps {
   /** {@code firedDueMillis} is the due time of the timer that this transaction fired, or 0. */
   static void reportUnsettled(Execution execution, Instance instance, long firedDueMillis) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
-    CaughtNames signals = getCaughtNames(instance, ExecutableProcess::getCaughtSignals);
+    CaughtNames signals = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
     if (firedDueMillis != 0
         && attributes.getTimerStepDueMillis() == 0
         && !(signals.isEmpty()
-            && getCaughtNames(instance, ExecutableProcess::getCaughtMessages).isEmpty())) {
+            && getCaughtNames(execution, instance, ExecutableProcess::getCaughtMessages)
+                .isEmpty())) {
       attributes.setTimerStepDueMillis(firedDueMillis);
       execution.getDueTasks().putStepMarker(instance);
     }
@@ -54,6 +61,19 @@ final class TimerSteps {
       execution
           .getTransaction()
           .runAfterSuccess(() -> progress.onUnsettledByTimer(key, markerKey, !signals.isEmpty()));
+    }
+  }
+
+  /** Counts a message that {@code instance} takes, if that continues a timer's step. */
+  static void countMessage(Execution execution, Instance instance) {
+    if (instance.getAttributes().getTimerStepDueMillis() != 0) {
+      CaughtNames signals =
+          getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+      TimerProgress progress = execution.getServices().timerProgress();
+      long key = instance.getKey();
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> progress.onMessageApplied(key, signals.constantNames()));
     }
   }
 

@@ -84,7 +84,10 @@ final class Timers {
 
   /** Returns the slot time from which {@code timer} was due both in slot and in calendar time. */
   long getWaitEndMillis(TimerRecord timer) {
-    return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis());
+    // Any other past date counts from its start, or a loop over it would revive old messages.
+    long lateMillis = timer.getIsStartedLate() ? timer.getOverdueMillis() : 0;
+    return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis())
+        - lateMillis;
   }
 
   /** Returns the timer after the firing that was due. */
