@@ -17,6 +17,7 @@ public final class ClientConnection {
   private final Consumer<ClientConnection> authenticationListener;
   private final Supplier<ClusterHealth> healthSource;
   private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger unrecoverableStreamCount = new AtomicInteger();
   private volatile long idleSinceNanos = System.nanoTime();
   private volatile boolean isAuthenticated;
 
@@ -80,6 +81,18 @@ public final class ClientConnection {
     if (callCount.addAndGet(difference) == 0) {
       idleSinceNanos = System.nanoTime();
     }
+  }
+
+  /**
+   * Adds {@code difference} to the streams that their client would not reopen. After GOAWAY, the
+   * Node.js SDK fails its next keepalive ping, which ends them.
+   */
+  public void countUnrecoverableStreams(int difference) {
+    unrecoverableStreamCount.addAndGet(difference);
+  }
+
+  boolean hasUnrecoverableStream() {
+    return unrecoverableStreamCount.get() > 0;
   }
 
   /** A connection that is not registered with an event loop yet cannot be closed. */

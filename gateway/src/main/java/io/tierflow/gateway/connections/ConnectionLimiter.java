@@ -97,7 +97,9 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
       public void streamClosed(Status status) {
         if (connection != null) {
           connection.countCalls(-1);
-          if (!status.isOk() && connection.isNodeIsolated()) {
+          if (!status.isOk()
+              && connection.isNodeIsolated()
+              && !connection.hasUnrecoverableStream()) {
             connection.closeGracefully();
           }
         }

@@ -31,14 +31,23 @@ final class JobCalls {
     ActivatedJob template = ActivatedJob.getDefaultInstance();
 
     private final @Nullable ClientConnection connection;
+    private boolean isUnrecoverableStream;
 
     WorkerListener(ServerCall<Q, R> call, @Nullable ClientConnection connection) {
       super(call);
       this.connection = connection;
     }
 
+    final void setUnrecoverableStream(boolean isUnrecoverable) {
+      if (connection != null && isUnrecoverable != isUnrecoverableStream) {
+        isUnrecoverableStream = isUnrecoverable;
+        connection.countUnrecoverableStreams(isUnrecoverable ? 1 : -1);
+      }
+    }
+
     @Override
     public final void onCancel() {
+      setUnrecoverableStream(false);
       if (worker != null) {
         worker.close();
       }
@@ -46,6 +55,7 @@ final class JobCalls {
 
     @Override
     public final void onComplete() {
+      setUnrecoverableStream(false);
       if (worker != null) {
         worker.reportFlushed();
       }
@@ -157,6 +167,7 @@ final class JobCalls {
     @Override
     void handleRequest(StreamActivatedJobsRequest request) {
       template = Responses.createJobTemplate(request.getType(), request.getWorker());
+      setUnrecoverableStream(!canReconnect);
       // Headers wait for the first job, so that a refusal can still be retried transparently.
       worker = api.streamJobs(request, this);
     }
