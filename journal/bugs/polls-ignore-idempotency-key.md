@@ -67,3 +67,19 @@ Long polls do not wait for each other, since they promise no complete answer.
 **Cost.** Such workers also reconnect when their key's partition has no leader for the whole lookup.
 
 **Tests.** `IdempotentPollExpiryTest.expiredLookupClosesTheConnection` and `scripts/history/cut-off-node-keeps-idempotent-polls.py`.
+
+## The repeat of a long poll hid a job from other polls
+
+**Found by** an independent tester of the job delivery fixes.
+
+**Symptom.** Two long polls with one key were open. After the first had stored its result, the second leased the next job, only to return it. Another worker's short poll answered "no jobs" meanwhile, in 17 of 30 rounds.
+
+**Cause.** The gateway settled a lease when it assigned it to a poll, so the partition did not wait for its return.
+
+**Fix.** The leases of a long poll with a key stay unsettled until the command that stores its result has ended, or until their return has.
+Short polls are left out: one that gathers all jobs waits for an empty backlog, which its own unsettled leases would prevent.
+
+**Cost.** A short poll of any job type may wait for that commit, and fails with `UNAVAILABLE` if the commit outlasts its final check.
+The repeat still gets the stored result only with its next job or at its timeout.
+
+**Tests.** `IdempotentPollSettlementTest` and `scripts/clients/repeated-long-poll-hides-job.py`.

@@ -32,7 +32,8 @@ class IdempotentPollExpiryTest {
       // On a slow machine, a lease can expire before the commit starts.
       do {
         fixture.callOnLoop(() -> fixture.cluster.jobs.createJob(0, "{}"));
-        HttpRequest request = createPoll(fixture.server.getHttpPort(), "poll-" + pollCount++);
+        HttpRequest request =
+            createPoll(fixture.server.getHttpPort(), "poll-" + pollCount++, JOB_TIMEOUT_MILLIS);
         response = http.send(request, HttpResponse.BodyHandlers.ofString());
       } while (!isJobStored);
 
@@ -49,7 +50,7 @@ class IdempotentPollExpiryTest {
 
       HttpResponse<String> response =
           http.send(
-              createPoll(fixture.server.getHttpPort(), "poll"),
+              createPoll(fixture.server.getHttpPort(), "poll", JOB_TIMEOUT_MILLIS),
               HttpResponse.BodyHandlers.ofString());
 
       assertThat(response.headers().firstValue("connection")).hasValue("close");
@@ -70,10 +71,10 @@ class IdempotentPollExpiryTest {
     return Response.newBuilder().setPollResult(result);
   }
 
-  private static HttpRequest createPoll(int port, String key) {
+  static HttpRequest createPoll(int port, String key, long jobTimeoutMillis) {
     String body =
         "{\"type\": \"%s\", \"maxJobsToActivate\": 1, \"timeout\": %d, \"requestTimeout\": 20000}"
-            .formatted(FakeJobs.TYPE, JOB_TIMEOUT_MILLIS);
+            .formatted(FakeJobs.TYPE, jobTimeoutMillis);
     return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v2/jobs/activation"))
         .header("Content-Type", "application/json")
         .header("idempotency-key", key)

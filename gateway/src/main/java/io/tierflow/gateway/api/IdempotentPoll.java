@@ -36,6 +36,7 @@ final class IdempotentPoll implements JobListener {
   private static final long LOOKUP_INTERVAL_MILLIS = 20;
 
   private final long claimantId;
+  private final boolean isShort;
   private final ClientApi api;
   private final String jobType;
   private final CallOptions options;
@@ -45,6 +46,7 @@ final class IdempotentPoll implements JobListener {
       ClientApi api, String jobType, boolean isShort, CallOptions options, JobListener client) {
     // Long polls need not get all existing jobs. With equal ids, they do not wait for each other.
     claimantId = isShort ? ThreadLocalRandom.current().nextLong() : 0;
+    this.isShort = isShort;
     this.api = api;
     this.jobType = jobType;
     this.options = options;
@@ -96,23 +98,34 @@ final class IdempotentPoll implements JobListener {
         StorePollResult.newBuilder().setResult(ownResult),
         options.timeoutMillis(),
         result -> {
-          if (result.isOk()) {
-            if (!result.response().getPollResult().equals(ownResult)) {
-              // A concurrent call with the same key has stored its result first.
-              worker.returnJobsAndRun(jobs, () -> writeStoredJobs(result, worker));
-            } else if (worker.hasExpiredLease()) {
-              // Omitting only the expired jobs would make a repeat's answer differ from this one.
-              client.onFailure(EXPIRED_LEASE);
-            } else {
-              writeStoredJobs(result, worker);
-            }
-          } else if (result.outcome() == Outcome.UNAVAILABLE
-              || result.outcome() == Outcome.OVERLOADED) {
+          if (result.isOk() && !result.response().getPollResult().equals(ownResult)) {
+            // A concurrent call with the same key has stored its result first.
+            worker.returnJobsAndRun(jobs, () -> writeStoredJobs(result, worker));
+            return;
+          }
+          if (result.outcome() == Outcome.UNAVAILABLE || result.outcome() == Outcome.OVERLOADED) {
             worker.returnJobsAndFail(jobs, result);
-          } else {
+            return;
+          }
+          worker.settleJobs(jobs);
+          if (!result.isOk()) {
             client.onFailure(result);
+          } else if (worker.hasExpiredLease()) {
+            // Omitting only the expired jobs would make a repeat's answer differ from this one.
+            client.onFailure(EXPIRED_LEASE);
+          } else {
+            writeStoredJobs(result, worker);
           }
         });
+  }
+
+  /**
+   * A long poll returns its jobs if a concurrent call stores its result first. A short poll has its
+   * claim instead: it waits for an empty backlog, which its own unsettled leases would prevent.
+   */
+  @Override
+  public boolean defersSettlement() {
+    return !isShort;
   }
 
   private void writeStoredJobs(CallResult result, WorkerCall worker) {

@@ -13,6 +13,14 @@ public interface JobListener {
    */
   void writeJobs(List<LeasedJob> jobs, WorkerCall worker);
 
+  /**
+   * If true, {@link #writeJobs} must lead to the jobs' return or to {@link WorkerCall#settleJobs}.
+   * Thread-safe.
+   */
+  default boolean defersSettlement() {
+    return false;
+  }
+
   /** The gateway refused the call, or ended the stream. */
   void onFailure(CallResult failure);
 

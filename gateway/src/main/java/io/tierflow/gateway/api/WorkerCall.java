@@ -123,6 +123,13 @@ public final class WorkerCall {
     }
   }
 
+  /** See {@link JobBroker#settleJobs}. */
+  void settleJobs(List<LeasedJob> jobs) {
+    if (!jobs.isEmpty() && listener.defersSettlement()) {
+      bridge.runOnCore(core -> core.settleJobs(jobs));
+    }
+  }
+
   /** A repeat of the poll can now get its jobs, so {@link #returnJobs} must keep their leases. */
   void markResultStored() {
     isResultStored = true;
@@ -178,6 +185,11 @@ public final class WorkerCall {
           listener.writeJobs(jobs, WorkerCall.this);
         }
       });
+    }
+
+    @Override
+    public boolean defersSettlement() {
+      return listener.defersSettlement();
     }
 
     @Override

@@ -220,6 +220,11 @@ public final class GatewayCore {
     jobs.returnJobs(undeliveredJobs, onReturned);
   }
 
+  /** See {@link JobBroker#settleJobs}. */
+  public void settleJobs(List<LeasedJob> assignedJobs) {
+    jobs.settleJobs(assignedJobs);
+  }
+
   /**
    * Answers all polls, closes all streams and withdraws all demand. Calls are still served. A later
    * worker is refused through its receiver.

@@ -150,7 +150,7 @@ final class HeldJobs {
         // The estimate may be ahead of the partition, which then still has a valid lease.
         returnOldestJob();
       } else {
-        ledger.settleLease(removeOldestJob().job().getLease());
+        settleJob(removeOldestJob(), worker);
         taken.add(held.job());
         worker.receiver.onLeaseAssigned(remainingMillis);
         sizeBytes += held.getSizeBytes();
@@ -159,9 +159,15 @@ final class HeldJobs {
     return taken;
   }
 
-  /** Call when one poll will take all held jobs. Other polls then need not wait for them. */
-  void settleJobs() {
-    jobs.forEach(held -> ledger.settleLease(held.job().getLease()));
+  /** Call when {@code worker} will take all held jobs. Other polls then need not wait for them. */
+  void settleJobs(Worker worker) {
+    jobs.forEach(held -> settleJob(held, worker));
+  }
+
+  private void settleJob(HeldJob held, Worker worker) {
+    if (!worker.receiver.defersSettlement()) {
+      ledger.settleLease(held.job().getLease());
+    }
   }
 
   void returnAllJobs() {

@@ -391,6 +391,11 @@ public final class JobBroker {
     host.startCommand(Request.newBuilder().setFailJob(failure), result -> {});
   }
 
+  /** Ends {@link JobReceiver#defersSettlement} for {@code jobs}, which will not be returned. */
+  public void settleJobs(List<LeasedJob> jobs) {
+    jobs.forEach(job -> ledger.settleLease(job.getLease()));
+  }
+
   /** {@code onReturned} runs once the partitions have answered all returns. */
   public void returnJobs(List<LeasedJob> jobs, Runnable onReturned) {
     Set<Lease> running = new HashSet<>();

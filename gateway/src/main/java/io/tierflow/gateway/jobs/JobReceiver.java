@@ -12,6 +12,14 @@ public interface JobReceiver {
    */
   void onJobs(List<LeasedJob> jobs);
 
+  /**
+   * If true, the leases of {@link #onJobs} stay unsettled, so no partition confirms an empty
+   * backlog, until they are passed to {@link JobBroker#settleJobs} or {@link JobBroker#returnJobs}.
+   */
+  default boolean defersSettlement() {
+    return false;
+  }
+
   /** Precedes {@link #onJobs} for each job. Its lease expires in {@code remainingMillis}. */
   default void onLeaseAssigned(long remainingMillis) {}
 

@@ -280,7 +280,7 @@ final class Subscription {
       }
       long gatherNanos = worker.getGatherNanos() - heldJobs.getOldestHoldNanos();
       if (gatherNanos > 0) {
-        heldJobs.settleJobs();
+        heldJobs.settleJobs(worker);
         deadlineTimer.runWithin(gatherNanos);
         return;
       }

@@ -117,7 +117,7 @@ public final class FakeCluster {
     return initialSlotMap.get(partitionId - 1).getSlots().getStart();
   }
 
-  int getOwner(int slot) {
+  public int getOwner(int slot) {
     return slots.getPartitionId(slot);
   }
 

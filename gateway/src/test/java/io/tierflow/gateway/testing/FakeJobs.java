@@ -53,6 +53,7 @@ public final class FakeJobs {
     int gatewayNodeId;
     JobDemand demand;
     long eventSequence;
+    long lastLeaseSequence;
     final Map<Long, Long> issuedCounts = new HashMap<>();
     final Set<Long> backloggedIds = new HashSet<>();
     final Map<Long, EmptyBacklog> confirmations = new HashMap<>();
@@ -113,6 +114,19 @@ public final class FakeJobs {
       }
     }
     return credit;
+  }
+
+  /** Returns whether a gateway has sent a demand after it received a job. */
+  public boolean hasReportedReceipt() {
+    return registrations.values().stream()
+        .anyMatch(registration -> registration.demand.getReceivedBytes() > 0);
+  }
+
+  /** Returns whether a gateway may still return a job, according to its last demand. */
+  public boolean hasUnsettledLeases() {
+    return registrations.values().stream()
+        .anyMatch(registration ->
+            registration.demand.getSettledEventSequence() < registration.lastLeaseSequence);
   }
 
   void dropRegistrations(int partitionId) {
@@ -249,6 +263,7 @@ public final class FakeJobs {
                     .setElementId("task")
                     .setRetries(3)
                     .setVariables(job.variables)));
+    registration.lastLeaseSequence = registration.eventSequence;
   }
 
   private boolean isOwned(Job job, Registration registration) {
