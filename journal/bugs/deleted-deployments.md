@@ -24,7 +24,7 @@ Both steps are entries in the sequence of deployments. The removal deletes the p
 
 Rejected: a limit on deleted bytes refuses deployments for good; a count per slot costs a write per instance, and stored instances have none.
 
-**Cost.** Scans read the whole state, for at most a tenth of the time. A start from another slot reads one more cached record.
+**Cost.** Scans read the whole state, at [growing intervals](definition-scan-cost.md). A start from another slot reads one more cached record.
 Each seal and each removal is an entry that counts against the limit on ids. They are shared by the deletions since the previous scan; if every
 deletion gets its own two, the limit is reached about a third sooner (calculated).
 

@@ -35,10 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class DefinitionReclaimer {
   private static final long MIN_DELAY_MILLIS = 2_000;
-  private static final long MAX_DELAY_MILLIS = 3_600_000;
 
   /** A scan reads the whole state, so the next one waits at least this many times its duration. */
   private static final int DELAY_PER_SCAN_DURATION = 10;
+
+  /** The backoff ends at this many times a scan's duration, if that exceeds the fixed limit. */
+  private static final int BACKOFF_LIMIT_PER_SCAN_DURATION = 100;
+
+  private static final long BACKOFF_LIMIT_MILLIS = 3_600_000;
 
   private final ClusterState state;
   private final DeploymentRegistry registry;
@@ -110,15 +114,17 @@ final class DefinitionReclaimer {
   /** The scans become rarer while they find only the same resources in use. */
   private void startScanIfDue() {
     DeletedResources deleted = registry.getDeletedResources();
+    long minDelayMillis = Math.max(MIN_DELAY_MILLIS, scanMillis * DELAY_PER_SCAN_DURATION);
+    long maxDelayMillis =
+        Math.max(BACKOFF_LIMIT_MILLIS, scanMillis * BACKOFF_LIMIT_PER_SCAN_DURATION);
     long delayMillis =
-        Math.clamp(
-            scanMillis * DELAY_PER_SCAN_DURATION,
-            deleted.getLastChangeSequence() > scannedSequence ? MIN_DELAY_MILLIS : backoffMillis,
-            MAX_DELAY_MILLIS);
+        deleted.getLastChangeSequence() > scannedSequence
+            ? minDelayMillis
+            : Math.clamp(backoffMillis, minDelayMillis, maxDelayMillis);
     if (deleted.isEmpty() || idleMillis < delayMillis || !state.getMoves().isEmpty()) {
       return;
     }
-    backoffMillis = Math.min(2 * delayMillis, MAX_DELAY_MILLIS);
+    backoffMillis = 2 * delayMillis;
     scannedSequence = registry.getEntryCount();
     moveEpochAtScan = state.getHeader().getLastMoveEpoch();
     scanMillis = 0;

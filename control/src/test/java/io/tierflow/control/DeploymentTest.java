@@ -7,6 +7,7 @@ import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,69 @@ class DeploymentTest {
 
     Deployment stored = cluster.nodes.getFirst().control.getDeploymentReader().readDeployment(2);
     assertThat(stored.getResources(0).getContent()).as("the stored contents").isEmpty();
+  }
+
+  @Test
+  void scansThatFindReferencesBackOffTo100TimesTheirDuration() {
+    TestCluster cluster = startClusterWithReferencedDeletion(Duration.ofSeconds(50));
+
+    for (int expectedSeconds : List.of(500, 1_000, 2_000, 4_000, 5_000, 5_000)) {
+      assertNextScanAfter(cluster, expectedSeconds);
+    }
+  }
+
+  @Test
+  void aFurtherDeletionWaitsFor10TimesTheScanDuration() {
+    TestCluster cluster = startClusterWithReferencedDeletion(Duration.ofSeconds(400));
+    cluster.expectOk(TestCluster.createDeploy("a", SECOND));
+    long definitionKey =
+        cluster
+            .nodes
+            .getFirst()
+            .metadata
+            .getDeploymentsList()
+            .getLast()
+            .getResources(0)
+            .getProcesses(0)
+            .getDefinitionKey();
+    cluster.expectOk(ControlRequest.newBuilder().setDeleteDefinitionKey(definitionKey).build());
+
+    assertNextScanAfter(cluster, 4_000);
+  }
+
+  @Test
+  @ExpectedFailure(message = "a scan before the delay has elapsed")
+  void aNewControlLeaderKeepsTheScanDelay() {
+    TestCluster cluster = startClusterWithReferencedDeletion(Duration.ofSeconds(50));
+    TestNode leader = cluster.getLeader(0);
+    leader.killProcess();
+    leader.start();
+
+    assertNextScanAfter(cluster, 500);
+  }
+
+  /** Returns once the first scan has found the reference. */
+  private static TestCluster startClusterWithReferencedDeletion(Duration scanDuration) {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    cluster.ledger.scanDurationMillis = scanDuration.toMillis();
+    cluster.ledger.referencedDefinitionKeys.add(2L);
+    cluster.expectOk(TestCluster.createDeploy("a", FIRST));
+    cluster.expectOk(ControlRequest.newBuilder().setDeleteDefinitionKey(2).build());
+    cluster.scheduler.waitUntil(
+        "the first scan", () -> cluster.ledger.lastScanId != 0, Duration.ofSeconds(10));
+    return cluster;
+  }
+
+  private static void assertNextScanAfter(TestCluster cluster, int expectedSeconds) {
+    long scanId = cluster.ledger.lastScanId;
+    cluster.runSeconds(expectedSeconds - 10);
+    assertThat(cluster.ledger.lastScanId)
+        .as("a scan before the delay has elapsed")
+        .isEqualTo(scanId);
+    cluster.scheduler.waitUntil(
+        "the next scan",
+        () -> cluster.ledger.lastScanId > scanId,
+        Duration.ofSeconds(expectedSeconds / 10));
   }
 
   @Test

@@ -34,6 +34,9 @@ final class PartitionLedger {
 
   final Set<Integer> stalledPartitionIds = new TreeSet<>();
   final List<SlotMove> acquiredMoves = new ArrayList<>();
+  final List<Long> referencedDefinitionKeys = new ArrayList<>();
+  long scanDurationMillis;
+  long lastScanId;
   long bytesPerSlot;
   boolean acquisitionsBlocked;
 
@@ -73,7 +76,12 @@ final class PartitionLedger {
             .setDeploymentSequence(deploymentSequenceById.merge(partitionId, installed, Math::max));
     if (metadata.hasReferenceScan()
         && installed >= metadata.getReferenceScan().getDeploymentSequence()) {
-      report.getReferencesBuilder().setScanId(metadata.getReferenceScan().getId());
+      lastScanId = Math.max(lastScanId, metadata.getReferenceScan().getId());
+      report
+          .getReferencesBuilder()
+          .setScanId(metadata.getReferenceScan().getId())
+          .setDurationMillis(scanDurationMillis)
+          .addAllDefinitionKeys(referencedDefinitionKeys);
     }
     for (SlotMove move : metadata.getMovesList()) {
       if (move.getSourcePartitionId() == partitionId) {

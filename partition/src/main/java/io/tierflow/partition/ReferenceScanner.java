@@ -30,6 +30,12 @@ final class ReferenceScanner {
   private static final Logger LOG = LoggerFactory.getLogger(ReferenceScanner.class);
   private static final int PAGE_BYTES = 128 << 10;
 
+  /**
+   * A new snapshot flushes the write buffer, and an open one delays the release of disk space. It
+   * is replaced at the first slot boundary after this age.
+   */
+  private static final long SNAPSHOT_LIFETIME_MILLIS = 30_000;
+
   private final PartitionState state;
   private final Engine engine;
   private final ReferenceScan scan;
@@ -37,6 +43,8 @@ final class ReferenceScanner {
   private final BitSet scannedSlots = new BitSet(Slots.COUNT);
   private final Set<Long> referencedKeys = new HashSet<>();
   private KeyValueStore.@Nullable Snapshot snapshot;
+  private List<SlotRange> snapshotSlots = List.of();
+  private long snapshotExpiryMillis;
   private @Nullable DefinitionReferences result;
 
   /** Null while a step is in progress, and after a failure. */
@@ -77,7 +85,7 @@ final class ReferenceScanner {
   }
 
   private void continueScan() {
-    if (findUnscannedSlots() != null) {
+    if (findUnscannedSlots(state.directory.getServingRanges()) != null) {
       result = null;
       state.pipeline.runAfterApply(this::openSnapshot);
       return;
@@ -88,8 +96,8 @@ final class ReferenceScanner {
     nextStep = this::continueScan;
   }
 
-  private @Nullable SlotRange findUnscannedSlots() {
-    for (SlotRange slots : state.directory.getServingRanges()) {
+  private @Nullable SlotRange findUnscannedSlots(List<SlotRange> ranges) {
+    for (SlotRange slots : ranges) {
       int start = scannedSlots.nextClearBit(slots.getStart());
       if (start < slots.getEnd()) {
         return Slots.createRange(start, slots.getEnd());
@@ -100,12 +108,14 @@ final class ReferenceScanner {
 
   /** Chooses the slots only now, because the store holds the records of served slots alone. */
   private void openSnapshot() {
-    SlotRange slots = findUnscannedSlots();
+    snapshotSlots = state.directory.getServingRanges();
+    SlotRange slots = findUnscannedSlots(snapshotSlots);
     if (slots == null || isClosed) {
       nextStep = this::continueScan;
       return;
     }
     snapshot = state.session.getStore().createSnapshot();
+    snapshotExpiryMillis = state.environment.getMonotonicMillis() + SNAPSHOT_LIFETIME_MILLIS;
     requestPage(snapshot, slots, SlotDirectory.getKeyRange(slots));
   }
 
@@ -115,7 +125,9 @@ final class ReferenceScanner {
         state,
         () -> !isClosed,
         () -> readPage(reader, range),
-        page -> page.ifPresent(read -> completePage(reader, slots, range, read)));
+        page ->
+            page.ifPresentOrElse(
+                read -> completePage(reader, slots, range, read), this::closeSnapshot));
   }
 
   /** Blocks. A record that cannot be decoded may hold any reference, so it stops the scan. */
@@ -135,18 +147,21 @@ final class ReferenceScanner {
     return Optional.of(new Page(keys, isLast ? null : records.getLast().key()));
   }
 
-  /** A snapshot delays the release of disk space, so it is replaced once a slot is complete. */
   private void completePage(KeyValueReader reader, SlotRange slots, KeyRange range, Page page) {
     pageCount++;
     referencedKeys.addAll(page.definitionKeys());
     ByteString lastKey = page.lastKey();
     int endSlot = lastKey == null ? slots.getEnd() : StorageKeys.getSlotOrNamespace(lastKey);
-    if (lastKey != null && endSlot == slots.getStart()) {
-      nextStep = () -> requestPage(reader, slots, range.getRangeAfter(lastKey));
-    } else {
-      scannedSlots.set(slots.getStart(), endSlot);
+    scannedSlots.set(slots.getStart(), endSlot);
+    SlotRange nextSlots = findUnscannedSlots(snapshotSlots);
+    boolean isExpired = state.environment.getMonotonicMillis() >= snapshotExpiryMillis;
+    if (nextSlots == null || (isExpired && endSlot > slots.getStart())) {
       closeSnapshot();
       nextStep = this::continueScan;
+    } else {
+      KeyRange nextRange =
+          lastKey == null ? SlotDirectory.getKeyRange(nextSlots) : range.getRangeAfter(lastKey);
+      nextStep = () -> requestPage(reader, nextSlots, nextRange);
     }
   }
 

@@ -27,6 +27,9 @@ import java.util.function.LongConsumer;
  * that resource twice to another.
  */
 record CounterEngine(EngineHost host) implements Engine {
+  /** In a key, precedes the decimal key of the definition to which the record refers. */
+  static final String REFERENCE_PREFIX = "definition-";
+
   @Override
   public void executeRequest(GatewayId gateway, Request request, Transaction transaction) {
     if (request.hasListIncidents()) {
@@ -92,7 +95,13 @@ record CounterEngine(EngineHost host) implements Engine {
   }
 
   @Override
-  public void findDefinitionKeys(KeyValue record, LongConsumer consumer) {}
+  public void findDefinitionKeys(KeyValue record, LongConsumer consumer) {
+    String key = record.key().toStringUtf8();
+    int prefixIndex = key.indexOf(REFERENCE_PREFIX);
+    if (prefixIndex >= 0) {
+      consumer.accept(Long.parseLong(key.substring(prefixIndex + REFERENCE_PREFIX.length())));
+    }
+  }
 
   @Override
   public void updateJobDemand(GatewayId gateway, JobDemand demand) {}

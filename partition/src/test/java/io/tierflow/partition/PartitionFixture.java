@@ -111,6 +111,11 @@ final class PartitionFixture implements Network, ReportSink {
     host.onMetadata(metadata.addDeployments(summary).build());
   }
 
+  void publishReferenceScan(long scanId) {
+    metadata.getReferenceScanBuilder().setId(scanId);
+    host.onMetadata(metadata.build());
+  }
+
   GroupReport getReport(int partitionId) {
     return reports.get(partitionId);
   }

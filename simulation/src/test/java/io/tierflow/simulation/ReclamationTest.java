@@ -3,6 +3,7 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.engine.execution.StartTimers;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
@@ -140,9 +141,37 @@ class ReclamationTest {
     for (int slot : List.of(0, Slots.COUNT - 1)) {
       assertThat(createChildInSlot(scenario, slot).getDefinition().getVersion()).isEqualTo(1);
     }
-    assertThat(findCopies(scenario)).isEmpty();
+    assertThat(findCopies(scenario, MARKER)).isEmpty();
     deployVersion(scenario, "child", MARKER);
     assertThat(createChildInSlot(scenario, 0).getDefinition().getVersion()).isEqualTo(4);
+  }
+
+  /** A new partition skips version 2, so it never updates the record of the start timers. */
+  @Test
+  void emptyStartTimerRecordKeepsNoDefinition() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    String processId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "process" + index)
+            .filter(id -> StartTimers.getSlot(id) >= Slots.COUNT / 2)
+            .findFirst()
+            .orElseThrow();
+    String model = Commands.readModel("child").replace("child", processId);
+    String timerEvent =
+        "<startEvent id='timer'><timerEventDefinition><timeCycle>R/PT1H</timeCycle>"
+            + "</timerEventDefinition></startEvent>";
+    deployModel(scenario, processId, model);
+    long secondKey =
+        deployModel(
+            scenario, processId, model.replace("</process>", timerEvent + "</process>") + MARKER);
+    long thirdKey = deployModel(scenario, processId, model + "<!-- third -->");
+    deleteVersion(scenario, secondKey);
+    waitForRemoval(scenario);
+    resizeCluster(scenario, 2);
+
+    deleteVersion(scenario, thirdKey);
+
+    waitForRemoval(scenario, "<!-- third -->");
   }
 
   @Test
@@ -177,8 +206,12 @@ class ReclamationTest {
         Commands.readModel(processId)
             .replace("PROCESS_ID", processId)
             .replace("KEY_VARIABLE", "key");
+    return deployModel(scenario, processId, model + suffix);
+  }
+
+  private static long deployModel(Scenario scenario, String processId, String model) {
     return scenario
-        .submitOperation(Commands.deployModel(processId, model + suffix).toBuilder())
+        .submitOperation(Commands.deployModel(processId, model).toBuilder())
         .getDeployment()
         .getResources(0)
         .getProcesses(0)
@@ -228,12 +261,17 @@ class ReclamationTest {
   }
 
   private static void waitForRemoval(Scenario scenario) {
-    assertThat(findCopies(scenario)).isNotEmpty();
-    scenario.cluster.waitUntilEmpty("the removal", () -> findCopies(scenario), Scenario.TIMEOUT);
+    waitForRemoval(scenario, MARKER);
   }
 
-  /** Describes the stores and metadata files that contain {@link #MARKER}. */
-  private static List<String> findCopies(Scenario scenario) {
+  private static void waitForRemoval(Scenario scenario, String marker) {
+    assertThat(findCopies(scenario, marker)).isNotEmpty();
+    scenario.cluster.waitUntilEmpty(
+        "the removal", () -> findCopies(scenario, marker), Scenario.TIMEOUT);
+  }
+
+  /** Describes the stores and metadata files that contain {@code marker}. */
+  private static List<String> findCopies(Scenario scenario, String marker) {
     List<String> copies = new ArrayList<>();
     for (Machine machine : scenario.cluster.getMachines()) {
       machine
@@ -248,14 +286,14 @@ class ReclamationTest {
                         || record
                             .key()
                             .startsWith(RecordKind.RESOURCE.startDefinitionKey().build()))
-                .anyMatch(record -> reader.get(record.key()).toStringUtf8().contains(MARKER))) {
+                .anyMatch(record -> reader.get(record.key()).toStringUtf8().contains(marker))) {
               copies.add("group %d on node %d".formatted(groupId, machine.getNodeId()));
             }
           });
       NodeCore core = machine.getNode().core();
       LongStream.rangeClosed(1, core.getMetadata().getDeploymentCount())
           .mapToObj(core.getControlPlane().getDeploymentReader()::readDeployment)
-          .filter(deployment -> deployment.toByteString().toStringUtf8().contains(MARKER))
+          .filter(deployment -> deployment.toByteString().toStringUtf8().contains(marker))
           .forEach(_ -> copies.add("a file of node " + machine.getNodeId()));
     }
     return copies;

@@ -41,9 +41,14 @@ public final class DefinitionKeys {
         OutboxRecord entry = Records.parseRecord(OutboxRecord.parser(), value);
         consumer.accept(entry.getCommand().getSignal().getStart().getDefinitionKey());
       }
-      case START_TIMERS ->
-          consumer.accept(
-              Records.parseRecord(StartTimersRecord.parser(), value).getDefinitionKey());
+      case START_TIMERS -> {
+        // A record without timers can be outdated, on a partition that has skipped every version
+        // with a timer. Its key reaches only hasSameResource, which accepts a removed definition.
+        StartTimersRecord timers = Records.parseRecord(StartTimersRecord.parser(), value);
+        if (timers.getTimersCount() > 0 || timers.getInvalidEventIndexesCount() > 0) {
+          consumer.accept(timers.getDefinitionKey());
+        }
+      }
       default -> {}
     }
   }

@@ -33,6 +33,8 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private Consumer<StoreDamage> damageListener = _ -> {};
   private boolean damaged;
   private int cachedInterval;
+  private int createdSnapshotCount;
+  private int openSnapshotCount;
 
   @Override
   public void write(List<MutationBatch> batches) {
@@ -102,7 +104,17 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
 
   @Override
   public Snapshot createSnapshot() {
+    createdSnapshotCount++;
+    openSnapshotCount++;
     return new SnapshotView();
+  }
+
+  public int getCreatedSnapshotCount() {
+    return createdSnapshotCount;
+  }
+
+  public int getOpenSnapshotCount() {
+    return openSnapshotCount;
   }
 
   @Override
@@ -211,6 +223,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     /** A read that is still queued finds the snapshot empty, so its result must be ignored. */
     @Override
     public void close() {
+      openSnapshotCount--;
       records.clear();
     }
   }
