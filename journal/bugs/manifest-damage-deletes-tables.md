@@ -16,6 +16,9 @@ RocksDB takes a record whose length points beyond the file for a torn write. The
 
 The read-only check compares each store's applied index with its log's base index. If the log still covers the lost records, the replay restores them and no refusal is needed.
 
+In that case the start still deletes the unlisted tables, and the tester's script, which counts only deleted files, reports the bug. It did so once on a busy machine.
+Flipping the last and the second last record forced the case: one table was deleted each time, and all 1,200 instances were intact.
+
 ## Cost
 
 None.
