@@ -172,7 +172,7 @@ final class CertificatesCommand implements Callable<Integer> {
       names.addAll(Files.readAllLines(file));
     }
     removeNames(names, extraNames);
-    Files.write(file, names);
+    writePrivateFile(file, String.join("\n", names));
     return names;
   }
 
