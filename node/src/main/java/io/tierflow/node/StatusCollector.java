@@ -75,6 +75,7 @@ final class StatusCollector {
               .setAdmitted(replica.admitted())
               .setAwaitsRecord(replica.awaitsRecord())
               .setHasLostEntries(replica.hasLostEntries())
+              .setIsStoreUnreadable(replica.isStoreUnreadable())
               .addAllAwaitedNodeIds(replica.awaitedNodeIds())
               .addAllRequiredNodeIds(replica.requiredNodeIds())
               .addAllVoterNodeIds(replica.voters().stream().map(ReplicaId::getNodeId).toList())

@@ -448,6 +448,20 @@ class RecoveryCommandTest {
     scenario.writeRegister(nodeA, registerKey, 2);
   }
 
+  @Test
+  void statusProposesNoExclusionToASurvivorWithAnUnreadableStore() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    nodeB.stop(Termination.KILL);
+    nodeA.getDisk().getState().openStore(PARTITION_ID).simulateDamage(true);
+    scenario.runForMillis(5_000);
+
+    assertThat(scenario.getStatusProblems(nodeA))
+        .contains(
+            "Partition %d: the replica on node %d has no quorum without node %d, and the surviving voter's store is unreadable"
+                .formatted(PARTITION_ID, nodeA.getNodeId(), nodeB.getNodeId()));
+  }
+
   private void stallVoterAfterDemotion() {
     nodeC.stop(Termination.KILL);
     scenario.runForMillis(DEMOTION_MILLIS);

@@ -23,9 +23,19 @@ public final class RunningLeaders {
                     && replica.getVoterNodeIdsCount() % 2 == 0))
         .map(NodeStatus.Replica::getGroupId)
         .distinct()
-        .filter(groupId -> !hasLeader(view, groupId))
+        .filter(groupId -> !hasLeader(view, groupId) && !hasUnreadableSurvivor(view, groupId))
         .sorted()
         .toList();
+  }
+
+  /** Whether one of the group's two voters cannot read its store, and thus needs the other. */
+  static boolean hasUnreadableSurvivor(ClusterView view, int groupId) {
+    return streamReplicas(view)
+        .anyMatch(replica ->
+            replica.getGroupId() == groupId
+                && replica.getIsStoreUnreadable()
+                && replica.getVoterNodeIdsCount() == 2
+                && !replica.getRole().equals(Role.LEARNER.name()));
   }
 
   static boolean isLeader(NodeStatus status, int groupId) {

@@ -343,9 +343,7 @@ public final class StatusDocument {
           "%s awaits admission by nodes %s. Start them or, if its disk is not an old copy, run 'tierflow node confirm-disk --id %d'"
               .formatted(subject, replica.getAwaitedNodeIdsList(), nodeId));
     } else if (!replica.getCaughtUp() && findLostPartner(replica) != null) {
-      problems.add(
-          "%s has no quorum without node %d. Start it or, if it cannot return, run 'tierflow node continue-without --id %<d'"
-              .formatted(subject, findLostPartner(replica)));
+      problems.add(selectLostPartnerFormat(group).formatted(subject, findLostPartner(replica)));
     } else if (!replica.getCaughtUp() && lacksQuorum(replica)) {
       problems.add(
           "%s has no quorum, because its voters on nodes %s do not answer. Start them"
@@ -355,6 +353,12 @@ public final class StatusDocument {
         || !replica.getVoterNodeIdsList().contains(nodeId)) {
       problems.add(subject + " is catching up: " + renderCatchUp(nodeId, replica, commitIndex));
     }
+  }
+
+  private String selectLostPartnerFormat(Group group) {
+    return RunningLeaders.hasUnreadableSurvivor(view, group.getGroupId())
+        ? "%s has no quorum without node %d, and the surviving voter's store is unreadable. Start node %<d"
+        : "%s has no quorum without node %d. Start it or, if it cannot return, run 'tierflow node continue-without --id %<d'";
   }
 
   private boolean lacksQuorum(NodeStatus.Replica replica) {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
  * @param awaitsRecord whether this is the group's only replica, and needs {@link RecordEvidence}
  * @param hasLostEntries whether it is known to lack entries that it once had
+ * @param isStoreUnreadable whether a read of its store has failed, and no snapshot has replaced it
  * @param electionCount the elections that this replica has started since it was opened, without
  *     pre-votes
  */
@@ -29,6 +30,7 @@ public record ReplicaStatus(
     List<Integer> awaitedNodeIds,
     boolean awaitsRecord,
     boolean hasLostEntries,
+    boolean isStoreUnreadable,
     long electionCount,
     CatchUpStatus catchUp) {
   public static final int NO_LEADER = -1;

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A suffix of the log in memory. Only applied entries are evicted. */
+/** A suffix of the log in memory. Only committed, durable entries are evicted. */
 final class EntryCache {
   /** Approximates the heap that an entry occupies besides its payload. */
   private static final int ENTRY_OVERHEAD_BYTES = 128;

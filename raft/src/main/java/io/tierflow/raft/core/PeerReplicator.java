@@ -385,6 +385,8 @@ final class PeerReplicator {
     durableIndex = Math.max(durableIndex, status.getDurableIndex());
     if (!probing) {
       retainedIndex = durableIndex;
+      // The snapshot of a repair can contain entries that were never sent.
+      nextIndex = Math.max(nextIndex, matchIndex + 1);
     }
     acknowledgedRound = Math.max(acknowledgedRound, status.getRound());
     while (!window.isEmpty() && window.getFirst().lastIndex() <= durableIndex) {

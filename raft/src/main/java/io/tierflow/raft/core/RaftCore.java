@@ -191,6 +191,7 @@ public final class RaftCore {
         recovery.getAwaitedNodeIds(),
         recovery.awaitsRecord(),
         recovery.hasLostEntries() || isLostOnlyReplica(),
+        replica.storeHealth == StoreHealth.UNREADABLE,
         election.getElectionCount(),
         new CatchUpStatus(isCaughtUp, catchUp.getLagMillis(), snapshot));
   }
@@ -224,6 +225,10 @@ public final class RaftCore {
       leader.onTick().ifPresent(reason -> resignLeadership(leader, reason));
     } else {
       election.onTick();
+      if (replica.storeHealth != StoreHealth.INTACT) {
+        // One disk can damage all replicas of a node, whose backlogs would exceed its heap.
+        log.evictCommittedEntries();
+      }
     }
   }
 
@@ -323,6 +328,11 @@ public final class RaftCore {
 
   public StoreHealth getStoreHealth() {
     return replica.storeHealth;
+  }
+
+  /** Whether this is the only voter, and its store is unreadable. */
+  public boolean isIrreparable() {
+    return !isClosed() && replica.isIrreparableIn(getNewestCommittedConfiguration());
   }
 
   /** A damaged follower applies nothing, so that the leader's snapshot is not behind its store. */

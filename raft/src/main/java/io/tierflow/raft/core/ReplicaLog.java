@@ -25,6 +25,12 @@ public final class ReplicaLog {
   private long durableIndex;
   private long appliedIndex;
 
+  /** The last entry that {@link #evictCommittedEntries} has covered. */
+  private long evictedIndex;
+
+  /** The size of the entries that it has evicted; 0 once {@link #evictedIndex} is applied. */
+  private long evictedBytes;
+
   private boolean syncRequired;
 
   /** A sync that began before a truncation does not cover the entries that replaced it. */
@@ -63,7 +69,7 @@ public final class ReplicaLog {
       durableIndex = index;
       syncRequired = true;
     }
-    appliedIndex = index;
+    setAppliedIndex(index);
     durableIndex = Math.max(durableIndex, index);
     commitIndex = Math.max(commitIndex, index);
     configurations.restoreHistory(applied, log.getConfigurationEntries());
@@ -136,8 +142,29 @@ public final class ReplicaLog {
   }
 
   void advanceAppliedIndex(long index, long maxCacheBytes) {
-    appliedIndex = index;
+    setAppliedIndex(index);
     cache.evictEntries(index, maxCacheBytes);
+  }
+
+  private void setAppliedIndex(long index) {
+    appliedIndex = index;
+    if (index >= evictedIndex) {
+      evictedBytes = 0;
+    }
+  }
+
+  /** Evicts also the unapplied ones, which are then read from disk. */
+  void evictCommittedEntries() {
+    cache.evictEntries(appliedIndex, 0);
+    long unappliedBytes = cache.getSizeBytes();
+    evictedIndex = Math.min(commitIndex, durableIndex);
+    cache.evictEntries(evictedIndex, 0);
+    evictedBytes += unappliedBytes - cache.getSizeBytes();
+  }
+
+  /** Includes the unapplied entries that were evicted, so that a backlog is bounded on disk too. */
+  long getBufferedBytes() {
+    return cache.getSizeBytes() + evictedBytes;
   }
 
   /** See {@link EntryCache#getEntries}. */

@@ -8,6 +8,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.RaftSettings;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +107,17 @@ final class ReplicaState {
 
   /** Returns the configuration whose quorum elects this replica, and which it then starts with. */
   Configuration getElectionConfiguration() {
-    return lostNodeId == null
-        ? getConfiguration()
-        : Configurations.excludeFromEvenSets(getConfiguration(), lostNodeId);
+    if (lostNodeId == null) {
+      return getConfiguration();
+    }
+    Configuration reduced = Configurations.excludeFromEvenSets(getConfiguration(), lostNodeId);
+    return isIrreparableIn(reduced) ? getConfiguration() : reduced;
+  }
+
+  /** Whether the store is unreadable, and {@code configuration} has no voter to replace it from. */
+  boolean isIrreparableIn(Configuration configuration) {
+    return storeHealth == StoreHealth.UNREADABLE
+        && Configurations.getAllVoters(configuration).equals(List.of(id));
   }
 
   boolean isVoter() {
@@ -117,7 +126,7 @@ final class ReplicaState {
 
   /** The cache exceeds its configured size only with entries that are not applied. */
   boolean exceedsUnappliedBytes(long maxBytes) {
-    return log.getCache().getSizeBytes() > settings.entryCacheBytes() + maxBytes;
+    return log.getBufferedBytes() > settings.entryCacheBytes() + maxBytes;
   }
 
   RaftMessage.Builder createMessage(ReplicaId receiver) {

@@ -8,7 +8,6 @@ import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.ReplicaStatus;
-import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.Effect;
 import io.tierflow.raft.core.Leadership;
 import io.tierflow.raft.core.LocalConditions;
@@ -182,10 +181,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   private void stopIfIrreparable() {
-    if (core.getStoreHealth() == StoreHealth.UNREADABLE
-        && !core.isClosed()
-        && Configurations.getAllVoters(core.getNewestCommittedConfiguration())
-            .equals(List.of(core.getId()))) {
+    if (core.isIrreparable()) {
       throw new IllegalStateException(
           "%s is damaged and has no other replica: %s. Restore the data directory from a copy"
               .formatted(core, damageDescription));

@@ -277,7 +277,7 @@ public final class ReplicaHost {
                 isRecordConfirmed ? RecordEvidence.CONTROL_QUORUM : RecordEvidence.NONE));
   }
 
-  private List<Replica> getReplicas() {
+  List<Replica> getReplicas() {
     List<Replica> replicas = new ArrayList<>();
     for (ReplicaLifecycle lifecycle : lifecyclesByGroupId.values()) {
       Replica replica = lifecycle.getReplica();

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.core.ReplicaLog;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,6 +158,102 @@ class DamagedReplicaTest {
     cluster.waitForWrites();
     cluster.getNode(2).start();
     cluster.verifyStores();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedFollowerKeepsABoundedBacklogOnDiskOnly(boolean hasFailedRead) {
+    TestCluster cluster = TestCluster.start(3);
+    SimulatedNetwork.Filter filter = cluster.dropMessages(RaftMessage::hasSnapshotChunk);
+    damageStore(cluster.getNode(1), hasFailedRead);
+
+    exceedBacklogBytes(cluster);
+
+    ReplicaLog log = cluster.getNode(1).host.getReplicas().getFirst().getLog();
+    assertThat(log.getCommitIndex() - log.getAppliedIndex()).isGreaterThanOrEqualTo(32);
+    assertThat(log.getLastIndex()).isLessThan(cluster.getNode(0).getStatus().lastIndex());
+    assertThat(log.getCachedEntries(log.getCommitIndex(), log.getCommitIndex(), 1).size())
+        .as("cached committed entries")
+        .isZero();
+    cluster.network.removeFilter(filter);
+    cluster.setLoadEnabled(true);
+    cluster.verifyStores();
+  }
+
+  @Test
+  void repairedFollowerAppliesTheBacklogThatFollowsItsSnapshot() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    SimulatedNetwork.Filter filter =
+        cluster.dropMessages(message -> message.getSnapshotChunk().getLast());
+    damageStore(cluster.getNode(1), false);
+    cluster.runForMillis(1_000);
+    exceedBacklogBytes(cluster);
+
+    cluster.network.removeFilter(filter);
+
+    cluster.setLoadEnabled(true);
+    cluster.verifyStores();
+  }
+
+  @Test
+  void repairedFollowerReceivesNoEntryThatItsSnapshotContains() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    SimulatedNetwork.Filter filter = cluster.dropMessages(RaftMessage::hasSnapshotChunk);
+    damageStore(cluster.getNode(1), false);
+    exceedBacklogBytes(cluster);
+    long snapshotIndex = cluster.getNode(0).getStatus().appliedIndex();
+    List<Long> sentIndexes = new ArrayList<>();
+    cluster.network.addFilter((_, _, envelope) -> {
+      envelope
+          .getRaft()
+          .getAppend()
+          .getEntriesList()
+          .forEach(entry -> sentIndexes.add(entry.getIndex()));
+      return SimulatedNetwork.Filter.PASS;
+    });
+
+    cluster.network.removeFilter(filter);
+    cluster.setLoadEnabled(true);
+    cluster.verifyStores();
+
+    assertThat(sentIndexes).isNotEmpty().allMatch(index -> index > snapshotIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivorWithAnUnreadableStoreDoesNotBecomeTheOnlyVoter(boolean isDamageKnown) {
+    TestCluster cluster = startWithTwoVoters();
+    TestNode survivor = cluster.getNode(0);
+    cluster.nodes.subList(0, 2).forEach(TestNode::killProcess);
+    if (isDamageKnown) {
+      survivor.stateStorage.wipeStores();
+    }
+    survivor.start();
+    cluster.runForMillis(1_000);
+
+    survivor.executeTask(() -> survivor.host.continueWithout(1, Set.of()));
+    cluster.runForMillis(1_000);
+    damageStore(survivor, true);
+    survivor.executeTask(() -> survivor.host.confirmDisk());
+    cluster.runForMillis(5_000);
+
+    assertThat(survivor.getStatus().voters()).hasSize(2);
+    cluster.nodes.subList(1, 3).forEach(TestNode::start);
+    cluster.verifyStores();
+  }
+
+  /** Replaces the load by 48 entries of 1 MiB. */
+  private static void exceedBacklogBytes(TestCluster cluster) {
+    cluster.setLoadEnabled(false);
+    TestNode leader = cluster.getNode(0);
+    for (int i = 0; i < 48; i++) {
+      leader.executeTask(
+          () -> cluster.getGroup().proposeWrite(leader.sessionsByGroupId.get(0), 1 << 20));
+      cluster.runForMillis(30);
+    }
+    cluster.runForMillis(500);
   }
 
   /** Runs until the logs have dropped the demotion of node 2. */
