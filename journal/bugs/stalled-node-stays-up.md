@@ -6,4 +6,5 @@
 - **Fix.** A heartbeat says whether a save of the metadata has been pending for 10 s, and then does not keep the node up. Any plan that involves the node changes the metadata, and so reveals the stall.
 - **Rejected.** Sending no heartbeats: their answers bring the metadata by which the node still routes calls.
 - **Cost.** `status` shows such a node as `DOWN`, although it serves calls. A stall that spares the metadata's files is not detected.
+- **`node move`** accepts such a node, as it accepts a paused or cut-off one. That is safe: the peers refuse a process at another address than the recorded one. In one trial with a frozen file system, the old process acknowledged no call after the move, and exited with code 70 once its disk resumed.
 - **Test.** `StalledMemberTest`.
