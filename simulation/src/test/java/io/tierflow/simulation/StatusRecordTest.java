@@ -32,7 +32,7 @@ class StatusRecordTest {
     scenario.runForMillis(10_000);
 
     assertThat(scenario.getStatusProblems(voter))
-        .contains("Node %d does not answer".formatted(spare.getNodeId()));
+        .contains("node %d, which does not answer".formatted(spare.getNodeId()));
     assertThat(
             scenario
                 .waitForResult(scenario.startStatusCall(voter))

@@ -175,7 +175,8 @@ public final class StatusDocument {
             .toList();
     if (!groupIds.isEmpty()) {
       problems.add(
-          "Node %d does not answer, so groups %s lack a replica".formatted(nodeId, groupIds));
+          "Groups %s lack the replica on node %d, which does not answer"
+              .formatted(groupIds, nodeId));
     }
   }
 
