@@ -80,6 +80,8 @@ Long polls do not wait for each other, since they promise no complete answer.
 Short polls are left out: one that gathers all jobs waits for an empty backlog, which its own unsettled leases would prevent.
 
 **Cost.** A short poll of any job type may wait for that commit, and fails with `UNAVAILABLE` if the commit outlasts its final check.
-The repeat still gets the stored result only with its next job or at its timeout.
+
+**Not fixed.** The repeat still gets the stored result only with its next job or at its timeout, because it does not look the result up while it waits.
+`IdempotentPollRepeatTest.concurrentRepeatOfLongPollIsAnsweredOnceTheResultIsStored` is expected to fail.
 
 **Tests.** `IdempotentPollSettlementTest` and `scripts/clients/repeated-long-poll-hides-job.py`.

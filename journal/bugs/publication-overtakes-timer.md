@@ -47,7 +47,8 @@ A partition's purge bound stays below its first unhandled due task, or the messa
 
 An independent history tester found that a second overdue date undid this, because a past date is due when its wait begins ([script](scripts/history/second-overdue-date-misses-message.py)).
 A date that follows the previous timer's due time now keeps its own time. Passing the previous due time on through `PT0S` and earlier dates was not built: a loop over such a timer would keep one time forever,
-so its waits would take long-expired messages and hold the purge bound. That case is an expected failure.
+so its waits would take long-expired messages and hold the purge bound.
+`MessageAfterTimerTest.waitBehindAZeroDurationBeginsWhenTheTimerBeforeItWasDue` and `waitBehindAPastDateBeginsWhenTheTimerBeforeItWasDue` are expected to fail.
 
 **Fix without a TTL.** `PublicationGate` queues the publication behind the overdue timers and unfinished timer steps of the instances that its key has placed, if their process may catch its name.
 A check in memory lets it pass at once while its slot has no unfinished timer.

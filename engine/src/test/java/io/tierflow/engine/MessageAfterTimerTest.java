@@ -122,6 +122,16 @@ class MessageAfterTimerTest extends EngineFixture {
   }
 
   @Test
+  @ExpectedFailure(message = "elements after the outage")
+  void waitBehindAZeroDurationBeginsWhenTheTimerBeforeItWasDue() {
+    String timer = createTimer("timeDuration", "PT0S");
+
+    assertThat(runOutageWithSecondTimer(timer, "{'key':'k'}", "k", 11_000))
+        .as("elements after the outage")
+        .containsExactly("received");
+  }
+
+  @Test
   void otherKeysAndNamesDoNotAwaitTheStepsOfATimer() {
     startSteps("k", 20_000);
     beginTimerStep("none");
@@ -186,13 +196,20 @@ class MessageAfterTimerTest extends EngineFixture {
         connectItems(START, DELAY, STEPS, WAIT, RECEIVED));
   }
 
-  /** Returns the active elements after an outage that covers both timers. */
   private List<String> runTwoOverdueTimers(String key, long dateDelayMillis, long ttlMillis) {
-    String date = createCatch("date", createTimer("timeDate", "=date and time(due)"));
-    client.deployResource(createProcess(PROCESS, connectItems(START, DELAY, date, WAIT, RECEIVED)));
     Instant due = Instant.ofEpochMilli(cluster.nowMillis + dateDelayMillis);
-    long instanceKey =
-        client.createInstance(PROCESS, "k", "{'key':'%s','due':'%s'}".formatted(key, due));
+    String variables = "{'key':'%s','due':'%s'}".formatted(key, due);
+    return runOutageWithSecondTimer(
+        createTimer("timeDate", "=date and time(due)"), variables, key, ttlMillis);
+  }
+
+  /** Returns the active elements after an outage that covers both timers. */
+  private List<String> runOutageWithSecondTimer(
+      String timer, String variables, String key, long ttlMillis) {
+    client.deployResource(
+        createProcess(
+            PROCESS, connectItems(START, DELAY, createCatch("second", timer), WAIT, RECEIVED)));
+    long instanceKey = client.createInstance(PROCESS, "k", variables);
     client.publishMessage("scan", key, ttlMillis, "{}");
     cluster.nowMillis += 60_000;
     restartPartitions();

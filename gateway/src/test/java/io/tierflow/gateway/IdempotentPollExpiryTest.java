@@ -72,9 +72,14 @@ class IdempotentPollExpiryTest {
   }
 
   static HttpRequest createPoll(int port, String key, long jobTimeoutMillis) {
+    return createPoll(port, key, jobTimeoutMillis, 20_000);
+  }
+
+  static HttpRequest createPoll(
+      int port, String key, long jobTimeoutMillis, long requestTimeoutMillis) {
     String body =
-        "{\"type\": \"%s\", \"maxJobsToActivate\": 1, \"timeout\": %d, \"requestTimeout\": 20000}"
-            .formatted(FakeJobs.TYPE, jobTimeoutMillis);
+        "{\"type\": \"%s\", \"maxJobsToActivate\": 1, \"timeout\": %d, \"requestTimeout\": %d}"
+            .formatted(FakeJobs.TYPE, jobTimeoutMillis, requestTimeoutMillis);
     return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v2/jobs/activation"))
         .header("Content-Type", "application/json")
         .header("idempotency-key", key)

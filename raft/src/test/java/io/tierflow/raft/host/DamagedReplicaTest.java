@@ -1,6 +1,7 @@
 package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tierflow.protocol.schema.RaftMessage;
@@ -242,6 +243,22 @@ class DamagedReplicaTest {
     assertThat(survivor.getStatus().voters()).hasSize(2);
     cluster.nodes.subList(1, 3).forEach(TestNode::start);
     cluster.verifyStores();
+  }
+
+  @Test
+  @ExpectedFailure(message = "is damaged and has no other replica")
+  void damagedSurvivorKeepsRunningIfAReadFailsBeforeThePromotion() {
+    TestCluster cluster = startWithTwoVoters();
+    TestNode survivor = cluster.getNode(0);
+    cluster.getNode(1).killProcess();
+    damageStore(survivor, false);
+    cluster.runForMillis(5_000);
+    survivor.executeTask(() -> survivor.host.continueWithout(1, Set.of()));
+    cluster.waitForWrites();
+
+    damageStore(survivor, true);
+
+    assertThatCode(() -> cluster.runForMillis(1_000)).doesNotThrowAnyException();
   }
 
   /** Replaces the load by 48 entries of 1 MiB. */
