@@ -155,14 +155,31 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postponedSignalDoesNotHoldThePurgeWatermark(boolean isRestarted) {
+    long key = throwSignalDuringLongStep();
+    runTasksSlowlyUntilAnswered(
+        client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
+    for (int round = 0; round < 60; round++) {
+      if (isRestarted && round == 10) {
+        restartPartitions();
+      }
+      cluster.nowMillis += 5_000;
+      cluster.runPausedTasksOnce();
+    }
+    assertThat(cluster.countRecords())
+        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.AGENDA_PAGE);
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
+
+    runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.THROWN_SIGNAL));
+    cluster.resumeTasks();
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
   @Test
   void thrownSignalWaitsForALongRunningStep() {
-    client.deployResource(
-        createProcess(
-            "thrower", connectItems(START, createNode("intermediateThrowEvent", "throw", SIGNAL))));
-    long key = startSteps(200_000);
-    beginTimerStep("none");
-    client.createInstance("thrower", "remote", "{}");
+    long key = throwSignalDuringLongStep();
     runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.THROWN_SIGNAL));
     cluster.resumeTasks();
 
@@ -235,6 +252,16 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(client.activateJobs("received")).hasSize(1);
     client.findInstances("k").forEach(client::cancelInstance);
     cluster.assertNoRecordRemains();
+  }
+
+  private long throwSignalDuringLongStep() {
+    client.deployResource(
+        createProcess(
+            "thrower", connectItems(START, createNode("intermediateThrowEvent", "throw", SIGNAL))));
+    long key = startSteps(200_000);
+    beginTimerStep("none");
+    client.createInstance("thrower", "remote", "{}");
+    return key;
   }
 
   private long startSteps(int count) {

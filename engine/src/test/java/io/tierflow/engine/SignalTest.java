@@ -11,6 +11,7 @@ import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.state.RecordKind;
+import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
@@ -85,6 +86,31 @@ class SignalTest extends EngineFixture {
       keys.forEach(key -> assertThat(client.isRunning(key)).isFalse());
     }
     cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void renewedSignalIsPublishedOnceDespiteLostAcknowledgements() {
+    client.deployResource(
+        createProcess(
+            "listener",
+            connectItems(createNode("startEvent", "start", SIGNAL), createTask("signalled"))));
+    cluster.duplicationProbability = 0.5;
+    cluster.maxDelayMillis = 2_000;
+    // The barrier queries the first slot of each partition.
+    cluster.blockedSlots.add(0);
+    long key = deployAndStart("", connectItems(START, THROW, END));
+    cluster.runFor(300_000);
+    assertThat(client.activateJobs("signalled")).isEmpty();
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
+
+    cluster.blockedSlots.clear();
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));
+    cluster.runFor(900_000);
+    cluster.blockedSlots.clear();
+    cluster.runFor(30_000);
+
+    assertThat(client.isRunning(key)).isFalse();
+    assertThat(client.activateJobs("signalled")).hasSize(1);
   }
 
   @Test

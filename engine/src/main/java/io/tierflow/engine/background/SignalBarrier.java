@@ -105,11 +105,17 @@ public final class SignalBarrier {
     return signals.size() >= MAX_SIGNAL_COUNT || signalBytes >= MAX_SIGNAL_BYTES;
   }
 
+  /** A repeat replaces only the task, whose throw time may have fallen below the watermark. */
   public void addSignal(DelayedSignal signal) {
-    if (!postponedSignals.containsKey(signal.source())
-        && signals.putIfAbsent(signal.source(), signal) == null) {
+    NamedSource source = signal.source();
+    Map<Object, DelayedSignal> queue =
+        postponedSignals.containsKey(source) ? postponedSignals : signals;
+    DelayedSignal first = queue.putIfAbsent(source, signal);
+    if (first == null) {
       signalBytes += signal.sizeBytes();
       startRoundIfIdle();
+    } else {
+      queue.put(source, new DelayedSignal(source, first.key(), first.sizeBytes(), signal.task()));
     }
   }
 

@@ -31,6 +31,10 @@ public final class SlotCommandTimes {
       shifted
           .getSignalBuilder()
           .setThrowTimeMillis(shiftTime(command.getSignal().getThrowTimeMillis(), shiftMillis));
+    } else if (command.hasSignalRenewal()) {
+      shifted
+          .getSignalRenewalBuilder()
+          .setTimeMillis(shiftTime(command.getSignalRenewal().getTimeMillis(), shiftMillis));
     }
     return shifted.build();
   }

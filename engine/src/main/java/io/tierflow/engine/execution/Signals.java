@@ -7,6 +7,7 @@ import io.tierflow.engine.background.Outbox;
 import io.tierflow.engine.background.SignalBarrier;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SignalRenewal;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.ThrownSignal;
@@ -24,6 +25,9 @@ import io.tierflow.protocol.Slots;
  * round of the {@link SignalBarrier}, and matches exactly the subscribers registered by then.
  */
 public final class Signals {
+  /** The least advance of a throw time, because each renewal rewrites the outbox entry. */
+  private static final long RENEWAL_INTERVAL_MILLIS = 30_000;
+
   private final Execution execution;
 
   /** The source of a held input that sends a thrown signal. */
@@ -144,7 +148,34 @@ public final class Signals {
           new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
           signal.getSerializedSize(),
           task);
+      offerRenewal(signal);
     }
+  }
+
+  /** Requires that {@code signal} is unpublished, so no dedup record needs its purge bound. */
+  private void offerRenewal(ThrownSignal signal) {
+    if (isRenewalDue(signal, execution.getTimeMillis())) {
+      SignalRenewal.Builder renewal =
+          SignalRenewal.newBuilder()
+              .setOutboxId(signal.getOutboxId())
+              .setTimeMillis(execution.getTimeMillis());
+      execution.sendSlotCommand(
+          Keys.getSlot(signal.getOutboxId()), SlotCommand.newBuilder().setSignalRenewal(renewal));
+    }
+  }
+
+  /** Advances the throw time and the purge bound, but never beyond the time of the publication. */
+  void renewSignal(SignalRenewal renewal) {
+    Outbox outbox = execution.getServices().signalOutbox();
+    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), renewal.getOutboxId());
+    long timeMillis = Math.min(renewal.getTimeMillis(), execution.getTimeMillis());
+    if (entry != null && isRenewalDue(entry.getCommand().getSignal(), timeMillis)) {
+      putOutboxEntry(entry.getCommand().getSignal().toBuilder(), timeMillis);
+    }
+  }
+
+  private static boolean isRenewalDue(ThrownSignal signal, long timeMillis) {
+    return timeMillis - signal.getThrowTimeMillis() >= RENEWAL_INTERVAL_MILLIS;
   }
 
   void onAcknowledged(long outboxId) {
@@ -193,14 +224,18 @@ public final class Signals {
   }
 
   private void sendSignal(ThrownSignal.Builder signal, ByteString variables) {
-    signal.setVariables(variables).setThrowTimeMillis(execution.getTimeMillis());
+    putOutboxEntry(signal.setVariables(variables), execution.getTimeMillis());
+  }
+
+  private void putOutboxEntry(ThrownSignal.Builder signal, long throwTimeMillis) {
+    signal.setThrowTimeMillis(throwTimeMillis);
     OutboxRecord entry =
         OutboxRecord.newBuilder()
             .setTargetSlot(Slots.getSlotOfCorrelationKey(signal.getName()))
             .setCommand(SlotCommand.newBuilder().setSignal(signal))
-            .setPurgeBoundMillis(execution.getTimeMillis())
+            .setPurgeBoundMillis(throwTimeMillis)
             .build();
-    execution.getState().getBudget().chargeBytes(variables.size());
+    execution.getState().getBudget().chargeBytes(signal.getVariables().size());
     execution
         .getServices()
         .signalOutbox()
@@ -234,13 +269,15 @@ public final class Signals {
     }
   }
 
+  /** The sender may have renewed the throw time up to now, so an earlier one counts as now. */
   private BufferedMessage createLogEntry(ThrownSignal signal, ByteString variables) {
     long remainingMillis = getRetainedUntilMillis(signal) - execution.getTimeMillis();
     BufferedMessage entry =
         new BufferedMessage(execution.getTimeMillis(), 0, ByteString.EMPTY, variables);
     entry.setRequest(
         ByteString.copyFromUtf8(Long.toString(signal.getOutboxId())),
-        Math.max(0, remainingMillis) + Limits.REQUEST_RETENTION_MILLIS);
+        Math.max(Limits.REQUEST_RETENTION_MILLIS, remainingMillis)
+            + Limits.REQUEST_RETENTION_MILLIS);
     return entry;
   }
 
