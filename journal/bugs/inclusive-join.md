@@ -40,7 +40,7 @@ with the engine's rule. It then ran other rules on 10,000 models of `JoinModel` 
 | Wait for every token that can reach an empty flow | 399 | 653 | 1,104 | It never fires early, but hangs |
 | The same, and one join of a deadlock fires | 0 | 0 | 18 | In an ordinary loop, a join waits for every parallel branch |
 | A path ends at a loop's return, and at a join that is nearer to the end | 0 | 4 | 27 | It needs no wait graph, but a wrong order fires a join while its branch is active |
-| **The rule above** | 0 | 1 | 51 | Chosen |
+| **The rule above** | 0 | 1 | 51 | Chosen, and refined below |
 | The same, and a deadlock first fires a join that BPMN 2.0 enables | 0 | 6 | 61 | Worse |
 | The same without the exception of BPMN 2.0 | 0 | 0 | 14 | The rework model with a bypass waits for its unrelated branch, which 0.2.0 did not |
 | The exception only for a token that must pass a later join | 0 | 0 | 19 | Committed as 2b8d6d3d and reverted: a rework model that 0.2.0 ran hangs |
@@ -52,9 +52,29 @@ A hang in a plain model is worse than failures that BPMN 2.0 shares.
 
 Six other ways to order the joins of a deadlock, by distances in the graph, changed the count by at most five, and none was kept.
 
-**What remains.** Those four seeds, seeds 665 and 905, and about 5 in 1,000 models with four jumps: an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
+## A branch, or a loop behind the join
+
+That rule applied the exception to each element of a loop that reaches several flows of the join, and also an end without it. An exit was the wrong criterion, as an independent model tester showed in both directions.
+An amendment without an exit [hung the join](scripts/bpmn/inclusive-join-awaits-returning-token.py), which 0.2.0 fired. A branch's own task with an exit [was not awaited](scripts/bpmn/inclusive-join-ignores-task-with-exit.py).
+
+Such an element is now on a branch if a split of the join reaches it without passing the join or a fork behind it, and if it either dominates a flow of the join or has no exit.
+The figures count the engine's failures on seeds 1 to 3,000.
+
+| Rule | 2 jumps | 3 jumps | 4 jumps | Why it was not chosen |
+| --- | --- | --- | --- | --- |
+| The exit decides | 1 | 2 | 15 | The two faults above |
+| The exception for what the join dominates, and for later joins | not run | not run | 3 of 2,000 | By reading, a bypass around the join brings the hang back, even if the amendment has an exit |
+| The exception for what the join dominates, and for what has an exit and dominates no flow | not run | 0 | 3 of 2,000 | By reading, the hang remains with a bypass |
+| A search from the splits. A fork in the loop is a split if it dominates several flows | 1 | 3 | 11 | A jump into a branch hides its split, so seeds such as 197 and 744 began to fail |
+| It is also one if the join postdominates it and does not dominate it | 0 | 0 | 7 | If the split can skip the join, the amendment hangs it, in one variant for the first time |
+| **The search also ends at the other forks in the loop** | 0 | 2 | 11 | Chosen. Each of these seeds failed before |
+
+With no jump or one, neither the first nor the last rule fails a seed.
+
+**What remains.** A task with an exit and a rework loop is still not awaited if its branch can skip it and it shares a handler with a finished branch, as in BPMN 2.0 (an expected failure).
+Seeds 444, 595, 665 and 905 fail, like about 4 in 1,000 models with four jumps: an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
 that no jump will be taken. No rule meets it in every model. Take two symmetric joins behind one fork, each followed by a task that may continue to the other join.
-Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and five of the seeds are expected failures. This does not show that each of the 51 is undecidable.
+Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and three of the seeds are expected failures. This does not show that each remaining failure is undecidable.
 
 **Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps one set of elements per incoming flow, and three more.
 

@@ -164,6 +164,50 @@ class InclusiveJoinTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("inspect");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForABranchThatHasAnExitAndAReworkLoop(boolean isHandlerShared) {
+    assertJoinAwaitsInspection(isHandlerShared, "end");
+  }
+
+  /** Such a task dominates no flow of the join, like one that a bypass reaches behind the join. */
+  @Test
+  @ExpectedFailure(message = "active elements")
+  void waitsForAnOptionalTaskThatHasAnExitAndAReworkLoop() {
+    assertJoinAwaitsInspection(true, "check");
+  }
+
+  private void assertJoinAwaitsInspection(boolean isHandlerShared, String skipTargetId) {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            connectItems(
+                START, SPLIT, createTask("papers"), JOIN, createTask("release"), "inspect"),
+            connectItems(
+                "split", createNode("exclusiveGateway", "isNeeded"), "=false", skipTargetId),
+            connectItems("isNeeded", "=true", createTask("inspect")),
+            connectItems("inspect", createNode("exclusiveGateway", "check"), "=true", "join"),
+            connectItems("check", "=false", END),
+            connectItems(createTask("handle"), "join"),
+            isHandlerShared
+                ? connectItems(createBoundary("a", "papers", true, ERROR), "handle")
+                    + connectItems(createBoundary("b", "inspect", true, ERROR), "handle")
+                : connectItems(
+                    createBoundary("changed", "inspect", false, createMessage("scan")), "handle"));
+    if (isHandlerShared) {
+      throwError(client.activateJob("papers"), "E1", "{}");
+    } else {
+      client.publishMessage("scan", "k", 0, "{}");
+      client.completeJob("papers", "{}");
+    }
+
+    client.completeJob("handle", "{}");
+    assertThat(client.getActiveElementIds(key)).as("active elements").containsExactly("inspect");
+    client.completeJob("inspect", "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("release");
+  }
+
   @Test
   void joinOfTwoOverlappingLoopsWaitsForItsBranch() {
     long key =
@@ -247,8 +291,16 @@ class InclusiveJoinTest extends EngineFixture {
 
   /** With a bypass, the join does not dominate the waiting token. */
   @ParameterizedTest
-  @ValueSource(strings = {"end", "merge", "amend"})
-  void doesNotWaitForATokenBehindItThatCanReturnToEitherBranch(String bypassTargetId) {
+  @CsvSource({
+    "end, true",
+    "merge, true",
+    "amend, true",
+    "end, false",
+    "merge, false",
+    "amend, false"
+  })
+  void doesNotWaitForATokenBehindItThatCanReturnToEitherBranch(
+      String bypassTargetId, boolean hasExit) {
     long key =
         deployAndStart(
             "{}",
@@ -256,12 +308,39 @@ class InclusiveJoinTest extends EngineFixture {
             connectItems("bypass", "=false", bypassTargetId),
             connectItems("split", createTask("papers"), JOIN),
             connectItems("split", createTask("book"), "join"),
-            connectItems(
-                "join", MERGE, createNode("parallelGateway", "fork"), createTask("check"), "book"),
-            connectItems(
-                "fork", createTask("amend"), createNode("exclusiveGateway", "route"), "=true", END),
+            connectItems("join", MERGE, createNode("parallelGateway", "fork"), createTask("check")),
+            connectItems("fork", createTask("amend"), createNode("exclusiveGateway", "route")),
+            hasExit
+                ? connectItems("check", "book") + connectItems("route", "=true", END)
+                : connectItems(
+                        "check", createNode("exclusiveGateway", "isRejected"), "=true", "book")
+                    + connectItems("isRejected", "=false", END),
             connectItems("route", "=false", "book"),
             connectItems("route", "=false", "papers"));
+
+    Stream.of("book", "papers", "check", "book").forEach(type -> client.completeJob(type, "{}"));
+
+    assertThat(client.getActiveElementIds(key))
+        .containsExactlyInAnyOrder("amend", "amend", "check");
+  }
+
+  /** The split's third flow skips the join, so the amendment also follows the split. */
+  @ParameterizedTest
+  @CsvSource({"papers, true", "papers, false", "join, true", "join, false"})
+  void doesNotWaitForATokenBehindItIfItsSplitCanSkipIt(String returnId, boolean hasExit) {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(START, createNode("inclusiveGateway", "split"), "=false", MERGE),
+            connectItems("split", "=true", createTask("papers"), JOIN, "merge"),
+            connectItems("split", "=true", createTask("book"), "join"),
+            connectItems("merge", createNode("parallelGateway", "fork"), createTask("check")),
+            connectItems("check", createNode("exclusiveGateway", "isRejected"), "=true", "book"),
+            connectItems("isRejected", "=false", END),
+            connectItems("fork", createTask("amend"), createNode("exclusiveGateway", "route")),
+            hasExit ? connectItems("route", "=true", "end") : "",
+            connectItems("route", "=false", "book"),
+            connectItems("route", "=false", returnId));
 
     Stream.of("book", "papers", "check", "book").forEach(type -> client.completeJob(type, "{}"));
 

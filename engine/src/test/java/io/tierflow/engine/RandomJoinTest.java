@@ -59,9 +59,15 @@ class RandomJoinTest {
 
   /** Jumps make a branch of the join look like a loop from behind it. */
   @ParameterizedTest
-  @ValueSource(ints = {205, 228, 444, 595})
-  @ExpectedFailure(message = "of seed")
+  @ValueSource(ints = {197, 205, 228, 744})
   void joinWaitsForABranchThatJumpsEnterAndLeave(int seed) {
+    runModel(seed, 4, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {444, 595})
+  @ExpectedFailure(message = "of seed")
+  void joinWaitsForEveryBranchThatJumpsEnterAndLeave(int seed) {
     runModel(seed, 4, 1);
   }
 

@@ -15,9 +15,11 @@ import java.util.stream.Stream;
 final class Reachability {
   private final Map<BpmnElement, List<ThrowEvent>> linkSources = new HashMap<>();
 
+  private final List<FlowNode> nodes;
   private final List<StartEvent> startEvents;
   private final List<FlowNode> endNodes;
   private final List<FlowNode> joins;
+  private final BitSet joinIndexes = new BitSet();
   private final Dominators dominators;
 
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
@@ -28,14 +30,15 @@ final class Reachability {
         linkSources.computeIfAbsent(event.linkTarget, _ -> new ArrayList<>()).add(event);
       }
     }
+    nodes = container.getChildren();
     startEvents = container.getStartEvents();
-    endNodes =
-        container.getChildren().stream().filter(node -> listSuccessors(node).isEmpty()).toList();
+    endNodes = nodes.stream().filter(node -> listSuccessors(node).isEmpty()).toList();
     joins =
-        container.getChildren().stream()
+        nodes.stream()
             .filter(node -> node instanceof ParallelGateway || node instanceof InclusiveGateway)
             .filter(node -> node.getIncoming().size() > 1)
             .toList();
+    joins.forEach(join -> joinIndexes.set(join.getIndex()));
     dominators = new Dominators(listPostorder(), this::listPredecessors);
   }
 
@@ -64,10 +67,62 @@ final class Reachability {
     gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
 
     // What remains are the elements behind the gateway that can return into several branches.
+    loopIndexes.andNot(findBranchElements(gateway, loopIndexes, excluded));
     loopIndexes.and(findSharedIndexes(upstreamIndexes.values()));
-    loopIndexes.and(gateway.bypassingIndexes);
     excluded.or(loopIndexes);
     gateway.branchIndexes = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
+  }
+
+  /**
+   * Returns the elements that are on a branch of {@code gateway} even if a loop enters them. Each
+   * follows one of its splits, and dominates one of its flows or reaches an end only through it. A
+   * fork in {@code loopIndexes} lies behind {@code gateway} and ends a branch, unless it dominates
+   * several of those flows, or is both reachable without {@code gateway} and postdominated by it.
+   */
+  private BitSet findBranchElements(InclusiveGateway gateway, BitSet loopIndexes, BitSet excluded) {
+    List<BitSet> flowDominators = new ArrayList<>();
+    for (SequenceFlow flow : gateway.getIncoming()) {
+      BitSet indexes = new BitSet();
+      dominators.listDominators(flow).forEach(dominator -> indexes.set(dominator.getIndex()));
+      indexes.and(gateway.undominatedIndexes);
+      // A later join dominates a flow that returns from it, but merges unrelated branches.
+      indexes.andNot(joinIndexes);
+      flowDominators.add(indexes);
+    }
+    BitSet sharedDominators = findSharedIndexes(flowDominators);
+    BitSet upstream = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
+    List<FlowNode> splits = new ArrayList<>();
+    BitSet branchEnds = (BitSet) excluded.clone();
+    for (FlowNode node : nodes) {
+      if (countConcurrentSuccessors(node, upstream) < 2) {
+        continue;
+      }
+      int index = node.getIndex();
+      if (!loopIndexes.get(index)
+          || sharedDominators.get(index)
+          || (gateway.undominatedIndexes.get(index) && gateway.postdominatesNode(node))) {
+        splits.add(node);
+      } else {
+        branchEnds.set(index);
+      }
+    }
+
+    BitSet optionalIndexes = (BitSet) gateway.bypassingIndexes.clone();
+    flowDominators.forEach(optionalIndexes::andNot);
+    BitSet indexes = searchGraph(splits, branchEnds, Reachability::listSuccessors);
+    indexes.andNot(optionalIndexes);
+    return indexes;
+  }
+
+  /** Counts the successors in {@code indexes} that do not exclude the others of {@code node}. */
+  private static long countConcurrentSuccessors(FlowNode node, BitSet indexes) {
+    if (node instanceof ExclusiveGateway || node instanceof EventBasedGateway) {
+      return 0;
+    }
+    return listSuccessors(node).stream()
+        .filter(successor -> indexes.get(successor.getIndex()))
+        .filter(successor -> !(successor instanceof BoundaryEvent event && event.isInterrupting()))
+        .count();
   }
 
   /** Returns the indexes that are in at least two of {@code sets}. */
