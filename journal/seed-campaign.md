@@ -102,3 +102,8 @@ Only one had been recorded, so seeds 1 to 1,000 of the three tests ran again at 
 | `SignalSimulationTest` | 436 | 27 days for 4.3 s, beginning 4.1 s after the start | A mailbox's expiry lay 27 days ahead |
 
 So the unexamined seed had no further cause. Nodes no longer follow a backward step that is as short as these.
+
+## After the repairs of damaged and stalled replicas
+
+At `a96edb08`, each rule removal ran until its first failure, and 59 of the 60 failed the simulator. `lower-attempt-ignored` passed all scenarios and 64 seeds, probably because a source
+now recovers from a target that has lost chunks. Its scenario therefore also replays the old chunks after each acknowledgement, and requires that none reports a loss. It fails with the removal.

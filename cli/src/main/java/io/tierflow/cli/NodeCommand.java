@@ -174,10 +174,15 @@ final class NodeCommand {
           boolean acceptsDataLoss,
       @Mixin ConnectionOptions connection) {
     try (AdminClient client = connection.openClient()) {
-      ClusterView view = client.getClusterView();
+      AdminClient.Answer<ClusterView> answer =
+          client.queryMember(ClusterViewRequest.getDefaultInstance());
+      ClusterView view = answer.response();
+      Member member = requireMember(view, nodeId);
+      // The only member has answered itself, possibly through a forwarded port.
+      boolean isOnlyMember = view.getMetadata().getMembersCount() == 1;
       AdminClient.requireSuccess(
           client.callNode(
-              getGrpcAddress(view, requireMember(view, nodeId)),
+              isOnlyMember ? answer.address() : getGrpcAddress(view, member),
               AdminService.CONFIRM_DISK,
               ConfirmDiskRequest.newBuilder()
                   .setNodeId(nodeId)

@@ -9,6 +9,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCalls;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ControlResponse;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -77,6 +78,18 @@ class AdminClientTest {
   }
 
   @Test
+  void confirmsTheDiskOfTheOnlyMemberThroughAForwardedPort() throws IOException {
+    ClusterView.Builder view = ClusterView.newBuilder();
+    view.getMetadataBuilder().setClusterId(7).addMembersBuilder();
+    view.addNodesBuilder().setGrpcAddress("127.0.0.1:" + TestCluster.findFreeBasePort());
+    String address = "--address=127.0.0.1:" + startServer("127.0.0.1", view);
+
+    var result = TestCluster.runCommand("node", "confirm-disk", "--id=0", address);
+
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
   void connectsToAnIpv6Address() throws IOException {
     assumeTrue(
         NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null,
@@ -114,6 +127,13 @@ class AdminClientTest {
                 AdminService.GET_CLUSTER_VIEW,
                 ServerCalls.asyncUnaryCall((_, observer) -> {
                   observer.onNext(view.build());
+                  observer.onCompleted();
+                }))
+            .addMethod(
+                AdminService.CONFIRM_DISK,
+                ServerCalls.asyncUnaryCall((_, observer) -> {
+                  observer.onNext(
+                      ControlResponse.newBuilder().setStatus(ControlResponse.Status.OK).build());
                   observer.onCompleted();
                 }))
             .addMethod(

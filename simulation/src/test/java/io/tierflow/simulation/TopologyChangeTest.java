@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.ControlRequest.ResizeAction;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.HandoffAck;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.protocol.schema.SlotAssignment;
@@ -135,8 +136,26 @@ class TopologyChangeTest {
       return SimulatedNetwork.Filter.PASS;
     });
     long moveEpoch = oldChunks.getFirst().getHandoff().getChunk().getAttempt().getMoveEpoch();
+    // The source recovers from lost chunks, so the move would end even if an old chunk reset it.
+    List<HandoffAck> acks = new ArrayList<>();
+    scenario.network.addFilter((fromNodeId, _, envelope) -> {
+      HandoffAck ack = envelope.getHandoff().getAck();
+      if (envelope.getHandoff().hasAck()
+          && acks.add(ack)
+          && ack.getNextSequence() > 0
+          && oldChunks.stream()
+              .noneMatch(
+                  old -> old.getHandoff().getChunk().getAttempt().equals(ack.getAttempt()))) {
+        oldChunks.forEach(
+            old -> scenario.deliverMessage(source, scenario.cluster.getMachine(fromNodeId), old));
+      }
+      return SimulatedNetwork.Filter.PASS;
+    });
     scenario.runForMillis(2_000);
 
+    assertThat(acks)
+        .anyMatch(HandoffAck::getFinished)
+        .noneMatch(ack -> ack.getHasLostChunks() && !ack.getFinished());
     assertThat(scenario.cluster.getNewestMetadata().getSlotMapList())
         .anyMatch(assignment -> assignment.getEpoch() == moveEpoch);
     scenario.finishAndVerify();
