@@ -5,6 +5,7 @@ import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.admin.RunningLeaders;
 import io.tierflow.node.warmup.TrainingRun;
 import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlOperation;
 import io.tierflow.protocol.schema.ControlRequest;
