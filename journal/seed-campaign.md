@@ -107,3 +107,5 @@ So the unexamined seed had no further cause. Nodes no longer follow a backward s
 
 At `a96edb08`, each rule removal ran until its first failure, and 59 of the 60 failed the simulator. `lower-attempt-ignored` passed all scenarios and 64 seeds, probably because a source
 now recovers from a target that has lost chunks. Its scenario therefore also replays the old chunks after each acknowledgement, and requires that none reports a loss. It fails with the removal.
+
+At `55689339`, seeds 1 to 2,000 of `RandomSimulationTest` passed, and so did 4,001 to 4,500 with `simulation.replicas=5`.

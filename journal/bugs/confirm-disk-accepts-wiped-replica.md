@@ -9,3 +9,11 @@
 - **Rejected.** Keeping a demoted replica from campaigning: B's vote already does, and after `--accept-data-loss` it has the only data.
 - **Cost.** A resumed replica that restarts between its catch-up and its replacement needs `--accept-data-loss`, although it lacks nothing.
 - **Test.** `RecoveryCommandTest.confirmDiskIsRefusedForAnAdmittedReplicaThatStillLacksItsEntries` and `resumedReplicaWithAPartOfItsLogStillLacksEntriesAfterARestart`.
+
+## A new disk that is not recorded (open)
+
+**Found by** an independent model tester of this fix: `scripts/core/confirm-disk-accepts-unrecorded-disk.py`. The command succeeds while `status` says that the node has lost its disk. No leader was elected, and nothing was lost.
+
+**Cause, by reading.** `RecoveryCommands.confirmDisk` does not compare the disk id with the recorded one. No fix was tried.
+
+**Test.** `RecoveryCommandTest.confirmDiskIsRefusedForANewDiskThatIsNotRecorded`, an expected failure.

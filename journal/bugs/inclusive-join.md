@@ -80,3 +80,13 @@ Only the tasks' results say which join had to fire first, and BPMN 2.0 fires nei
 
 **Test.** `InclusiveJoinTest`, `RandomModelTest` with the corrected reference, and `RandomJoinTest`, whose reference counts the tokens of each split and searches no paths.
 It also repeats its models with sub-processes, multi-instances and link events.
+
+## A fork with an exit inside a branch (open)
+
+**Found by** an independent model tester of the rule of splits: `scripts/bpmn/inclusive-join-ignores-task-behind-fork.py`. The join fires early and again, which it did not before that rule.
+
+**Cause, by reading.** The exit keeps the join from postdominating the branch's own fork, so `findBranchElements` ends the branch there. Not tried: continuing at a fork that dominates a flow of the join.
+
+**The rule stays**, because the old bugs were worse. On about 3,500 random models on a real node, the tester's oracle flagged 747 runs before it and 296 with it, documented exceptions included. Six were new.
+
+**Test.** `InclusiveJoinTest.waitsForATaskBehindAForkThatHasAnExitAndAReworkLoop`, an expected failure.

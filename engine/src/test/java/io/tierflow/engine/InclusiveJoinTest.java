@@ -177,6 +177,29 @@ class InclusiveJoinTest extends EngineFixture {
     assertJoinAwaitsInspection(true, "check");
   }
 
+  @Test
+  @ExpectedFailure(message = "active elements")
+  void waitsForATaskBehindAForkThatHasAnExitAndAReworkLoop() {
+    long key =
+        deployAndStart(
+            "{}",
+            connectItems(
+                START, SPLIT, createTask("papers"), JOIN, createTask("release"), "inspect"),
+            connectItems("split", createTask("inspect"), createNode("parallelGateway", "fork")),
+            connectItems("fork", createTask("weigh"), createNode("parallelGateway", "merge")),
+            connectItems("fork", createNode("exclusiveGateway", "check"), "=true", "merge"),
+            connectItems("check", "=false", END),
+            connectItems("merge", createTask("seal"), "join"),
+            connectItems(createBoundary("a", "papers", true, ERROR), createTask("handle"), "join"),
+            connectItems(createBoundary("b", "seal", true, ERROR), "handle"));
+    Stream.of("inspect", "weigh").forEach(type -> client.completeJob(type, "{}"));
+    throwError(client.activateJob("papers"), "E1", "{}");
+
+    client.completeJob("handle", "{}");
+
+    assertThat(client.getActiveElementIds(key)).as("active elements").containsExactly("seal");
+  }
+
   private void assertJoinAwaitsInspection(boolean isHandlerShared, String skipTargetId) {
     long key =
         deployAndStart(

@@ -14,6 +14,7 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,19 @@ class SignalTest extends EngineFixture {
 
     assertThat(client.isRunning(key)).isFalse();
     assertThat(client.activateJobs("signalled")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "outbox wait")
+  void renewedSignalReportsItsWholeWait() {
+    cluster.blockedSlots.add(0);
+    deployAndStart("", connectItems(START, THROW, END));
+
+    cluster.runFor(300_000);
+
+    assertThat(cluster.partitions)
+        .as("outbox wait")
+        .anyMatch(partition -> partition.engine.getLongestOutboxWaitMillis() > 290_000);
   }
 
   @Test

@@ -147,6 +147,22 @@ class RecoveryCommandTest {
   }
 
   @Test
+  @ExpectedFailure(message = "refusal")
+  void confirmDiskIsRefusedForANewDiskThatIsNotRecorded() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().wipe();
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(10_000);
+    assertThat(scenario.getStatusProblems(nodeB)).contains("has lost its disk");
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .as("refusal")
+        .isNotEmpty();
+  }
+
+  @Test
   void acceptingDataLossEndsTheWaitOfAnAdmittedReplica() {
     interruptCatchUpAfterDemotion(true);
 
