@@ -14,7 +14,6 @@ import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -115,7 +114,6 @@ class SignalTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "outbox wait")
   void renewedSignalReportsItsWholeWait() {
     cluster.blockedSlots.add(0);
     deployAndStart("", connectItems(START, THROW, END));

@@ -1,5 +1,9 @@
 package io.tierflow.engine.background;
 
+import static io.tierflow.engine.background.OutboxRecords.NO_BOUND;
+import static io.tierflow.engine.background.OutboxRecords.getBoundMillis;
+import static io.tierflow.engine.background.OutboxRecords.hasThrower;
+import static io.tierflow.engine.background.OutboxRecords.isSignalOpen;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -8,7 +12,6 @@ import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
-import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Slots;
@@ -60,7 +63,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
 
   private static final int MAX_SLOTS_PER_SCAN = 512;
   private static final int PAGE_SIZE = 16;
-  private static final long NO_BOUND = Long.MAX_VALUE;
 
   /** Below the sequence of any open that was written in this term. */
   private static final long SCANNED_SEQUENCE = 0;
@@ -143,8 +145,8 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     final ByteString key;
     final int targetSlot;
     final int sizeBytes;
-    final long purgeBoundMillis;
     final long trackedAtMillis;
+    long purgeBoundMillis;
     Target target;
     @Nullable Window window;
     long timeoutMillis;
@@ -157,7 +159,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
       this.key = key;
       this.targetSlot = record.getTargetSlot();
       this.sizeBytes = record.getSerializedSize();
-      this.purgeBoundMillis = getPurgeBoundMillis(record);
+      this.purgeBoundMillis = getBoundMillis(record);
       this.trackedAtMillis = trackedAtMillis;
     }
   }
@@ -312,16 +314,23 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   private void trackEntry(ByteString key, OutboxRecord record) {
+    TrackedEntry renewed = record.getCommand().hasSignal() ? trackedEntries.get(key) : null;
+    if (renewed != null) {
+      // Only a renewal replaces a signal, whose wait and resends continue.
+      renewed.purgeBoundMillis = getBoundMillis(record);
+      isBoundStale = true;
+      return;
+    }
     untrackEntry(key);
     if (!hasCapacity(record)) {
-      markUnscanned(getTarget(record), getSlot(key), getPurgeBoundMillis(record));
+      markUnscanned(getTarget(record), getSlot(key), getBoundMillis(record));
       return;
     }
     TrackedEntry entry = addTrackedEntry(key, record);
     if (isSignalOpen(record)) {
       signalOpenSequences.put(key, nextSignalOpenSequence++);
     }
-    decreasePurgeBound(getSlot(key), getPurgeBoundMillis(record));
+    decreasePurgeBound(getSlot(key), getBoundMillis(record));
     Window window = enqueueEntry(entry, false);
     if (hasThrower(record)) {
       // The gate needs a transaction.
@@ -544,7 +553,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     OutboxRecord record = Records.parseRecord(OutboxRecord.parser(), entry.value());
     Target target = getTarget(record);
     if (!target.equals(scannedTarget) && trackedEntries.size() >= MAX_TRACKED_COUNT / 2) {
-      markUnscanned(target, getSlot(entry.key()), getPurgeBoundMillis(record));
+      markUnscanned(target, getSlot(entry.key()), getBoundMillis(record));
       return;
     }
     enqueueEntry(addTrackedEntry(entry.key(), record), true);
@@ -573,19 +582,6 @@ public final class Outbox implements SlotProbe.ProbedIndex {
     long calendarMillis =
         SlotCommandTimes.shiftTime(slotTimeMillis, -host.getTimeOffsetMillis(slot));
     purgeBoundMillis = Math.min(purgeBoundMillis, calendarMillis);
-  }
-
-  private static long getPurgeBoundMillis(OutboxRecord record) {
-    return record.hasPurgeBoundMillis() ? record.getPurgeBoundMillis() : NO_BOUND;
-  }
-
-  private static boolean hasThrower(OutboxRecord record) {
-    return record.getCommand().getSignal().hasThrower();
-  }
-
-  private static boolean isSignalOpen(OutboxRecord record) {
-    SlotCommand command = record.getCommand();
-    return command.hasOpen() && command.getSubscription().getName().equals(Channel.SIGNAL_NAME);
   }
 
   private static int getSlot(ByteString key) {
