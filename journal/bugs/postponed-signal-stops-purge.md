@@ -17,8 +17,28 @@ The barrier keeps the latest copy's task. Otherwise it would release a copy belo
 | The sender renews by itself | After lost acknowledgements, the dedup record would be purged and the signal published twice |
 | Revert the postponement | Signals would miss waits again |
 
-**Cost.** One new command between slots. A waiting signal's outbox entry is rewritten every 30 s, with its variables, and each rewrite resets `engine_outbox_wait_seconds`. The watermark lags by up to 30 s more.
+**Cost.** One new command between slots. A waiting signal's outbox entry is rewritten every 30 s, with its variables. The watermark lags by up to 30 s more.
 
-**Limit.** As before, a signal holds the watermark from its publication to its acknowledgement, and while its own instance is unsettled.
+**Clock steps, by reading.** The sender limits the renewed time to its own, so it exceeds the publication by at most the renewal's transit, whatever the clocks show. The dedup record outlasts the publication by 4 minutes of slot time.
 
 **Tests.** `SignalAfterTimerTest.postponedSignalDoesNotHoldThePurgeWatermark`, `SignalTest.renewedSignalIsPublishedOnceDespiteLostAcknowledgements`.
+
+## A signal that its own step holds
+
+**Symptom.** A signal that was thrown early in a long step held the watermark until that step's end, because it had not left and so got no renewal.
+
+**Fix.** Once a held signal is 30 s old, each resend sends only its id, name and time as `held_signal`. The receiver answers with a renewal unless it has published the signal, and does nothing else, so the step stays invisible.
+
+**Test.** `PurgeBoundTest.signalThatALongStepHoldsDoesNotHoldTheWatermark` and `signalThatIsHeldAfterItsPublicationIsNotPublishedAgain`.
+
+## A slow delivery (open)
+
+A published signal holds the watermark until it is acknowledged. Two outbox entries do so, and removing one gains nothing.
+
+| Entry | Option | Outcome |
+| --- | --- | --- |
+| The thrower's | Mark it as published, drop its bound, and let its resends only ask for the acknowledgement | Safe, but not built, because the other entry remains |
+| Each delivery's, also for a broadcast or message | Drop its bound | Rejected. The waits that the delivery begins count from its match time, so they would miss messages that expired during a cut link or a long step |
+
+The hold is needless only for a receiver that catches no message, which the channel does not know.
+`PurgeBoundTest.signalDeliveryToAProcessWithoutMessagesDoesNotHoldTheWatermark` is expected to fail.

@@ -24,7 +24,16 @@ Each message is a short run of its own, so the step never counted as long. It no
 
 **Successors.** A review found that an instance which a timer ended caught nothing, so no signal awaited a successor that started in a later transaction. The ended instance now keeps its marker, with the names of the process's latest version, until the successor has settled.
 
-**What remains.** A computed name, or that of a called process, is unknown until the wait begins. Awaiting those would stop all signals behind any long run with a call activity.
+**Called processes.** The names of a long step include those of its loaded called instances, and of up to 32 processes that it can call by a constant id.
+
+**A second overdue timer.** Its index entry has the time of the first timer's actual firing, which can follow the query, so the signal passed it. `LateTimers` now reports the names of such timers with the time from which they count.
+Extending the query's time instead would have let one loop over past dates hold all signals.
+
+**Unrelated signals.** Every signal still awaited a step of any process with a signal event, until it had done the work of 300,000 steps. Pauses between costly steps, or waits that were slow to register, made that 5 to 23 s or more.
+If all names of the process are known, only those signals now await a timer that is overdue by 500 ms. Naming every step at once was rejected, because a postponement costs up to 500 ms, and a usual step takes a few commits.
+
+**What remains.** A computed name or process id is unknown until the wait begins, since the step's last script can set its variable. An exact fix must therefore hold every signal for the whole step, or publish the signal and retain it for the instance.
+The first lets one instance stop all signals. The second acknowledges a signal before a wait has received it, and needs a stored subscription to all names. Evaluating the name in advance would only be a guess.
 `SignalAfterTimerTest.signalWithAComputedNameWaitsForALongRunningStep` is expected to fail.
 
 **Cost.** A signal waits for the backlog of due timers in every partition, and for the first 100 buffered messages that each step takes. Beyond its deadline the outcome is unknown, as for a large fan-out.
@@ -46,9 +55,9 @@ It must either wait for that partition, or answer and later compare the due time
 A partition's purge bound stays below its first unhandled due task, or the message could be deleted first. Expired messages therefore stay on disk during a backlog.
 
 An independent history tester found that a second overdue date undid this, because a past date is due when its wait begins ([script](scripts/history/second-overdue-date-misses-message.py)).
-A date that follows the previous timer's due time now keeps its own time. Passing the previous due time on through `PT0S` and earlier dates was not built: a loop over such a timer would keep one time forever,
-so its waits would take long-expired messages and hold the purge bound.
-`MessageAfterTimerTest.waitBehindAZeroDurationBeginsWhenTheTimerBeforeItWasDue` and `waitBehindAPastDateBeginsWhenTheTimerBeforeItWasDue` are expected to fail.
+A date that follows the previous timer's due time now keeps its own time. `PT0S` and earlier dates inherit the previous due time, also for their order against inputs.
+A loop over such a timer would keep one time forever, so its waits would take long-expired messages and hold the purge bound. At most 16 consecutive timers therefore inherit, which is also the number of rounds for which an input waits.
+That costs three stored fields, which older records lack without harm.
 
 **Fix without a TTL.** `PublicationGate` queues the publication behind the overdue timers and unfinished timer steps of the instances that its key has placed, if their process may catch its name.
 A check in memory lets it pass at once while its slot has no unfinished timer.
@@ -62,7 +71,8 @@ A check in memory lets it pass at once while its slot has no unfinished timer.
 **Cost.** While its slot has an unfinished timer, a publication without a TTL takes a scan, a second transaction and up to 32 reads. It waits for as long as a timer's step of its own key takes.
 
 **What remains.** TTL 0 for a key that has not placed the instance, or for more than 32 instances of one key. For a key in another slot, a delay under 500 ms does not count, as for any wait.
-Stored steps do not hold the purge bound, so a message can be deleted during a step that outlasts the watermark's lag of 5 to 10 s. A cycle that counts as endless ends the timer's step.
+Neither breaks the promise for TTL 0, which covers the waits that have taken effect. Paging through all instances of a key was not built: with many of them some timer of the slot is nearly always unfinished, so each publication would read them all.
+`publicationWithoutTtlAwaitsTheLastOfManyInstancesOfItsKey` is expected to fail. [Unfinished timers now hold the purge bound](purge-overtakes-timer.md). A cycle that counts as endless ends the timer's step.
 
 **Test.** `MessageAfterTimerTest`, which also checks that other keys and names pass held, costly and numerous timers. `TimerOrderTest.publicationWithoutTtlReachesTheWaitThatAnOverdueTimerBegins` is expected to fail for another slot's key.
 Before the fix, [the script](scripts/history/message-overtakes-overdue-timer.py) missed 2,000 of 2,000 expiring messages and 80 of 1,000 without a TTL. It now misses none.

@@ -197,6 +197,7 @@ public final class WorkflowEngine implements Engine {
     dueIndexes.forEach(index -> index.acquireSlots(slots));
     outboxes.forEach(outbox -> outbox.acquireSlots(slots));
     services.signalBarrier().acquireSlots(slots);
+    services.timerProgress().resetLateTimers();
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
@@ -254,13 +255,14 @@ public final class WorkflowEngine implements Engine {
   public void onTimeOffsetsChanged() {
     dueIndexes.forEach(DueIndex::onTimeOffsetsChanged);
     outboxes.forEach(Outbox::recomputePurgeBound);
+    services.timerProgress().resetLateTimers();
     dateTimerReview.restartReview();
   }
 
   @Override
   public long getPurgeBoundMillis() {
     // The waits that an overdue timer opens begin at its due time.
-    long timerBoundMillis = services.dueTasks().getHandledBoundMillis();
+    long timerBoundMillis = services.timerProgress().getPurgeBoundMillis();
     return outboxes.stream()
         .mapToLong(Outbox::getPurgeBoundMillis)
         .reduce(Math.min(host.getTimeMillis(), timerBoundMillis), Math::min);

@@ -46,12 +46,17 @@ abstract class EngineFixture {
   /**
    * Pauses the tasks after the first transaction of the step of a timer that is due within 20 s.
    *
-   * @param fault "restart", "move" for the slot of the key "k", or "none"
+   * @param fault as for {@link #injectFault}
    */
   void beginTimerStep(String fault) {
     cluster.pauseTasks();
     cluster.advanceTime(20_000);
     runTasksSlowlyUntil(() -> cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    injectFault(fault);
+  }
+
+  /** {@code fault} is "restart", "move" for the slot of the key "k", or "none". */
+  void injectFault(String fault) {
     if (fault.equals("restart")) {
       restartPartitions();
     } else if (fault.equals("move")) {

@@ -114,7 +114,6 @@ class MessageAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the outage")
   void waitBehindAPastDateBeginsWhenTheTimerBeforeItWasDue() {
     assertThat(runTwoOverdueTimers("k", 5_000, 11_000))
         .as("elements after the outage")
@@ -122,12 +121,55 @@ class MessageAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the outage")
   void waitBehindAZeroDurationBeginsWhenTheTimerBeforeItWasDue() {
     String timer = createTimer("timeDuration", "PT0S");
 
     assertThat(runOutageWithSecondTimer(timer, "{'key':'k'}", "k", 11_000))
         .as("elements after the outage")
+        .containsExactly("received");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10000, wait", "16, 10001, received", "16, 10000, wait"})
+  void zeroDurationsPassOnExactlyTheDueTime(int timerCount, long ttlMillis, String expectedId) {
+    long key = startZeroDurations(timerCount);
+    client.publishMessage("scan", "k", ttlMillis, "{}");
+    cluster.nowMillis += 60_000;
+    for (int round = 0; round < 20; round++) {
+      restartPartitions();
+      cluster.runFor(40);
+    }
+
+    assertThat(client.getActiveElementIds(key)).containsExactly(expectedId);
+  }
+
+  @Test
+  void publicationWithoutTtlAwaitsAZeroDurationBehindAnOverdueTimer() {
+    long key = startZeroDurations(2);
+    cluster.pauseTasks();
+    cluster.nowMillis += 20_000;
+    long callId = client.submitRequest(client.createPublishRequest("scan", "k", 0, "{}"), 0);
+    runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+    cluster.runFor(1_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  @ExpectedFailure(message = "elements of the last instance")
+  void publicationWithoutTtlAwaitsTheLastOfManyInstancesOfItsKey() {
+    client.deployResource(createProcess("idle", connectItems(START, RECEIVED)));
+    for (int index = 0; index < 40; index++) {
+      client.createInstance("idle", "k", "{}");
+    }
+    long key = startZeroDurations(0);
+    cluster.nowMillis += 20_000;
+    client.publishMessage("scan", "k", 0, "{}");
+    cluster.runFor(1_000);
+
+    assertThat(client.getActiveElementIds(key))
+        .as("elements of the last instance")
         .containsExactly("received");
   }
 
@@ -194,6 +236,15 @@ class MessageAfterTimerTest extends EngineFixture {
     return deployAndStart(
         "{'key':'%s','items':%s}".formatted(correlationKey, formatRange(count)),
         connectItems(START, DELAY, STEPS, WAIT, RECEIVED));
+  }
+
+  private long startZeroDurations(int timerCount) {
+    List<String> items = new ArrayList<>(List.of(START, DELAY));
+    for (int index = 0; index < timerCount; index++) {
+      items.add(createCatch("zero" + index, createTimer("timeDuration", "PT0S")));
+    }
+    items.addAll(List.of(WAIT, RECEIVED));
+    return deployAndStart("{'key':'k'}", connectItems(items.toArray(String[]::new)));
   }
 
   private List<String> runTwoOverdueTimers(String key, long dateDelayMillis, long ttlMillis) {

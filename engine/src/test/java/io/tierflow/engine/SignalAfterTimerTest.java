@@ -5,6 +5,7 @@ import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createExtensions;
 import static io.tierflow.engine.Models.createLoop;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
@@ -17,8 +18,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A signal reaches the waits that the timers begin which were due when it was sent. */
@@ -59,6 +62,113 @@ class SignalAfterTimerTest extends EngineFixture {
 
     client.broadcastSignal("alert", "{}");
 
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5000, 0", "11000, 0", "11000, 20000"})
+  void signalWaitsForASecondOverdueTimer(long dateDelayMillis, int stepCount) {
+    String date = Instant.ofEpochMilli(cluster.nowMillis + dateDelayMillis).toString();
+    String timer =
+        dateDelayMillis == 0 ? createTimer("timeDuration", "PT0S") : createTimer("timeDate", date);
+    long key =
+        deployAndStart(
+            "{'items':" + formatRange(stepCount) + "}",
+            connectItems(
+                START,
+                DELAY,
+                createCatch("second", timer),
+                createCatch("third", timer),
+                STEPS,
+                WAIT,
+                RECEIVED));
+    cluster.nowMillis += 20_000;
+    cluster.pauseTasks();
+
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    cluster.resumeTasks();
+    cluster.runFor(1_000);
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
+  }
+
+  @Test
+  void loopsOverAZeroDurationStarveNoSignal() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, createNode("parallelGateway", "fork"), WAIT, RECEIVED),
+            connectItems(
+                "fork",
+                createNode("exclusiveGateway", "again"),
+                createCatch("zero", createTimer("timeDuration", "PT0S")),
+                "again")));
+    for (int index = 0; index < 10; index++) {
+      client.createInstance(PROCESS, "k" + index, "{}");
+      cluster.runFor(40);
+    }
+    long startMillis = cluster.nowMillis;
+
+    client.broadcastSignal("other", "{}");
+    assertThat(cluster.nowMillis - startMillis).isLessThan(100);
+    client.broadcastSignal("alert", "{}");
+    assertThat(cluster.nowMillis - startMillis).isLessThan(1_000);
+    assertThat(client.activateJobs("received")).hasSize(10);
+  }
+
+  @Test
+  void signalWaitsForALongRunningStepThatCallsItsProcess() {
+    client.deployResource(createProcess("inner", connectItems(START, WAIT, RECEIVED)));
+    client.deployResource(createProcess("outer", connectItems(START, createCall("inner"))));
+    deployAndStart(
+        "{'items':" + formatRange(200_000) + "}",
+        connectItems(START, DELAY, STEPS, createCall("outer")));
+
+    assertOnlyItsSignalAwaitsTheStep("none");
+  }
+
+  @Test
+  void signalWaitsForALongRunningStepInAReplacedVersionOfACalledProcess() {
+    client.deployResource(
+        createProcess("child", connectItems(START, DELAY, STEPS, WAIT, RECEIVED)));
+    deployAndStart(
+        "{'items':" + formatRange(200_000) + "}", connectItems(START, createCall("child")));
+    client.deployResource(createProcess("child", connectItems(START, createCall("child"))));
+
+    assertOnlyItsSignalAwaitsTheStep("restart");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void slowStepDelaysOnlyTheSignalsOfItsProcess(String fault) {
+    startSteps(5_000);
+
+    assertOnlyItsSignalAwaitsTheStep(fault);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unregisteredWaitDelaysOnlyTheSignalsOfItsProcess(boolean isTimerHeld) {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, DELAY, WAIT, RECEIVED),
+            connectItems(
+                isTimerHeld ? "start" : "delay", createCatch("receive", createMessage("scan")))));
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    if (isTimerHeld) {
+      client.createHeldInstance(PROCESS, "k", "{'key':'remote'}");
+    } else {
+      client.createInstance(PROCESS, "k", "{'key':'remote'}");
+    }
+    cluster.runFor(20_000);
+    long callId = submitBroadcast();
+    long otherCallId = client.submitRequest(client.createBroadcastRequest("other", "{}"), 0);
+    cluster.runFor(1_000);
+    assertThat(cluster.responses).containsKey(otherCallId).doesNotContainKey(callId);
+
+    cluster.blockedSlots.clear();
+    client.waitForResponse(callId);
     assertThat(client.activateJobs("received")).hasSize(1);
   }
 
@@ -252,6 +362,25 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(client.activateJobs("received")).hasSize(1);
     client.findInstances("k").forEach(client::cancelInstance);
     cluster.assertNoRecordRemains();
+  }
+
+  private void assertOnlyItsSignalAwaitsTheStep(String fault) {
+    beginTimerStep(fault);
+    long callId = submitBroadcast();
+    runTasksSlowlyUntilAnswered(
+        client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
+    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+
+    runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  private static String createCall(String processId) {
+    return createNode(
+        "callActivity",
+        "call",
+        createExtensions("<zeebe:calledElement processId='" + processId + "'/>"));
   }
 
   private long throwSignalDuringLongStep() {

@@ -28,10 +28,11 @@ import java.util.Set;
  * <p>Nothing here is durable: a delayed signal has had no effect, and its sender repeats it.
  */
 public final class SignalBarrier {
+  static final long RESEND_INTERVAL_MILLIS = 500;
+
   private static final int MAX_SIGNAL_COUNT = 8_192;
   private static final long MAX_SIGNAL_BYTES = 64 << 20;
   private static final int MAX_QUERY_COUNT = 8_192;
-  private static final long RESEND_INTERVAL_MILLIS = 500;
   private static final long NO_ROUND = 0;
   private static final long UNKNOWN_SEQUENCE = Long.MAX_VALUE;
 
@@ -162,7 +163,11 @@ public final class SignalBarrier {
 
   public void acquireSlots(SlotRange slots) {
     ownedSlots.set(slots.getStart(), slots.getEnd());
-    queriesByRoundId.values().forEach(query -> query.openSequence = UNKNOWN_SEQUENCE);
+    for (Query query : queriesByRoundId.values()) {
+      // The previous owner may have started late timers since the query arrived.
+      query.arrivalMillis = host.getTimeMillis();
+      query.openSequence = UNKNOWN_SEQUENCE;
+    }
   }
 
   public void releaseSlots(SlotRange slots) {

@@ -2,6 +2,7 @@ package io.tierflow.engine.background;
 
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.ThrownSignal;
 
 /**
  * Converts the times in a command between slots. They travel as calendar times, because the two
@@ -27,10 +28,10 @@ public final class SlotCommandTimes {
             .setMatchTimeMillis(shiftTime(message.getMatchTimeMillis(), shiftMillis))
             .setSkippedExpiryMillis(shiftTime(message.getSkippedExpiryMillis(), shiftMillis));
       }
-    } else if (command.hasSignal()) {
-      shifted
-          .getSignalBuilder()
-          .setThrowTimeMillis(shiftTime(command.getSignal().getThrowTimeMillis(), shiftMillis));
+    } else if (command.hasSignal() || command.hasHeldSignal()) {
+      ThrownSignal.Builder signal =
+          command.hasSignal() ? shifted.getSignalBuilder() : shifted.getHeldSignalBuilder();
+      signal.setThrowTimeMillis(shiftTime(signal.getThrowTimeMillis(), shiftMillis));
     } else if (command.hasSignalRenewal()) {
       shifted
           .getSignalRenewalBuilder()

@@ -1,6 +1,7 @@
 package io.tierflow.engine.background;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.CaughtNames;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.protocol.Keys;
@@ -10,15 +11,20 @@ import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether the timers up to a time have fired and their steps have taken effect. An unfinished
- * timer is in the index, is a held input, is dropped, or has left its instance unsettled.
+ * timer is in the index, is a held input, is dropped, or has left its instance unsettled. Its waits
+ * will count from its due time, so later signals await it, and it holds the purge bound.
  */
 public final class TimerProgress {
   /** Bounds the heap. The marker of a further step counts as a dropped timer. */
@@ -27,11 +33,23 @@ public final class TimerProgress {
   /** A step that has taken this many messages is long-running: each can cost a round trip. */
   private static final int LONG_RUNNING_MESSAGE_COUNT = 100;
 
+  /** Spares the signals of a usual step a further round of the barrier, which takes as long. */
+  private static final long MAX_AWAITED_OVERDUE_MILLIS = SignalBarrier.RESEND_INTERVAL_MILLIS;
+
   private final EngineHost host;
   private final DueIndex dueTasks;
   private final HeldInputs heldInputs;
 
-  private final NavigableMap<Long, TimerStep> stepsByInstanceKey = new TreeMap<>();
+  /** The due time of each timer that has left its instance unsettled. */
+  private final NavigableMap<Long, Long> stepsByInstanceKey = new TreeMap<>();
+
+  /** Has the unsettled instances with an unfinished timer. Any other may catch every event. */
+  private final Map<Long, CaughtEvents> eventsByInstanceKey = new HashMap<>();
+
+  /** The late timers of the instances that may catch messages. */
+  private final LateTimers lateMessageTimers = new LateTimers();
+
+  private final Map<Set<String>, LateTimers> lateTimersBySignalNames = new HashMap<>();
 
   /**
    * These instances may not settle for hours, so only the signals with these names await their
@@ -42,8 +60,8 @@ public final class TimerProgress {
   /** Has only keys of {@link #stepsByInstanceKey}. */
   private final Map<Long, Integer> messageCountsByInstanceKey = new HashMap<>();
 
-  /** The step of a timer that has left its instance unsettled. */
-  private record TimerStep(long dueMillis, boolean mayWaitForSignal) {}
+  /** What the further steps of an instance may wait for. */
+  public record CaughtEvents(CaughtNames signals, boolean hasMessages) {}
 
   public TimerProgress(EngineHost host, DueIndex dueTasks, HeldInputs heldInputs) {
     this.host = host;
@@ -51,15 +69,54 @@ public final class TimerProgress {
     this.heldInputs = heldInputs;
   }
 
-  /** {@code markerKey} is the step's entry in the index. */
-  public void onUnsettledByTimer(long instanceKey, ByteString markerKey, boolean mayWaitForSignal) {
-    if (stepsByInstanceKey.size() < MAX_UNSETTLED_COUNT
-        || stepsByInstanceKey.containsKey(instanceKey)) {
-      stepsByInstanceKey.put(
-          instanceKey, new TimerStep(DueIndex.getDueMillis(markerKey), mayWaitForSignal));
-    } else if (mayWaitForSignal) {
-      dropTimer(instanceKey, markerKey, false);
+  /** {@code markerKey} is the index entry of the instance's step, if a timer began that. */
+  public void onUnsettled(long instanceKey, CaughtEvents events, @Nullable ByteString markerKey) {
+    if (markerKey != null) {
+      if (stepsByInstanceKey.size() < MAX_UNSETTLED_COUNT
+          || stepsByInstanceKey.containsKey(instanceKey)) {
+        stepsByInstanceKey.put(instanceKey, DueIndex.getDueMillis(markerKey));
+      } else if (!events.signals().isEmpty()) {
+        dropTimer(instanceKey, markerKey, false);
+      }
     }
+    if (findFirstDueMillis(instanceKey) != Long.MAX_VALUE) {
+      eventsByInstanceKey.put(instanceKey, events);
+    }
+  }
+
+  /** Notes a timer that counts as due before the time of its entry. Both are calendar times. */
+  public void onLateTimer(
+      long dueMillis, long entryMillis, Set<String> signalNames, boolean hasMessages) {
+    if (hasMessages) {
+      lateMessageTimers.addTimer(dueMillis, entryMillis);
+    }
+    if (!signalNames.isEmpty()) {
+      lateTimersBySignalNames
+          .computeIfAbsent(signalNames, _ -> new LateTimers())
+          .addTimer(dueMillis, entryMillis);
+    }
+  }
+
+  /**
+   * Keeps the purge bound unknown until the entries that are due now have finished. Any of them may
+   * be a late timer of a slot's previous owner, or of the calendar before a clock correction.
+   */
+  public void resetLateTimers() {
+    lateMessageTimers.resetTimers(host.getTimeMillis());
+    lateTimersBySignalNames.values().forEach(timers -> timers.resetTimers(host.getTimeMillis()));
+  }
+
+  /** Returns a calendar time before which no timer will begin a wait for a message, or 0. */
+  public long getPurgeBoundMillis() {
+    // Without signals, nothing else removes them.
+    removeFinishedSignalTimers();
+    long unfinishedMillis =
+        findUnfinishedMillis(key -> {
+          CaughtEvents events = eventsByInstanceKey.get(key);
+          return events == null || events.hasMessages();
+        });
+    lateMessageTimers.removeFinished(unfinishedMillis);
+    return Math.min(unfinishedMillis, lateMessageTimers.getFirstDueMillis());
   }
 
   /**
@@ -76,7 +133,8 @@ public final class TimerProgress {
   }
 
   public void onLongRunning(long instanceKey, Set<String> signalNames) {
-    namesByLongRunningKey.put(instanceKey, signalNames);
+    // A transaction loads only some of the called instances.
+    namesByLongRunningKey.computeIfAbsent(instanceKey, _ -> new HashSet<>()).addAll(signalNames);
   }
 
   public void onMessageApplied(long instanceKey, Set<String> signalNames) {
@@ -90,11 +148,13 @@ public final class TimerProgress {
   public void onSettled(long instanceKey) {
     messageCountsByInstanceKey.remove(instanceKey);
     stepsByInstanceKey.remove(instanceKey);
+    eventsByInstanceKey.remove(instanceKey);
     namesByLongRunningKey.remove(instanceKey);
   }
 
   public void releaseSlots(SlotRange slots) {
     stepsByInstanceKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
+    eventsByInstanceKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
     messageCountsByInstanceKey.keySet().retainAll(stepsByInstanceKey.keySet());
     namesByLongRunningKey.keySet().removeIf(key -> Slots.containsSlot(slots, Keys.getSlot(key)));
   }
@@ -109,34 +169,82 @@ public final class TimerProgress {
 
   /**
    * Returns whether a timer that was due by {@code calendarMillis} may be unfinished, apart from
-   * those of long-running instances.
+   * those that {@link #getOverdueMillisByName} reports.
    */
   boolean hasUnfinishedTimers(BitSet ownedSlots, long calendarMillis) {
-    Predicate<Long> isAwaited =
-        key -> !namesByLongRunningKey.containsKey(key) && findFirstDueMillis(key) <= calendarMillis;
     return ownedSlots.stream()
             .anyMatch(
                 slot -> hasIndexedTimers(slot, calendarMillis + host.getTimeOffsetMillis(slot)))
-        || stepsByInstanceKey.entrySet().stream()
-            .anyMatch(step -> step.getValue().mayWaitForSignal() && isAwaited.test(step.getKey()))
-        || heldInputs.getInstanceKeys().stream().anyMatch(isAwaited)
-        || dueTasks.getDroppedTimers().getFirstKeysByOwner().keySet().stream().anyMatch(isAwaited);
+        || streamInstanceKeys()
+            .anyMatch(
+                key -> findAwaitingNames(key) == null && findFirstDueMillis(key) <= calendarMillis);
   }
 
   /**
-   * Returns the signal names of the long-running instances with an unfinished timer that was due by
-   * {@code calendarMillis}, each with the time since the earliest was due.
+   * Returns the names of the signals that alone await an unfinished timer that was due by {@code
+   * calendarMillis}, each with the time since the earliest was due.
    */
   Map<String, Long> getOverdueMillisByName(long calendarMillis) {
     Map<String, Long> overdueMillisByName = new TreeMap<>();
-    namesByLongRunningKey.forEach((key, names) -> {
-      long dueMillis = names.isEmpty() ? Long.MAX_VALUE : findFirstDueMillis(key);
-      if (dueMillis <= calendarMillis) {
-        names.forEach(
-            name -> overdueMillisByName.merge(name, host.getTimeMillis() - dueMillis, Math::max));
-      }
-    });
+    ObjLongConsumer<Set<String>> addNames =
+        (names, dueMillis) -> {
+          if (dueMillis <= calendarMillis) {
+            long overdueMillis = host.getTimeMillis() - dueMillis;
+            names.forEach(name -> overdueMillisByName.merge(name, overdueMillis, Math::max));
+          }
+        };
+    streamInstanceKeys()
+        .forEach(key -> {
+          Set<String> names = findAwaitingNames(key);
+          if (names != null && !names.isEmpty()) {
+            addNames.accept(names, findFirstDueMillis(key));
+          }
+        });
+    removeFinishedSignalTimers();
+    lateTimersBySignalNames.forEach(
+        (names, timers) -> addNames.accept(names, timers.getFirstDueMillis()));
     return overdueMillisByName;
+  }
+
+  /** Returns the names of the signals that await the instance's timers, or null if all do. */
+  private @Nullable Set<String> findAwaitingNames(long instanceKey) {
+    Set<String> names = namesByLongRunningKey.get(instanceKey);
+    CaughtEvents events = eventsByInstanceKey.get(instanceKey);
+    if (names != null || events == null || events.signals().hasUnknownNames()) {
+      return names;
+    }
+    return events.signals().isEmpty()
+            || findFirstDueMillis(instanceKey) <= host.getTimeMillis() - MAX_AWAITED_OVERDUE_MILLIS
+        ? events.signals().constantNames()
+        : null;
+  }
+
+  private void removeFinishedSignalTimers() {
+    if (!lateTimersBySignalNames.isEmpty()) {
+      long unfinishedMillis = findUnfinishedMillis(key -> findAwaitingNames(key) == null);
+      lateTimersBySignalNames.values().forEach(timers -> timers.removeFinished(unfinishedMillis));
+      lateTimersBySignalNames.values().removeIf(LateTimers::isEmpty);
+    }
+  }
+
+  /** Returns a calendar time before which all entries of the selected instances have finished. */
+  private long findUnfinishedMillis(Predicate<Long> isSelected) {
+    if (dueTasks.hasUnprobedSlots()) {
+      return 0;
+    }
+    return streamInstanceKeys()
+        .filter(isSelected)
+        .mapToLong(this::findFirstDueMillis)
+        .reduce(dueTasks.getHandledBoundMillis(), Math::min);
+  }
+
+  /** Has, with repeats, each owner of an unfinished timer that the index has passed. */
+  private Stream<Long> streamInstanceKeys() {
+    return Stream.of(
+            stepsByInstanceKey.keySet(),
+            heldInputs.getInstanceKeys(),
+            dueTasks.getDroppedTimers().getFirstKeysByOwner().keySet())
+        .flatMap(Collection::stream);
   }
 
   private boolean hasIndexedTimers(int slot, long boundMillis) {
@@ -148,11 +256,10 @@ public final class TimerProgress {
 
   /**
    * Returns the calendar time of the instance's first timer that is held, is dropped, or has begun
-   * a step that may wait for a signal. Without one, returns the maximum value.
+   * an unfinished step. Without one, returns the maximum value.
    */
   private long findFirstDueMillis(long instanceKey) {
-    TimerStep step = stepsByInstanceKey.get(instanceKey);
-    long dueMillis = step != null && step.mayWaitForSignal() ? step.dueMillis() : Long.MAX_VALUE;
+    long dueMillis = stepsByInstanceKey.getOrDefault(instanceKey, Long.MAX_VALUE);
     Collection<ByteString> heldKeys = heldInputs.getDueKeys(instanceKey);
     if (!heldKeys.isEmpty()) {
       dueMillis = Math.min(dueMillis, DueIndex.getDueMillis(heldKeys.iterator().next()));

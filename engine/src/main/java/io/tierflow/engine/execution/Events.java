@@ -188,6 +188,7 @@ public final class Events {
         owner
             .getInstance()
             .getAttributes()
+            .setTimerInheritanceCount(timer.getInheritanceCount())
             .setTimerWaitStartMillis(
                 new Timers(execution.getTransaction()).getWaitEndMillis(timer));
         runTimerStep(owner, timer);
@@ -269,22 +270,12 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
-      owner
-          .editDetails()
-          .addTimers(timer.getOverdueMillis() == 0 ? timer : recordStartDelay(owner, timer));
+      TimerRecord started =
+          new Timers(execution.getTransaction()).recordStartDelay(owner.getInstance(), timer);
+      owner.editDetails().addTimers(started);
       new TimerEntries(execution, owner.getInstance()).addTimer(owner, timer);
+      execution.getSettlement().onTimerStarted(owner.getInstance(), started);
     }
-  }
-
-  /** Adds to the timer of a past date how the step that starts it was delayed. */
-  private TimerRecord recordStartDelay(Element owner, TimerRecord timer) {
-    long runStartMillis = Agenda.getStartMillis(owner.getInstance());
-    long waitStartMillis = owner.getInstance().getAttributes().getTimerWaitStartMillis();
-    long dateMillis = timer.getDueMillis() - timer.getOverdueMillis();
-    return timer.toBuilder()
-        .setDeferredMillis(runStartMillis == 0 ? 0 : execution.getTimeMillis() - runStartMillis)
-        .setIsStartedLate(waitStartMillis != 0 && dateMillis > waitStartMillis)
-        .build();
   }
 
   private void startEventSubProcess(Element scope, StartEvent start, List<JsonVariable> variables) {

@@ -7,10 +7,13 @@ import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ public final class Settlement {
 
   private final Execution execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
+
+  /** The longest start delay of the late timers that this transaction has started. */
+  private final Map<Instance, Long> timerDelayMillisByInstance = new LinkedHashMap<>(0);
 
   /** The due time of the timer that this transaction fires, or 0. */
   private long timerDueMillis;
@@ -170,6 +176,13 @@ public final class Settlement {
     timerDueMillis = dueMillis;
   }
 
+  void onTimerStarted(Instance instance, TimerRecord timer) {
+    long delayMillis = Timers.getStartDelayMillis(timer);
+    if (delayMillis > 0) {
+      timerDelayMillisByInstance.merge(instance, delayMillis, Math::max);
+    }
+  }
+
   void holdLocalAnswer(LocalAnswer answer) {
     localAnswers.add(answer);
   }
@@ -213,6 +226,8 @@ public final class Settlement {
   void finishTransaction() {
     localAnswers.forEach(answer -> answer.onUnsettled().run());
     execution.getSubscriptions().storeOpens();
+    timerDelayMillisByInstance.forEach(
+        (instance, delayMillis) -> TimerSteps.reportLateTimer(execution, instance, delayMillis));
     Holds holds = execution.getServices().holds();
     for (Instance instance : execution.getState().getLoadedInstances()) {
       boolean isSettled = isSettled(instance);

@@ -60,6 +60,22 @@ public final class Signals {
     } else {
       settlement.tryHoldInput(
           instance, new HeldInputs.Input(new UnsentSignal(signal.getOutboxId()), 0, retry));
+      requestRenewal(signal);
+    }
+  }
+
+  private void requestRenewal(ThrownSignal signal) {
+    if (isRenewalDue(signal, execution.getTimeMillis())) {
+      execution.sendSlotCommand(
+          Slots.getSlotOfCorrelationKey(signal.getName()),
+          SlotCommand.newBuilder().setHeldSignal(signal.toBuilder().clearVariables()));
+    }
+  }
+
+  /** The signal may have been sent and published before its instance became unsettled. */
+  void answerHeldSignal(ThrownSignal signal) {
+    if (!isPublished(signal) && !mayBePurged(signal)) {
+      offerRenewal(signal);
     }
   }
 

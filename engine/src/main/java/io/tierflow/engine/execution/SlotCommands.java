@@ -72,6 +72,7 @@ public final class SlotCommands {
         correlator.removeSubscriber(address, 0);
       }
       case SIGNAL -> new Signals(execution).receiveSignal(command.getSignal(), false);
+      case HELD_SIGNAL -> new Signals(execution).answerHeldSignal(command.getHeldSignal());
       case SIGNAL_RENEWAL -> new Signals(execution).renewSignal(command.getSignalRenewal());
       case ACKNOWLEDGED_SIGNAL_OUTBOX_ID ->
           new Signals(execution).onAcknowledged(command.getAcknowledgedSignalOutboxId());

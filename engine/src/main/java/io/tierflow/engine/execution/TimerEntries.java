@@ -173,7 +173,7 @@ final class TimerEntries {
               new DueTimer(
                   createId(owner.getKey(), timer),
                   dueMillis - timer.getDeferredMillis(),
-                  dueMillis - timer.getOverdueMillis()));
+                  dueMillis - Math.max(timer.getOverdueMillis(), timer.getInheritedDelayMillis())));
         }
       }
     }

@@ -9,7 +9,13 @@ import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The step of a timer that outlasts its transaction. Until the instance settles, a <em>marker</em>
@@ -20,30 +26,28 @@ import java.util.function.Function;
 final class TimerSteps {
   static final int MARKER_INDEX = 0;
 
+  /** Bounds the definitions that one transaction loads for their signal names. */
+  private static final int MAX_CALLED_PROCESS_COUNT = 32;
+
   private TimerSteps() {}
 
-  /** An instance that has ended has the names of its pending successor, or none. */
   static CaughtNames getCaughtNames(
       Execution execution, Instance instance, Function<ExecutableProcess, CaughtNames> getNames) {
-    if (instance.getAttributes().hasSuccession()) {
-      String processId = instance.getAttributes().getSuccession().getProcessId();
-      Definition latest = execution.getState().getDefinitions().findLatest(processId);
-      return latest == null ? CaughtNames.NONE : getNames.apply(latest.process());
-    }
-    Element root = instance.findElement(instance.getKey());
-    return root == null ? CaughtNames.NONE : getNames.apply(root.getDefinition().process());
+    Definition definition = findDefinition(execution, instance);
+    return definition == null ? CaughtNames.NONE : getNames.apply(definition.process());
   }
 
   /** {@code firedDueMillis} is the due time of the timer that this transaction fired, or 0. */
   static void reportUnsettled(Execution execution, Instance instance, long firedDueMillis) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
     CaughtNames signals = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+    var events = new TimerProgress.CaughtEvents(signals, mayCatchMessages(execution, instance));
     if (firedDueMillis != 0
         && attributes.getTimerStepDueMillis() == 0
-        && !(signals.isEmpty()
-            && getCaughtNames(execution, instance, ExecutableProcess::getCaughtMessages)
-                .isEmpty())) {
-      attributes.setTimerStepDueMillis(firedDueMillis);
+        && (!signals.isEmpty() || events.hasMessages())) {
+      long waitStartMillis = attributes.getTimerWaitStartMillis();
+      attributes.setTimerStepDueMillis(
+          waitStartMillis == 0 ? firedDueMillis : Math.min(firedDueMillis, waitStartMillis));
       execution.getDueTasks().putStepMarker(instance);
     }
     TimerProgress progress = execution.getServices().timerProgress();
@@ -52,28 +56,35 @@ final class TimerSteps {
     if (Agenda.isLongRunning(instance)
         || attributes.hasSuccession()
         || (Agenda.hasStoredSteps(instance) && signals.isEmpty())) {
-      execution
-          .getTransaction()
-          .runAfterSuccess(() -> progress.onLongRunning(key, signals.constantNames()));
+      Set<String> names = listSignalNames(execution, instance);
+      execution.getTransaction().runAfterSuccess(() -> progress.onLongRunning(key, names));
     }
-    if (attributes.getTimerStepDueMillis() != 0) {
-      ByteString markerKey = execution.getDueTasks().createStepMarkerKey(instance);
-      execution
-          .getTransaction()
-          .runAfterSuccess(() -> progress.onUnsettledByTimer(key, markerKey, !signals.isEmpty()));
-    }
+    ByteString markerKey =
+        attributes.getTimerStepDueMillis() == 0
+            ? null
+            : execution.getDueTasks().createStepMarkerKey(instance);
+    execution.getTransaction().runAfterSuccess(() -> progress.onUnsettled(key, events, markerKey));
+  }
+
+  /** Reports a timer whose entry is due now, and which counts as due {@code delayMillis} ago. */
+  static void reportLateTimer(Execution execution, Instance instance, long delayMillis) {
+    TimerProgress progress = execution.getServices().timerProgress();
+    long entryMillis = execution.getCalendarMillis();
+    Set<String> names = listSignalNames(execution, instance);
+    boolean hasMessages = mayCatchMessages(execution, instance);
+    execution
+        .getTransaction()
+        .runAfterSuccess(
+            () -> progress.onLateTimer(entryMillis - delayMillis, entryMillis, names, hasMessages));
   }
 
   /** Counts a message that {@code instance} takes, if that continues a timer's step. */
   static void countMessage(Execution execution, Instance instance) {
     if (instance.getAttributes().getTimerStepDueMillis() != 0) {
-      CaughtNames signals =
-          getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+      Set<String> names = listSignalNames(execution, instance);
       TimerProgress progress = execution.getServices().timerProgress();
       long key = instance.getKey();
-      execution
-          .getTransaction()
-          .runAfterSuccess(() -> progress.onMessageApplied(key, signals.constantNames()));
+      execution.getTransaction().runAfterSuccess(() -> progress.onMessageApplied(key, names));
     }
   }
 
@@ -83,7 +94,7 @@ final class TimerSteps {
     if (attributes.getTimerStepDueMillis() != 0) {
       execution.getTransaction().delete(execution.getDueTasks().createStepMarkerKey(instance));
     }
-    attributes.clearTimerStepDueMillis().clearTimerWaitStartMillis();
+    attributes.clearTimerStepDueMillis().clearTimerWaitStartMillis().clearTimerInheritanceCount();
   }
 
   /** Loads the marker's instance, which {@link Settlement} then reports. */
@@ -93,5 +104,49 @@ final class TimerSteps {
         || !execution.getDueTasks().createStepMarkerKey(instance).equals(markerKey)) {
       execution.getTransaction().delete(markerKey);
     }
+  }
+
+  /** An instance that has ended has the definition of its pending successor, or none. */
+  private static @Nullable Definition findDefinition(Execution execution, Instance instance) {
+    if (instance.getAttributes().hasSuccession()) {
+      String processId = instance.getAttributes().getSuccession().getProcessId();
+      return execution.getState().getDefinitions().findLatest(processId);
+    }
+    Element root = instance.findElement(instance.getKey());
+    return root == null ? null : root.getDefinition();
+  }
+
+  private static boolean mayCatchMessages(Execution execution, Instance instance) {
+    return !getCaughtNames(execution, instance, ExecutableProcess::getCaughtMessages).isEmpty();
+  }
+
+  /**
+   * Returns the constant signal names of the instance's process, of its loaded called instances,
+   * and of the processes that those can call by a constant id.
+   */
+  private static Set<String> listSignalNames(Execution execution, Instance instance) {
+    CaughtNames own = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+    if (!own.hasUnknownNames()) {
+      return own.constantNames();
+    }
+    Deque<CaughtNames> pending = new ArrayDeque<>(List.of(own));
+    for (Element element : instance.getLoadedElements()) {
+      if (element.isProcess() && !element.isRoot()) {
+        pending.add(element.getDefinition().process().getCaughtSignals());
+      }
+    }
+    Set<String> names = new HashSet<>();
+    Set<String> calledIds = new HashSet<>();
+    while (!pending.isEmpty()) {
+      CaughtNames next = pending.remove();
+      names.addAll(next.constantNames());
+      for (String processId : next.calledProcessIds()) {
+        if (calledIds.size() < MAX_CALLED_PROCESS_COUNT && calledIds.add(processId)) {
+          Definition called = execution.getState().getDefinitions().findLatest(processId);
+          pending.add(called == null ? CaughtNames.NONE : called.process().getCaughtSignals());
+        }
+      }
+    }
+    return names;
   }
 }

@@ -9,6 +9,7 @@ import io.tierflow.bpmn.timer.TimerDefinition;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.Transaction;
 import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.Instance;
 import io.tierflow.protocol.schema.TimeOffset;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class Timers {
   private static final Logger LOG = LoggerFactory.getLogger(Timers.class);
   private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** A loop must not keep one due time, or it would take old messages and stop their purge. */
+  private static final int MAX_INHERITANCE_COUNT = 16;
 
   private final long slotMillis;
   private final long calendarMillis;
@@ -84,10 +88,38 @@ final class Timers {
 
   /** Returns the slot time from which {@code timer} was due both in slot and in calendar time. */
   long getWaitEndMillis(TimerRecord timer) {
-    // Any other past date counts from its start, or a loop over it would revive old messages.
-    long lateMillis = timer.getIsStartedLate() ? timer.getOverdueMillis() : 0;
     return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis())
-        - lateMillis;
+        - getStartDelayMillis(timer);
+  }
+
+  /** Returns by how much the timer before {@code timer} has delayed its index entry. */
+  static long getStartDelayMillis(TimerRecord timer) {
+    return timer.getIsStartedLate() ? timer.getOverdueMillis() : timer.getInheritedDelayMillis();
+  }
+
+  /** Adds to a timer that is due at once how the step that starts it was delayed. */
+  TimerRecord recordStartDelay(Instance instance, TimerRecord timer) {
+    boolean isPastDate = timer.getOverdueMillis() != 0;
+    boolean isZeroDuration = lacksWait(timer) && timer.getFiredCount() == 0;
+    if (!isPastDate && !isZeroDuration) {
+      return timer;
+    }
+    TimerRecord.Builder delayed = timer.toBuilder();
+    long waitStartMillis = instance.getAttributes().getTimerWaitStartMillis();
+    if (isPastDate) {
+      long runStartMillis = Agenda.getStartMillis(instance);
+      long dateMillis = timer.getDueMillis() - timer.getOverdueMillis();
+      delayed
+          .setDeferredMillis(runStartMillis == 0 ? 0 : slotMillis - runStartMillis)
+          .setIsStartedLate(waitStartMillis != 0 && dateMillis > waitStartMillis);
+    }
+    int count = instance.getAttributes().getTimerInheritanceCount();
+    if (waitStartMillis != 0 && !delayed.getIsStartedLate() && count < MAX_INHERITANCE_COUNT) {
+      delayed
+          .setInheritedDelayMillis(Math.max(0, timer.getDueMillis() - waitStartMillis))
+          .setInheritanceCount(count + 1);
+    }
+    return delayed.build();
   }
 
   /** Returns the timer after the firing that was due. */
@@ -151,6 +183,7 @@ final class Timers {
     long waitMillis = Math.max(0, dueMillis - calendarMillis);
     timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
     timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis)).clearDeferredMillis();
+    timer.clearIsStartedLate().clearInheritedDelayMillis().clearInheritanceCount();
     return setDueTime(timer, calendarMillis + waitMillis, schedule.hasDates());
   }
 
