@@ -172,13 +172,11 @@ class InclusiveJoinTest extends EngineFixture {
 
   /** Such a task dominates no flow of the join, like one that a bypass reaches behind the join. */
   @Test
-  @ExpectedFailure(message = "active elements")
   void waitsForAnOptionalTaskThatHasAnExitAndAReworkLoop() {
     assertJoinAwaitsInspection(true, "check");
   }
 
   @Test
-  @ExpectedFailure(message = "active elements")
   void waitsForATaskBehindAForkThatHasAnExitAndAReworkLoop() {
     long key =
         deployAndStart(

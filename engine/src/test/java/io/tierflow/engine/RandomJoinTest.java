@@ -66,7 +66,6 @@ class RandomJoinTest {
 
   @ParameterizedTest
   @ValueSource(ints = {444, 595})
-  @ExpectedFailure(message = "of seed")
   void joinWaitsForEveryBranchThatJumpsEnterAndLeave(int seed) {
     runModel(seed, 4, 1);
   }

@@ -2,6 +2,7 @@ package io.tierflow.bpmn.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,18 @@ final class Dominators {
       dominators.add(postorder.get(number));
     }
     return dominators;
+  }
+
+  /** Returns {@code indexes} and the elements that one of them dominates. */
+  BitSet findDominatedIndexes(BitSet indexes) {
+    BitSet dominated = (BitSet) indexes.clone();
+    for (int number = postorder.size() - 1; number >= 0; number--) {
+      int dominator = dominatorNumbers[number];
+      if (dominator < postorder.size() && dominated.get(postorder.get(dominator).getIndex())) {
+        dominated.set(postorder.get(number).getIndex());
+      }
+    }
+    return dominated;
   }
 
   private int findCommonDominator(int first, int second) {

@@ -34,8 +34,8 @@ public final class InclusiveGateway extends ConditionalGateway {
   }
 
   /**
-   * Returns false if {@code node} reaches this gateway only through a loop into several of its
-   * branches.
+   * Returns false if {@code node} reaches this gateway only through an element behind it that can
+   * return into several of its branches.
    */
   public boolean isOnBranch(FlowNode node) {
     return branchIndexes.get(node.getIndex());

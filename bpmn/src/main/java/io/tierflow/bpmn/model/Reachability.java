@@ -19,7 +19,7 @@ final class Reachability {
   private final List<StartEvent> startEvents;
   private final List<FlowNode> endNodes;
   private final List<FlowNode> joins;
-  private final BitSet joinIndexes = new BitSet();
+  private final BitSet joinIndexes;
   private final Dominators dominators;
 
   private record Visit(BpmnElement element, Iterator<? extends BpmnElement> successors) {}
@@ -38,8 +38,8 @@ final class Reachability {
             .filter(node -> node instanceof ParallelGateway || node instanceof InclusiveGateway)
             .filter(node -> node.getIncoming().size() > 1)
             .toList();
-    joins.forEach(join -> joinIndexes.set(join.getIndex()));
-    dominators = new Dominators(listPostorder(), this::listPredecessors);
+    joinIndexes = collectIndexes(joins);
+    dominators = new Dominators(listPostorder(new BitSet()), this::listPredecessors);
   }
 
   /** Sets the indexes of {@code gateway}, none of which depends on the order of the document. */
@@ -49,11 +49,7 @@ final class Reachability {
     gateway.downstreamIndexes =
         searchGraph(gateway.getOutgoing(), ownIndex, Reachability::listSuccessors);
     gateway.undominatedIndexes = searchGraph(startEvents, ownIndex, Reachability::listSuccessors);
-    gateway.bypassingIndexes =
-        searchGraph(
-            endNodes,
-            ownIndex,
-            element -> element instanceof BoundaryEvent ? List.of() : listPredecessors(element));
+    gateway.bypassingIndexes = searchGraph(endNodes, ownIndex, this::listNormalPredecessors);
 
     BitSet excluded = findLoopReturns(gateway);
     excluded.set(gateway.getIndex());
@@ -66,51 +62,107 @@ final class Reachability {
     }
     gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
 
-    // What remains are the elements behind the gateway that can return into several branches.
-    loopIndexes.andNot(findBranchElements(gateway, loopIndexes, excluded));
-    loopIndexes.and(findSharedIndexes(upstreamIndexes.values()));
-    excluded.or(loopIndexes);
+    // Only an element that reaches several flows can reach both an empty one and a token.
+    BitSet sharedLoopIndexes = findSharedIndexes(upstreamIndexes.values());
+    sharedLoopIndexes.and(loopIndexes);
+    if (!sharedLoopIndexes.isEmpty()) {
+      BitSet continuation = findContinuation(gateway, loopIndexes, excluded);
+      sharedLoopIndexes.andNot(findSingleBranchElements(gateway, continuation, excluded));
+      BitSet behindIndexes = (BitSet) sharedLoopIndexes.clone();
+      behindIndexes.and(gateway.bypassingIndexes);
+      behindIndexes.or(continuation);
+      sharedLoopIndexes.andNot(
+          searchGraph(startEvents, behindIndexes, Reachability::listSuccessors));
+      excluded.or(sharedLoopIndexes);
+    }
     gateway.branchIndexes = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
   }
 
   /**
-   * Returns the elements that are on a branch of {@code gateway} even if a loop enters them. Each
-   * follows one of its splits, and dominates one of its flows or reaches an end only through it. A
-   * fork in {@code loopIndexes} lies behind {@code gateway} and ends a branch, unless it dominates
-   * several of those flows, or is both reachable without {@code gateway} and postdominated by it.
+   * Returns {@code gateway} and the elements of {@code loopIndexes} that always follow it. They are
+   * behind it even if a flow bypasses it. If they include a dominator of one of its flows, the loop
+   * returns unconditionally, and only a fork that can return to another flow is known to be behind.
    */
-  private BitSet findBranchElements(InclusiveGateway gateway, BitSet loopIndexes, BitSet excluded) {
-    List<BitSet> flowDominators = new ArrayList<>();
-    for (SequenceFlow flow : gateway.getIncoming()) {
-      BitSet indexes = new BitSet();
-      dominators.listDominators(flow).forEach(dominator -> indexes.set(dominator.getIndex()));
-      indexes.and(gateway.undominatedIndexes);
-      // A later join dominates a flow that returns from it, but merges unrelated branches.
-      indexes.andNot(joinIndexes);
-      flowDominators.add(indexes);
-    }
-    BitSet sharedDominators = findSharedIndexes(flowDominators);
-    BitSet upstream = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
-    List<FlowNode> splits = new ArrayList<>();
-    BitSet branchEnds = (BitSet) excluded.clone();
-    for (FlowNode node : nodes) {
-      if (countConcurrentSuccessors(node, upstream) < 2) {
-        continue;
-      }
-      int index = node.getIndex();
-      if (!loopIndexes.get(index)
-          || sharedDominators.get(index)
-          || (gateway.undominatedIndexes.get(index) && gateway.postdominatesNode(node))) {
-        splits.add(node);
-      } else {
-        branchEnds.set(index);
-      }
-    }
+  private BitSet findContinuation(InclusiveGateway gateway, BitSet loopIndexes, BitSet excluded) {
+    BitSet continuation =
+        searchGraph(
+            List.of(gateway),
+            collectIndexes(dominators.listDominators(gateway)),
+            Reachability::listUnconditionalSuccessors);
+    continuation.and(loopIndexes);
 
-    BitSet optionalIndexes = (BitSet) gateway.bypassingIndexes.clone();
-    flowDominators.forEach(optionalIndexes::andNot);
-    BitSet indexes = searchGraph(splits, branchEnds, Reachability::listSuccessors);
-    indexes.andNot(optionalIndexes);
+    BitSet flowDominators = new BitSet();
+    BitSet returningIndexes = new BitSet();
+    for (SequenceFlow flow : gateway.getIncoming()) {
+      BitSet dominatorIndexes = collectIndexes(dominators.listDominators(flow));
+      BitSet sources = searchGraph(List.of(flow), excluded, this::listNormalPredecessors);
+      sources.andNot(dominatorIndexes);
+      returningIndexes.or(sources);
+      flowDominators.or(dominatorIndexes);
+    }
+    flowDominators.and(gateway.undominatedIndexes);
+    // A later join dominates a flow that returns from it, but merges unrelated branches.
+    flowDominators.andNot(joinIndexes);
+
+    if (continuation.intersects(flowDominators)) {
+      BitSet upstream = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
+      continuation.and(returningIndexes);
+      continuation.and(
+          collectIndexes(
+              nodes.stream()
+                  .filter(node -> countConcurrentSuccessors(node, upstream) > 1)
+                  .toList()));
+    }
+    continuation.set(gateway.getIndex());
+    return continuation;
+  }
+
+  /**
+   * Returns the elements that lie within one branch of {@code gateway}, in the graph without its
+   * {@code continuation}. Each dominates one of its flows, or else has a dominator in common with
+   * only some of them and cannot reach the first element of another branch.
+   */
+  private BitSet findSingleBranchElements(
+      InclusiveGateway gateway, BitSet continuation, BitSet excluded) {
+    Dominators branchDominators =
+        new Dominators(listPostorder(continuation), this::listPredecessors);
+    List<List<BpmnElement>> dominatorLists =
+        gateway.getIncoming().stream()
+            .map(branchDominators::listDominators)
+            .filter(list -> !list.isEmpty())
+            .toList();
+    BitSet flowDominators = new BitSet();
+    dominatorLists.forEach(list -> flowDominators.or(collectIndexes(list)));
+    BitSet commonDominators = (BitSet) flowDominators.clone();
+    dominatorLists.forEach(list -> commonDominators.and(collectIndexes(list)));
+
+    BitSet branchEntries = (BitSet) flowDominators.clone();
+    branchEntries.andNot(commonDominators);
+    BitSet indexes = branchDominators.findDominatedIndexes(branchEntries);
+    for (FlowNode first : listBranchStarts(dominatorLists, commonDominators)) {
+      BitSet sources = searchGraph(List.of(first), excluded, this::listPredecessors);
+      sources.andNot(branchDominators.findDominatedIndexes(collectIndexes(List.of(first))));
+      indexes.andNot(sources);
+    }
+    indexes.or(flowDominators);
+    return indexes;
+  }
+
+  /** Returns the successors of the split, which is the nearest of {@code commonDominators}. */
+  private static List<FlowNode> listBranchStarts(
+      List<List<BpmnElement>> dominatorLists, BitSet commonDominators) {
+    return dominatorLists.stream()
+        .flatMap(List::stream)
+        .filter(element -> commonDominators.get(element.getIndex()))
+        .limit(1)
+        .flatMap(split -> ((FlowNode) split).getOutgoing().stream())
+        .map(SequenceFlow::getTarget)
+        .toList();
+  }
+
+  private static BitSet collectIndexes(List<? extends BpmnElement> elements) {
+    BitSet indexes = new BitSet();
+    elements.forEach(element -> indexes.set(element.getIndex()));
     return indexes;
   }
 
@@ -163,8 +215,7 @@ final class Reachability {
    */
   private BitSet findLoopReturns(InclusiveGateway gateway) {
     List<BpmnElement> loopStarts = dominators.listDominators(gateway);
-    BitSet excluded = new BitSet();
-    loopStarts.forEach(start -> excluded.set(start.getIndex()));
+    BitSet excluded = collectIndexes(loopStarts);
     BitSet reached = searchGraph(List.of(gateway), excluded, Reachability::listSuccessors);
     BitSet returns = new BitSet();
     for (BpmnElement start : loopStarts) {
@@ -183,9 +234,9 @@ final class Reachability {
   }
 
   /** A depth-first search, with its own stack because a path can have thousands of elements. */
-  private List<BpmnElement> listPostorder() {
+  private List<BpmnElement> listPostorder(BitSet excluded) {
     List<BpmnElement> postorder = new ArrayList<>();
-    BitSet visited = new BitSet();
+    BitSet visited = (BitSet) excluded.clone();
     Deque<Visit> path = new ArrayDeque<>();
     startEvents.forEach(start -> path.add(new Visit(start, start.getOutgoing().iterator())));
     while (!path.isEmpty()) {
@@ -225,6 +276,21 @@ final class Reachability {
       case ThrowEvent event when event.linkTarget != null -> List.of(event.linkTarget);
       case FlowNode node -> concatenateLists(node.getOutgoing(), node.getBoundaryEvents());
     };
+  }
+
+  private static List<? extends BpmnElement> listUnconditionalSuccessors(BpmnElement element) {
+    List<? extends BpmnElement> successors = listSuccessors(element);
+    boolean isDecision =
+        (element instanceof ConditionalGateway || element instanceof EventBasedGateway)
+            && successors.size() > 1;
+    return isDecision
+        ? List.of()
+        : successors.stream().filter(next -> !(next instanceof BoundaryEvent)).toList();
+  }
+
+  /** Omits the step from an activity to its boundary event. */
+  private List<? extends BpmnElement> listNormalPredecessors(BpmnElement element) {
+    return element instanceof BoundaryEvent ? List.of() : listPredecessors(element);
   }
 
   private List<? extends BpmnElement> listPredecessors(BpmnElement element) {
