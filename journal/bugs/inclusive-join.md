@@ -71,22 +71,43 @@ The figures count the engine's failures on seeds 1 to 3,000.
 
 With no jump or one, neither the first nor the last rule fails a seed.
 
-**What remains.** A task with an exit and a rework loop is still not awaited if its branch can skip it and it shares a handler with a finished branch, as in BPMN 2.0 (an expected failure).
-Seeds 444, 595, 665 and 905 fail, like about 4 in 1,000 models with four jumps: an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
+## What always follows the join
+
+An independent model tester found that the rule of splits [ended a branch at its own fork](scripts/bpmn/inclusive-join-ignores-task-behind-fork.py) if that fork had an exit. An optional task with an exit was still not awaited either.
+Both earlier rules asked whether an element can end, or follows a fork. Elements on both sides of a join do that.
+
+The rule now asks where the element lies. What only the join leads to is behind it. So are the steps that always follow it, since a bypass leads there. In the graph without those steps, most loops have vanished,
+and dominators show the branches: an element is within one if it shares a dominator with only some of the join's flows, and cannot return to the start of another branch. An exit decides only for the other elements.
+If the join leads back into a branch unconditionally, what follows it says nothing, except for a fork that can return to another branch.
+
+A separate token game compared about 280 combinations of criteria. Its generator knows which flows return, and its runs take them, and also exits, errors and bypasses. A join is *early* if a token can still reach an empty flow without a return,
+and *late* if there is none and BPMN 2.0 fires it. The figures count the models of 20,000 with an early / a late join. Most late ones are the documented wait for a loop into one branch.
+
+| Rule | One loop | Two loops | Also a jump |
+| --- | --- | --- | --- |
+| The exit decides (84bc9925) | 636 / 55 | 1,252 / 749 | 1,822 / 846 |
+| The rule of splits (d85a6a50) | 306 / 53 | 671 / 201 | 802 / 311 |
+| Only the dominators, and no exit | 48 / 53 | 191 / 181 | 237 / 322 |
+| The chosen rule without the test for a return to another branch | 47 / 53 | 166 / 182 | 188 / 320 |
+| **Chosen** | 46 / 53 | 165 / 182 | 267 / 285 |
+| Of those, with a state that one of the first two rules decided correctly | 0 / 0 | 2 / 5 | 6 / 52 |
+
+Without the test for a return, the last figure was 87: a branch that jumps to an optional review behind the join made the join wait for that review.
+
+| Other option | Outcome |
+| --- | --- |
+| Continue a branch at a fork that dominates a flow | It removed half of the early joins with one loop. By reading, an amendment that returns directly to the join hangs it |
+| Paths through boundary events make no element shared | More early joins than 84bc9925, where a gateway leads to the handler |
+| Only what the join dominates is behind it | Four times as many late joins, because of bypasses |
+| Each token records the joins that it has passed | Not built. A token that took a bypass has passed none, and one in a rework has passed all. Stored instances would need the static rule anyway |
+
+On seeds 1 to 3,000 of `JoinModel`, the engine now fails none with up to three jumps, and five with four: 665, 905, 1809, 2135 and 2584. Each failed before. Nothing of the rule is stored, so a waiting join follows it from its scope's next step.
+
+**What remains.** With jumps into and out of its branches, an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
 that no jump will be taken. No rule meets it in every model. Take two symmetric joins behind one fork, each followed by a task that may continue to the other join.
-Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and three of the seeds are expected failures. This does not show that each remaining failure is undecidable.
+Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and seed 905 are expected failures. This does not show that each remaining failure is undecidable.
 
 **Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps one set of elements per incoming flow, and three more.
 
 **Test.** `InclusiveJoinTest`, `RandomModelTest` with the corrected reference, and `RandomJoinTest`, whose reference counts the tokens of each split and searches no paths.
-It also repeats its models with sub-processes, multi-instances and link events.
-
-## A fork with an exit inside a branch (open)
-
-**Found by** an independent model tester of the rule of splits: `scripts/bpmn/inclusive-join-ignores-task-behind-fork.py`. The join fires early and again, which it did not before that rule.
-
-**Cause, by reading.** The exit keeps the join from postdominating the branch's own fork, so `findBranchElements` ends the branch there. Not tried: continuing at a fork that dominates a flow of the join.
-
-**The rule stays**, because the old bugs were worse. On about 3,500 random models on a real node, the tester's oracle flagged 747 runs before it and 296 with it, documented exceptions included. Six were new.
-
-**Test.** `InclusiveJoinTest.waitsForATaskBehindAForkThatHasAnExitAndAReworkLoop`, an expected failure.
+It also repeats its models with sub-processes, multi-instances and link events. `RandomReworkTest` takes rework loops, bypasses, exits and shared handlers, and passed 3,000 seeds.
