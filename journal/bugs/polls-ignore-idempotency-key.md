@@ -49,10 +49,9 @@ Long polls do not wait for each other, since they promise no complete answer.
 
 **Cost.** The retry of a short poll that failed waits for the rest of the 1.5 s.
 
-**Limit.** The calls still compete if the key's leader changes between their lookups, or the first call's node stalls for longer than the claim. A stored claim would cover only the first case, for one more commit per poll.
+**Limit.** The calls still competed across a leader change or a stall; see [stored claims](#concurrent-polls-answered-no-jobs-across-a-fault).
 
-**Tests.** `JobTest.secondCallWithAnIdempotencyKeyPollsOnlyAfterTheClaimOfTheFirst` and `scripts/history/repeated-poll-answers-no-jobs.py`.
-`PollClaimSimulationTest.concurrentPollsGetTheJobAcrossALeaderChange` shows the limit, and is expected to fail.
+**Tests.** `PollClaimTest.secondCallWithAnIdempotencyKeyPollsOnlyAfterTheClaimOfTheFirst` and `scripts/history/repeated-poll-answers-no-jobs.py`.
 
 ## A node that was cut off kept the workers whose polls had a key
 
@@ -81,7 +80,41 @@ Short polls are left out: one that gathers all jobs waits for an empty backlog, 
 
 **Cost.** A short poll of any job type may wait for that commit, and fails with `UNAVAILABLE` if the commit outlasts its final check.
 
-**Not fixed.** The repeat still gets the stored result only with its next job or at its timeout, because it does not look the result up while it waits.
-`IdempotentPollRepeatTest.concurrentRepeatOfLongPollIsAnsweredOnceTheResultIsStored` is expected to fail.
-
 **Tests.** `IdempotentPollSettlementTest` and `scripts/clients/repeated-long-poll-hides-job.py`.
+
+## Concurrent polls answered "no jobs" across a fault
+
+**Found by** a model, as the limit of the claim in memory.
+
+**Symptom.** One call had leased the only job when the key's leader changed, or its node stalled for 1.5 s. The repeat stored an empty result, and the first call returned its job.
+
+**Cause.** The claim was lost or had expired, and nothing else showed that a call with the key held a lease.
+
+**Fix.** Every call stores its claim in the key's record before it polls, and only a sole claimant may store an empty result. Any other is refused with `UNAVAILABLE`.
+A claim ends when its call fails, is cancelled or finds nothing, or else after the poll's and the job's timeouts. The result replaces the claims.
+
+| Option | Why not |
+| --- | --- |
+| Accept a result only from the holder of the claim in memory | The repeat is that holder, and the job is hidden from it |
+| Keep all leases unsettled until they are stored | Leaders wait for a silent node for only 3 s, and two gathering polls would wait for each other |
+| Store no empty result | A repeat would get another answer than the first call |
+| Only the first call may poll | After its node's kill, a worker that keeps its key would get no job for a job timeout |
+
+**Cost.** A second commit per poll with a key. After a node's failure, the repeat of its open poll is refused instead of empty, until it gets a job or the claim expires.
+Of two long polls without a job, the earlier one is refused if the other outlasts it by 500 ms.
+
+**Limit.** After a stall of 1.5 s, the stored result can lack the jobs that the stalled call held. They are available again when it continues.
+
+**Tests.** `PollClaimTest`, `PollClaimSimulationTest`, `IdempotentPollClaimTest` and `scripts/history/stalled-poll-answers-no-jobs.py`.
+
+## The repeat of a long poll got the stored result late
+
+**Found by** an independent model tester of the job delivery fixes.
+
+**Symptom and cause.** A call did not read the key's record while it waited, so it got another call's result only with its next job or at its timeout.
+
+**Fix.** It reads the record every 500 ms. A notification by the leader would need the same reads after a leader change or a slot move.
+
+**Cost.** Two reads per second for each open poll with a key.
+
+**Test.** `IdempotentPollRepeatTest`.

@@ -11,7 +11,10 @@ grpc-js cannot ping after GOAWAY and then ends all calls, and the SDK does not r
 
 **Cost.** The commands of such a client stay on a cut-off node, as in 0.2.0.
 
-**Still open.** A long poll on the same connection retires it when the poll fails or is moved to another node, as in 0.2.0. So does a failed lookup of a poll's key.
-The same exemption was considered and not built: it would keep that client's polling workers on a cut-off node without any job, whereas a worker without its stream still has its backup poll.
+**The first fix was incomplete.** A long poll on the same connection still retired it when the poll failed or was moved to another node, and so did a failed lookup of a poll's key.
+Release 0.2.0 did so only for a move. The exemption was at first rejected for polls, because it keeps them on a cut-off node. But that ends with the cut, and the stream's loss lasts until the client restarts.
+The check is now in the one method that sends GOAWAY, and such polls are not chosen for a move.
 
-**Tests.** `NodeStreamConnectionTest`, with an expected failure for the open case, and `scripts/clients/retired-connection-ends-node-stream.py`.
+**Cost.** That client's polling workers get no job while its node is cut off, as in 0.2.0, and are not rebalanced.
+
+**Tests.** `NodeStreamConnectionTest` and `scripts/clients/retired-connection-ends-node-stream.py`.

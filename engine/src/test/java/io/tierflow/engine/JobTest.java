@@ -57,25 +57,6 @@ class JobTest extends EngineFixture {
   }
 
   @Test
-  void secondCallWithAnIdempotencyKeyPollsOnlyAfterTheClaimOfTheFirst() {
-    assertThat(lookUpPollResult(1, 1)).isEqualTo(Response.Status.NOT_FOUND);
-    assertThat(lookUpPollResult(1, 2)).isEqualTo(Response.Status.ALREADY_EXISTS);
-    assertThat(lookUpPollResult(1, 1)).isEqualTo(Response.Status.NOT_FOUND);
-    assertThat(lookUpPollResult(2, 2)).isEqualTo(Response.Status.NOT_FOUND);
-
-    cluster.runFor(1_500);
-
-    assertThat(lookUpPollResult(1, 2)).isEqualTo(Response.Status.NOT_FOUND);
-  }
-
-  private Response.Status lookUpPollResult(long key, long claimantId) {
-    Request.Builder request = client.startRequest(0);
-    request.getRequestIdBuilder().setHigh(0).setLow(key).setClientSupplied(true);
-    request.getStorePollResultBuilder().setClaimantId(claimantId);
-    return client.sendRequest(request).getStatus();
-  }
-
-  @Test
   void backlogIsReportedBeforeSyncAndPushedWithinTheCredit() {
     IntStream.range(0, 3).forEach(_ -> client.createInstance(PROCESS, "k", ""));
     cluster.restartPartition(0);

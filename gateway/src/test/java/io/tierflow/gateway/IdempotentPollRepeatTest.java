@@ -7,7 +7,6 @@ import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.schema.PollResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -26,7 +25,6 @@ class IdempotentPollRepeatTest {
   private @Nullable PollResult storedResult;
 
   @Test
-  @ExpectedFailure(message = "both polls are answered before the second job")
   void concurrentRepeatOfLongPollIsAnsweredOnceTheResultIsStored() throws Exception {
     try (HttpClient http = HttpClient.newHttpClient();
         ServerFixture fixture = new ServerFixture()) {

@@ -16,7 +16,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
 import io.tierflow.gateway.testing.FakeJobs;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +68,6 @@ class NodeStreamConnectionTest {
   }
 
   @Test
-  @ExpectedFailure(message = RETIREMENT_MESSAGE)
   void failedLongPollKeepsTheConnectionOfAStream() throws Exception {
     ActivateJobsRequest poll =
         ActivateJobsRequest.newBuilder()

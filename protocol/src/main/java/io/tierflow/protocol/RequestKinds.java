@@ -6,7 +6,7 @@ import io.tierflow.protocol.schema.RequestOrBuilder;
 public final class RequestKinds {
   private RequestKinds() {}
 
-  /** Returns whether the command only reads the stored result of a poll. */
+  /** Returns whether the command reads the stored result of a poll without submitting one. */
   public static boolean isPollLookup(RequestOrBuilder request) {
     return request.hasStorePollResult() && !request.getStorePollResult().hasResult();
   }

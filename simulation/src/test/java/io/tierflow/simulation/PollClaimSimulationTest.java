@@ -7,10 +7,10 @@ import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.PollResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.StorePollResult;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
@@ -35,9 +35,24 @@ class PollClaimSimulationTest {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs in the stored result")
   void concurrentPollsGetTheJobAcrossALeaderChange() {
     verifyConcurrentPolls(() -> scenario.getLeader(1).stop(Termination.KILL));
+  }
+
+  @Test
+  void repeatStoresNoEmptyResultWhileTheFirstCallIsStalled() {
+    Machine first = scenario.getFollowers(1).getFirst();
+    Machine second = scenario.getFollowers(1).getLast();
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0));
+    assertThat(tryClaimKey(first, 1)).isTrue();
+    List<LeasedJob> firstJobs = pollJobs(first);
+    scenario.getLeader(1).stop(Termination.KILL);
+    scenario.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(tryClaimKey(second, 2)).isTrue();
+
+    assertThat(sendResult(second, 2, pollJobs(second)).outcome()).isEqualTo(Outcome.ALREADY_EXISTS);
+    assertThat(storeResult(first, 1, firstJobs)).hasSize(1).isEqualTo(firstJobs);
   }
 
   /** {@code fault} and the second call occur between the first call's poll and its commit. */
@@ -52,9 +67,9 @@ class PollClaimSimulationTest {
 
     fault.run();
     if (tryClaimKey(second, 2)) {
-      storeResult(second, pollJobs(second));
+      storeResult(second, 2, pollJobs(second));
     }
-    List<LeasedJob> storedJobs = storeResult(first, firstJobs);
+    List<LeasedJob> storedJobs = storeResult(first, 1, firstJobs);
 
     assertThat(Duration.ofNanos(scenario.scheduler.getNowNanos() - startNanos))
         .isLessThan(CLAIM_DURATION);
@@ -62,8 +77,11 @@ class PollClaimSimulationTest {
   }
 
   private boolean tryClaimKey(Machine machine, long claimantId) {
+    PollClaim.Builder claim =
+        PollClaim.newBuilder().setIsShort(true).setDurationMillis(SELECTION.timeoutMillis());
     Outcome outcome =
-        sendCommand(machine, StorePollResult.newBuilder().setClaimantId(claimantId)).outcome();
+        sendCommand(machine, StorePollResult.newBuilder().setClaimantId(claimantId).setClaim(claim))
+            .outcome();
     assertThat(outcome).isIn(Outcome.NOT_FOUND, Outcome.ALREADY_EXISTS);
     return outcome == Outcome.NOT_FOUND;
   }
@@ -76,11 +94,16 @@ class PollClaimSimulationTest {
   }
 
   /** Returns the jobs of the first result that was stored for the key. */
-  private List<LeasedJob> storeResult(Machine machine, List<LeasedJob> jobs) {
-    PollResult.Builder pollResult = PollResult.newBuilder().addAllJobs(jobs);
-    CallResult result = sendCommand(machine, StorePollResult.newBuilder().setResult(pollResult));
+  private List<LeasedJob> storeResult(Machine machine, long claimantId, List<LeasedJob> jobs) {
+    CallResult result = sendResult(machine, claimantId, jobs);
     assertThat(result.outcome()).isEqualTo(Outcome.OK);
     return result.response().getPollResult().getJobsList();
+  }
+
+  private CallResult sendResult(Machine machine, long claimantId, List<LeasedJob> jobs) {
+    PollResult.Builder result = PollResult.newBuilder().addAllJobs(jobs);
+    return sendCommand(
+        machine, StorePollResult.newBuilder().setClaimantId(claimantId).setResult(result));
   }
 
   private CallResult sendCommand(Machine machine, StorePollResult.Builder command) {

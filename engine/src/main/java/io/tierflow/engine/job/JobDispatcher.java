@@ -60,7 +60,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
   private final JobQueues queues = new JobQueues(this::createQueue);
   private final BacklogBudget budget = new BacklogBudget();
   private final PushedJobs pushedJobs = new PushedJobs();
-  private final PollClaims pollClaims = new PollClaims();
 
   /** The queues that are dispatched again at the next tick, or when their wait may have ended. */
   private final Set<JobQueue> waitingQueues = new LinkedHashSet<>();
@@ -184,10 +183,6 @@ public final class JobDispatcher implements SlotProbe.ProbedIndex {
 
   public void removeBackoff(Transaction transaction, long jobKey) {
     removeFromBacklog(transaction, BacklogKeys.BACKOFF_TYPE, jobKey);
-  }
-
-  public PollClaims getPollClaims() {
-    return pollClaims;
   }
 
   public long estimateBacklog() {

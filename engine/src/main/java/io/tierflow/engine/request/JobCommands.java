@@ -6,16 +6,13 @@ import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.Jobs;
 import io.tierflow.engine.execution.LeaseShortening;
-import io.tierflow.engine.job.PollClaims;
 import io.tierflow.engine.schema.JobRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.FailJob;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ReturnJob;
-import io.tierflow.protocol.schema.StorePollResult;
 import io.tierflow.protocol.schema.ThrowError;
 import io.tierflow.protocol.schema.UpdateJob;
 import java.util.List;
@@ -107,19 +104,6 @@ final class JobCommands {
   Response returnJob(ReturnJob command) {
     execution.getJobs().revokeLease(command.getJobKey(), command.getLeaseId());
     return OK;
-  }
-
-  /** The request's record stores the response, and with it the result. */
-  Response createPollResponse(Request request) throws Rejection {
-    StorePollResult command = request.getStorePollResult();
-    if (command.hasResult()) {
-      return Response.newBuilder().setPollResult(command.getResult()).build();
-    }
-    PollClaims claims = execution.getServices().jobDispatcher().getPollClaims();
-    long nowMillis = execution.getServices().host().getMonotonicMillis();
-    throw claims.tryClaimKey(request.getRequestId(), command.getClaimantId(), nowMillis)
-        ? new Rejection(Response.Status.NOT_FOUND, "No poll has stored a result for this key")
-        : new Rejection(Response.Status.ALREADY_EXISTS, "Another call with this key is polling");
   }
 
   /** Looks up the job of a worker's result, which ends the work on a cancelled job too. */

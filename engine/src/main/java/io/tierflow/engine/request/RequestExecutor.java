@@ -13,7 +13,6 @@ import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.StartLock;
 import io.tierflow.protocol.Limits;
-import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
@@ -167,6 +166,10 @@ public final class RequestExecutor {
                   .formatted(request.getIssuedAtMillis(), MAX_ISSUE_LEAD_MILLIS))
           .toResponse();
     }
+    if (request.hasStorePollResult()) {
+      // This command reads and writes its request record itself.
+      return executeCommand();
+    }
     MessageCommands messages = new MessageCommands(execution, request);
     if (messages.isRecordedInLog()) {
       return publishOnce(messages);
@@ -214,7 +217,7 @@ public final class RequestExecutor {
         && response.getStatus() != Response.Status.OVERLOADED
         && (response.getStatus() == Response.Status.OK
             ? !recordSuccess.getAsBoolean()
-            : request.getIsRetry() && !RequestKinds.isPollLookup(request))) {
+            : request.getIsRetry())) {
       records.putResponse(execution, request, response);
     }
     return response;
@@ -234,7 +237,7 @@ public final class RequestExecutor {
         case THROW_ERROR -> jobs.throwError(request.getThrowError());
         case UPDATE_JOB -> jobs.updateJob(request.getUpdateJob());
         case RETURN_JOB -> jobs.returnJob(request.getReturnJob());
-        case STORE_POLL_RESULT -> jobs.createPollResponse(request);
+        case STORE_POLL_RESULT -> new PollClaims(execution, request).executeCommand();
         case CREATE_INSTANCE ->
             instances.createInstance(
                 request.getCreateInstance(), request.getRequestId().getClientSupplied());

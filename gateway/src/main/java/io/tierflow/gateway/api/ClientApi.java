@@ -147,8 +147,7 @@ public final class ClientApi {
     if (options.idempotencyKey() == null) {
       return new WorkerCall(bridge, listener, request.getWorker(), maxDurationMillis).start(opener);
     }
-    IdempotentPoll idempotentPoll =
-        new IdempotentPoll(this, request.getType(), poll.isShort(), options, listener);
+    IdempotentPoll idempotentPoll = new IdempotentPoll(this, selection, poll, options, listener);
     return idempotentPoll.startPoll(
         new WorkerCall(bridge, idempotentPoll, request.getWorker(), maxDurationMillis), opener);
   }

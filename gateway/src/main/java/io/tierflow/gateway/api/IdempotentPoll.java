@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.jobs.JobSelection;
+import io.tierflow.gateway.jobs.PollRequest;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.PollResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.StorePollResult;
@@ -17,6 +21,9 @@ import java.util.function.Consumer;
 /**
  * A poll with an idempotency key. Its result is stored before the client gets it, and every call
  * with the key gets the first stored result. A lease that may be in that result is never returned.
+ *
+ * <p>The call has a stored claim on the key while it may hold leases, so that no other call stores
+ * an empty result meanwhile. Confined to the call's I/O thread.
  */
 final class IdempotentPoll implements JobListener {
   /** Not {@code UNAVAILABLE}, which would promise that no result was stored for the key. */
@@ -32,83 +39,152 @@ final class IdempotentPoll implements JobListener {
           "This node could not read the result of the idempotency-key in time. This call activated"
               + " no job; retry with the same key");
 
-  /** How often a call asks for the result of a concurrent call with its key. */
-  private static final long LOOKUP_INTERVAL_MILLIS = 20;
+  private static final CallResult CONCURRENT_CALL =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This call activated no job, but another call with its idempotency-key may have. Retry,"
+              + " or poll with a new idempotency-key");
 
-  private final long claimantId;
-  private final boolean isShort;
+  /** How often a call repeats a claim that a concurrent call with its key excludes. */
+  private static final long CLAIM_INTERVAL_MILLIS = 20;
+
+  /** How often a polling call asks for the result of a concurrent call with its key. */
+  private static final long LOOKUP_INTERVAL_MILLIS = 500;
+
+  /** A claim covers a poll that starts this long after it was sent. A later one claims again. */
+  private static final long MAX_START_DELAY_MILLIS = 10_000;
+
+  private enum State {
+    CLAIMING,
+    POLLING,
+    STORING,
+    ENDED
+  }
+
+  private final long claimantId = ThreadLocalRandom.current().nextLong();
+  private final PollClaim claim;
   private final ClientApi api;
   private final String jobType;
   private final CallOptions options;
   private final JobListener client;
+  private State state = State.CLAIMING;
 
   IdempotentPoll(
-      ClientApi api, String jobType, boolean isShort, CallOptions options, JobListener client) {
-    // Long polls need not get all existing jobs. With equal ids, they do not wait for each other.
-    claimantId = isShort ? ThreadLocalRandom.current().nextLong() : 0;
-    this.isShort = isShort;
+      ClientApi api,
+      JobSelection selection,
+      PollRequest poll,
+      CallOptions options,
+      JobListener client) {
+    long leaseMillis = Math.min(selection.timeoutMillis(), Limits.IDEMPOTENCY_RETENTION_MILLIS);
+    claim =
+        PollClaim.newBuilder()
+            .setDurationMillis(MAX_START_DELAY_MILLIS + poll.getMaxDurationMillis() + leaseMillis)
+            .setIsShort(poll.isShort())
+            .build();
+    jobType = selection.jobType();
     this.api = api;
-    this.jobType = jobType;
     this.options = options;
     this.client = client;
   }
 
   /** Answers with the stored result, or starts {@code worker} if there is none. */
   WorkerCall startPoll(WorkerCall worker, WorkerCall.Opener opener) {
-    lookUpResult(worker, opener, System.nanoTime());
+    claimKey(worker, opener, System.nanoTime());
     return worker;
   }
 
-  private void lookUpResult(WorkerCall worker, WorkerCall.Opener opener, long startNanos) {
-    long timeoutMillis =
-        options.timeoutMillis() - NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  private void claimKey(WorkerCall worker, WorkerCall.Opener opener, long startNanos) {
+    long sentNanos = System.nanoTime();
+    long timeoutMillis = options.timeoutMillis() - NANOSECONDS.toMillis(sentNanos - startNanos);
     if (timeoutMillis <= 0 || options.isCancelled().getAsBoolean()) {
-      client.onFailure(FAILED_LOOKUP);
+      onFailure(FAILED_LOOKUP);
       return;
     }
     submitCommand(
-        StorePollResult.newBuilder().setClaimantId(claimantId),
-        timeoutMillis,
+        StorePollResult.newBuilder().setClaim(claim),
+        options.withTimeoutMillis(timeoutMillis),
         result -> {
           switch (result.outcome()) {
             case OK -> writeStoredJobs(result, worker);
             case NOT_FOUND -> {
-              if (!options.isCancelled().getAsBoolean()) {
+              if (options.isCancelled().getAsBoolean()) {
+                releaseClaim();
+              } else if (NANOSECONDS.toMillis(System.nanoTime() - sentNanos)
+                  > MAX_START_DELAY_MILLIS) {
+                claimKey(worker, opener, startNanos);
+              } else {
+                state = State.POLLING;
                 worker.start(opener);
+                scheduleLookup(worker);
               }
             }
             case ALREADY_EXISTS ->
                 api.getReplyQueue()
                     .scheduleOnIoThread(
-                        LOOKUP_INTERVAL_MILLIS, () -> lookUpResult(worker, opener, startNanos));
+                        CLAIM_INTERVAL_MILLIS, () -> claimKey(worker, opener, startNanos));
             case UNAVAILABLE, UNKNOWN -> {
               // Another node may reach the leader that this one does not.
               client.retireConnection();
-              client.onFailure(FAILED_LOOKUP);
+              onFailure(FAILED_LOOKUP);
             }
-            default -> client.onFailure(result);
+            default -> onFailure(result);
+          }
+        });
+  }
+
+  private void scheduleLookup(WorkerCall worker) {
+    api.getReplyQueue().scheduleOnIoThread(LOOKUP_INTERVAL_MILLIS, () -> lookUpResult(worker));
+  }
+
+  private void lookUpResult(WorkerCall worker) {
+    if (state != State.POLLING) {
+      return;
+    }
+    submitCommand(
+        StorePollResult.newBuilder(),
+        options,
+        result -> {
+          if (!result.isOk()) {
+            scheduleLookup(worker);
+          } else if (state == State.POLLING) {
+            state = State.ENDED;
+            worker.close();
+            writeStoredJobs(result, worker);
           }
         });
   }
 
   @Override
   public void writeJobs(List<LeasedJob> jobs, WorkerCall worker) {
+    if (state == State.ENDED) {
+      worker.returnJobsAndRun(jobs, () -> {});
+      return;
+    }
+    state = State.STORING;
     PollResult ownResult = PollResult.newBuilder().addAllJobs(jobs).build();
     submitCommand(
         StorePollResult.newBuilder().setResult(ownResult),
-        options.timeoutMillis(),
+        options,
         result -> {
+          if (result.outcome() == Outcome.ALREADY_EXISTS) {
+            api.getReplyQueue()
+                .scheduleOnIoThread(LOOKUP_INTERVAL_MILLIS, () -> answerAfterConflict(worker));
+            return;
+          }
           if (result.isOk() && !result.response().getPollResult().equals(ownResult)) {
             // A concurrent call with the same key has stored its result first.
             worker.returnJobsAndRun(jobs, () -> writeStoredJobs(result, worker));
             return;
           }
-          if (result.outcome() == Outcome.UNAVAILABLE || result.outcome() == Outcome.OVERLOADED) {
+          if (result.outcome() == Outcome.UNAVAILABLE
+              || result.outcome() == Outcome.OVERLOADED
+              || (!result.isOk() && jobs.isEmpty())) {
             worker.returnJobsAndFail(jobs, result);
             return;
           }
           worker.settleJobs(jobs);
           if (!result.isOk()) {
+            // The call keeps its leases, and therefore its claim.
             client.onFailure(result);
           } else if (worker.hasExpiredLease()) {
             // Omitting only the expired jobs would make a repeat's answer differ from this one.
@@ -119,31 +195,67 @@ final class IdempotentPoll implements JobListener {
         });
   }
 
+  /** Of concurrent calls that all end without a job, the last one stores the result. */
+  private void answerAfterConflict(WorkerCall worker) {
+    submitCommand(
+        StorePollResult.newBuilder(),
+        options.withTimeoutMillis(LOOKUP_INTERVAL_MILLIS),
+        result -> {
+          if (result.isOk()) {
+            writeStoredJobs(result, worker);
+          } else {
+            client.onFailure(CONCURRENT_CALL);
+          }
+        });
+  }
+
   /**
    * A long poll returns its jobs if a concurrent call stores its result first. A short poll has its
-   * claim instead: it waits for an empty backlog, which its own unsettled leases would prevent.
+   * exclusive claim instead: it waits for an empty backlog, which its own unsettled leases would
+   * prevent.
    */
   @Override
   public boolean defersSettlement() {
-    return !isShort;
+    return !claim.getIsShort();
   }
 
   private void writeStoredJobs(CallResult result, WorkerCall worker) {
+    state = State.ENDED;
     worker.markResultStored();
     client.writeJobs(result.response().getPollResult().getJobsList(), worker);
   }
 
   private void submitCommand(
-      StorePollResult.Builder command, long timeoutMillis, Consumer<CallResult> callback) {
+      StorePollResult.Builder command, CallOptions commandOptions, Consumer<CallResult> callback) {
     int slot = Slots.getSlotOfCorrelationKey(Objects.requireNonNull(options.idempotencyKey()));
-    Request request =
-        Request.newBuilder().setSlot(slot).setStorePollResult(command.setJobType(jobType)).build();
-    api.submitCommand(request, options.withTimeoutMillis(timeoutMillis), callback);
+    command.setJobType(jobType).setClaimantId(claimantId);
+    Request request = Request.newBuilder().setSlot(slot).setStorePollResult(command).build();
+    api.submitCommand(request, commandOptions, callback);
+  }
+
+  /** Ends the call. The command outlasts the client's deadline and its cancellation. */
+  private void releaseClaim() {
+    state = State.ENDED;
+    submitCommand(
+        StorePollResult.newBuilder().setReleaseClaim(true),
+        new CallOptions(Limits.MAX_RETRY_MILLIS, options.idempotencyKey(), () -> false),
+        _ -> {});
   }
 
   @Override
   public void onFailure(CallResult failure) {
-    client.onFailure(failure);
+    if (state != State.ENDED) {
+      releaseClaim();
+      client.onFailure(failure);
+    }
+  }
+
+  /** In the other states, the result of the running command ends the call. */
+  @Override
+  public void onClosed() {
+    if (state == State.POLLING) {
+      releaseClaim();
+    }
   }
 
   @Override

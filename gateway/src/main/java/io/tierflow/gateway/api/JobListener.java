@@ -24,6 +24,9 @@ public interface JobListener {
   /** The gateway refused the call, or ended the stream. */
   void onFailure(CallResult failure);
 
+  /** The call was closed with {@link WorkerCall#close}. */
+  default void onClosed() {}
+
   /** Returns the {@link PollRequest#finalCheckMillis} of a poll with {@code timeoutMillis}. */
   default long getFinalCheckMillis(long timeoutMillis) {
     return PollRequest.FINAL_CHECK_MILLIS;

@@ -92,10 +92,11 @@ public final class WorkerCall {
     return this;
   }
 
-  /** The client has disconnected or cancelled the call. */
+  /** The client has disconnected or cancelled the call, or gets another call's result. */
   public void close() {
     runWithHandle(JobHandle::close);
     reportFlushed();
+    listener.onClosed();
   }
 
   /** {@code jobs} were written, and wait in the node until {@link #reportFlushed}. */

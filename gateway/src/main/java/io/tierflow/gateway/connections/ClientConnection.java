@@ -91,7 +91,7 @@ public final class ClientConnection {
     unrecoverableStreamCount.addAndGet(difference);
   }
 
-  boolean hasUnrecoverableStream() {
+  public boolean hasUnrecoverableStream() {
     return unrecoverableStreamCount.get() > 0;
   }
 
@@ -108,10 +108,15 @@ public final class ClientConnection {
     return idleSinceNanos;
   }
 
-  /** Sends GOAWAY on a gRPC connection, which is closed once its calls have ended. */
+  /**
+   * Sends GOAWAY on a gRPC connection, which is closed once its calls have ended. Does nothing
+   * while it has an unrecoverable stream.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   public void closeGracefully() {
-    channel.close();
+    if (!hasUnrecoverableStream()) {
+      channel.close();
+    }
   }
 
   /** Bypasses TLS and HTTP/2, which would keep the descriptor while they wait for the client. */

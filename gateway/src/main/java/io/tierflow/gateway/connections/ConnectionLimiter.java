@@ -97,9 +97,7 @@ public final class ConnectionLimiter extends ServerStreamTracer.Factory {
       public void streamClosed(Status status) {
         if (connection != null) {
           connection.countCalls(-1);
-          if (!status.isOk()
-              && connection.isNodeIsolated()
-              && !connection.hasUnrecoverableStream()) {
+          if (!status.isOk() && connection.isNodeIsolated()) {
             connection.closeGracefully();
           }
         }

@@ -68,9 +68,15 @@ final class JobCalls {
 
     @Override
     public final void retireConnection() {
+      // A stream retires its connection only when it ends.
+      setUnrecoverableStream(false);
       if (connection != null) {
         connection.closeGracefully();
       }
+    }
+
+    final boolean canRetireConnection() {
+      return connection == null || !connection.hasUnrecoverableStream();
     }
 
     @Override
@@ -112,7 +118,7 @@ final class JobCalls {
 
     @Override
     public boolean canReconnect() {
-      return !mayStartNodeWorker;
+      return !mayStartNodeWorker && canRetireConnection();
     }
 
     @Override

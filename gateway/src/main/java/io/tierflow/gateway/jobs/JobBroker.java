@@ -426,14 +426,13 @@ public final class JobBroker {
     if (delivery == null) {
       return null;
     }
-    // The stored result of a client's earlier call may refer to an earlier lease.
+    // The stored result of a client's earlier call may refer to an earlier lease. The partition
+    // reports the end of this one.
     boolean mayBeReplayed = request.hasRequestId() && !request.hasCompleteJob();
     return result -> {
       boolean isApplied = result == CommandResult.APPLIED;
       if (result == CommandResult.JOB_NOT_FOUND || (isApplied && !mayBeReplayed)) {
         deliveries.endLease(delivery.lease);
-      } else if (isApplied) {
-        deliveries.forgetLease(delivery.lease);
       }
     };
   }

@@ -1,0 +1,79 @@
+package io.tierflow.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.testing.FakeCluster;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.StorePollResult;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class IdempotentPollClaimTest {
+  private static final long TIMEOUT_MILLIS = 300_000;
+
+  private final ServerFixture fixture = new ServerFixture();
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final Set<Long> claimantIds = ConcurrentHashMap.newKeySet();
+
+  IdempotentPollClaimTest() throws Exception {
+    fixture.cluster.responder = this::rejectEveryResult;
+  }
+
+  @AfterEach
+  void closeFixture() {
+    http.shutdownNow();
+    fixture.close();
+  }
+
+  @Test
+  void cancelledPollReleasesItsClaim() throws Exception {
+    Future<HttpResponse<String>> response = startPoll();
+
+    response.cancel(true);
+
+    fixture.waitUntil(claimantIds::isEmpty);
+  }
+
+  @Test
+  void pollWhoseEmptyResultIsRejectedFailsAsUnavailable() throws Exception {
+    Future<HttpResponse<String>> response = startPoll();
+
+    fixture.callOnLoop(() -> {
+      fixture.core.stopJobDelivery();
+      return true;
+    });
+
+    assertThat(response.get().statusCode()).isEqualTo(503);
+    fixture.waitUntil(claimantIds::isEmpty);
+  }
+
+  private Future<HttpResponse<String>> startPoll() throws Exception {
+    Future<HttpResponse<String>> response =
+        http.sendAsync(
+            IdempotentPollExpiryTest.createPoll(
+                fixture.server.getHttpPort(), "poll", TIMEOUT_MILLIS, TIMEOUT_MILLIS),
+            HttpResponse.BodyHandlers.ofString());
+    fixture.waitForWorkers(1);
+    assertThat(claimantIds).hasSize(1);
+    return response;
+  }
+
+  private Response.Builder rejectEveryResult(Request request) {
+    StorePollResult command = request.getStorePollResult();
+    if (command.hasClaim()) {
+      claimantIds.add(command.getClaimantId());
+    } else if (command.hasResult() || command.hasReleaseClaim()) {
+      claimantIds.remove(command.getClaimantId());
+    }
+    return FakeCluster.createResponse(
+        command.hasResult() ? Response.Status.ALREADY_EXISTS : Response.Status.NOT_FOUND);
+  }
+}
