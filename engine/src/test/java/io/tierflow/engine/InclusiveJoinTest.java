@@ -170,7 +170,7 @@ class InclusiveJoinTest extends EngineFixture {
     assertJoinAwaitsInspection(isHandlerShared, "end");
   }
 
-  /** Such a task dominates no flow of the join, like one that a bypass reaches behind the join. */
+  /** Such a task dominates no flow of the join. */
   @Test
   void waitsForAnOptionalTaskThatHasAnExitAndAReworkLoop() {
     assertJoinAwaitsInspection(true, "check");
@@ -393,6 +393,43 @@ class InclusiveJoinTest extends EngineFixture {
       }
       assertThat(completedIds).as("completed tasks").containsExactlyInAnyOrder("left", "right");
     }
+  }
+
+  /** Parallel joins leave the state that the inclusive joins of releases 0.1.0 and 0.2.0 left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void variableUpdateEndsAStoredDeadlock(boolean isInSubProcess) {
+    String joins =
+        connectItems(START, SPLIT)
+            + END
+            + createSymmetricBranch("left", "right")
+            + createSymmetricBranch("right", "left");
+    String subProcess =
+        connectItems(createNode("startEvent", "outer"), createNode("subProcess", "scope", joins));
+    String xml = Models.createProcess(PROCESS, isInSubProcess ? subProcess : joins);
+    MemoryCluster oldCluster = new MemoryCluster(1);
+    TestClient oldClient = new TestClient(oldCluster);
+    oldClient.deployResource(xml.replace("inclusiveGateway", "parallelGateway"));
+    long key = oldClient.createInstance(PROCESS, "k", "{}");
+    client.deployResource(xml);
+    oldCluster.values.forEach((storageKey, value) -> {
+      if (cluster.values.putIfAbsent(storageKey, value) == null) {
+        cluster.store.put(storageKey, value);
+      }
+    });
+    cluster.nextCounter = oldCluster.nextCounter;
+    cluster.runFor(1_000);
+    restartPartitions();
+    assertThat(client.getActiveElementIds(key)).doesNotContain("left");
+
+    client.setVariables(
+        isInSubProcess
+            ? client.queryInstance(key).getInstance().getActiveElements(0).getElementInstanceKey()
+            : key,
+        "{'continues':false}");
+
+    Stream.of("left", "right").forEach(type -> client.completeJob(type, "{}"));
+    assertThat(client.isRunning(key)).isFalse();
   }
 
   @Test

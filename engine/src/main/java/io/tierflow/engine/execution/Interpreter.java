@@ -174,6 +174,21 @@ public final class Interpreter {
     }
   }
 
+  /**
+   * Evaluates the joins in {@code element} and its enclosing scopes again. An earlier release may
+   * have stored tokens that the present rule lets pass, with no element left to resume their scope.
+   */
+  public void resumeJoins(Element element) {
+    for (Element scope = element; ; scope = scope.getParent()) {
+      if (scope.getDetails().getJoinTokensCount() > 0) {
+        scheduleElement(scope);
+      }
+      if (scope.isRoot()) {
+        return;
+      }
+    }
+  }
+
   /** Makes {@link #runAgendas} continue the steps of {@code instance}. */
   Agenda resumeAgenda(Instance instance) {
     Agenda agenda = findAgenda(instance);

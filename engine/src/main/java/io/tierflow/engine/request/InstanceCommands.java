@@ -163,6 +163,7 @@ final class InstanceCommands {
     } catch (LimitExceededException e) {
       throw new Rejection(Response.Status.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
     }
+    execution.getInterpreter().resumeJoins(element);
     return Response.newBuilder().setKey(execution.getTransaction().generateKey()).build();
   }
 
