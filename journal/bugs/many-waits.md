@@ -30,6 +30,9 @@ A wait that takes more costs one further round trip.
 
 **Wrong guess.** The profile blamed the batches, but the script only went from 60 to 54 s, in one run each. The repeated opens were blamed next, but with a resend timeout of 4 s the script took 62 s on a busier machine. The time is about linear: 2,500 waits take 10 s.
 
+**The work is linear.** In the engine's test cluster, a wait takes 8.1, 8.9 and 9.1 transactions with 2,000, 8,000 and 32,000 waits, and 40, 51 and 54 reads. On three cores of a busy machine,
+the script took 24 s for 5,000 waits and 63 s for 20,000, in one run each.
+
 **Not built.** Concurrent deliveries. A wait can take any number of messages, or none if it has ended, so the second wait's message is known only after the first has answered. Sending it earlier would break the order of a key's messages.
 
 **Test.** `ManyWaitsTest.competingWaitsAreSentEachBufferedMessageAboutOnce`. `competingWaitsTakeTheirBufferedMessagesConcurrently` is expected to fail.

@@ -26,7 +26,7 @@ Each message is a short run of its own, so the step never counted as long. It no
 
 **Called processes.** The names of a long step include those of its loaded called instances, and of up to 32 processes that it can call by a constant id.
 
-**A second overdue timer.** Its index entry has the time of the first timer's actual firing, which can follow the query, so the signal passed it. `LateTimers` now reports the names of such timers with the time from which they count.
+**A second overdue timer.** Its index entry has the time of the first timer's actual firing, which can follow the query, so the signal passed it. An independent model tester showed that for 4,541 of 5,000 instances ([script](scripts/history/signal-overtakes-second-overdue-date.py)). `LateTimers` now reports the names of such timers with the time from which they count.
 Extending the query's time instead would have let one loop over past dates hold all signals.
 
 **Unrelated signals.** Every signal still awaited a step of any process with a signal event, until it had done the work of 300,000 steps. Pauses between costly steps, or waits that were slow to register, made that 5 to 23 s or more.

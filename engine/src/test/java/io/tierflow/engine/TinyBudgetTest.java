@@ -44,6 +44,9 @@ class TinyBudgetTest {
   class TimerOrder extends TimerOrderTest {}
 
   @Nested
+  class LateTimer extends LateTimerTest {}
+
+  @Nested
   class LoopResult extends LoopResultTest {}
 
   @Nested

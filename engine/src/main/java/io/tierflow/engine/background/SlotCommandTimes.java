@@ -26,6 +26,7 @@ public final class SlotCommandTimes {
           shifted.getDeliveryBuilder().getMessagesBuilderList()) {
         message
             .setMatchTimeMillis(shiftTime(message.getMatchTimeMillis(), shiftMillis))
+            .setPublishTimeMillis(shiftTime(message.getPublishTimeMillis(), shiftMillis))
             .setSkippedExpiryMillis(shiftTime(message.getSkippedExpiryMillis(), shiftMillis));
       }
     } else if (command.hasSignal() || command.hasHeldSignal()) {

@@ -411,7 +411,7 @@ public final class Correlator {
    */
   @Nullable BufferedMessage findStartMessage(Channel channel, SubscriberGroup group) {
     String processId = group.getProcessId();
-    long nowMillis = execution.getTimeMillis();
+    long startMillis = execution.getSuccessions().getStartMillis(channel.getMailbox(), processId);
     MessageLog log = channel.getLog();
     long livePosition = channel.getLivePosition(group);
     MessageLog.SearchResult result =
@@ -420,7 +420,7 @@ public final class Correlator {
             message ->
                 message.getKey() == publishedKey
                     ? publishedStarts.containsKey(processId)
-                    : (log.getExpiryMillis(message) > nowMillis
+                    : (log.getExpiryMillis(message) > startMillis
                             || (livePosition != 0 && message.getPosition() >= livePosition))
                         && message.getStartProcessIds().contains(processId));
     group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);

@@ -373,6 +373,7 @@ final class Deliveries {
             channel.isSignal()
                 ? message.getPublishTimeMillis()
                 : Math.max(subscriber.getWaitStartMillis(), message.getPublishTimeMillis()))
+        .setPublishTimeMillis(isLive(subscriber, message) ? 0 : message.getPublishTimeMillis())
         .setVariables(message.getVariables());
   }
 

@@ -78,6 +78,10 @@ final class EventStarts {
     } else {
       Instance instance =
           startInstance(start, channel.getRef(), message.getKey(), message.getVariables());
+      TimerSteps.continueStep(
+          execution.getSuccessions().readPredecessor(channel.getMailbox(), start.getProcessId()),
+          instance,
+          message.getPublishTimeMillis());
       PendingCorrelations.onStarted(channel, message.getKey(), instance.getKey());
     }
   }

@@ -24,4 +24,12 @@ final class Outages {
         ? nowMillis
         : Math.clamp(startMillis, nowMillis - delayMillis, nowMillis);
   }
+
+  /**
+   * Returns a time of the receiver that precedes the sender's {@code eventMillis}, unless both the
+   * transit time and the lead of the sender's clock exceed {@link #MIN_DELAY_MILLIS}.
+   */
+  static long estimateEarliestMillis(long eventMillis, long sentAtMillis, long nowMillis) {
+    return Math.min(eventMillis, nowMillis - (sentAtMillis - eventMillis)) - MIN_DELAY_MILLIS;
+  }
 }

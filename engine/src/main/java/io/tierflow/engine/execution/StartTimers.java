@@ -135,12 +135,14 @@ public final class StartTimers {
     List<TimerRecord> timers = List.copyOf(record.getTimersList());
     record.clearTimers();
     boolean isPostponed = false;
+    long dueMillis = 0;
     for (TimerRecord timer : timers) {
       if (timer.getEventIndex() == eventIndex) {
         Timers calculator = new Timers(execution.getTransaction());
         TimerRecord postponed =
             calculator.tryPostpone(timer, getEvent(timer), VariableLookup.EMPTY);
         isPostponed = postponed != null;
+        dueMillis = calculator.getWaitEndMillis(timer);
         addTimer(postponed == null ? calculator.advanceTimer(timer) : postponed);
       } else {
         record.addTimers(timer);
@@ -151,7 +153,11 @@ public final class StartTimers {
       return;
     }
     Definition definition = execution.getState().getDefinitions().getDefinition(definitionKey);
-    execution.getLifecycle().startInstance(definition, eventIndex, "", ByteString.EMPTY);
+    execution
+        .getLifecycle()
+        .startInstance(definition, eventIndex, "", ByteString.EMPTY)
+        .getAttributes()
+        .setTimerWaitStartMillis(dueMillis);
   }
 
   /** See {@link DateTimerReview}. */

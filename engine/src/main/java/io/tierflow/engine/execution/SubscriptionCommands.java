@@ -241,7 +241,11 @@ final class SubscriptionCommands {
             ? message.getMatchTimeMillis()
             : Outages.estimateStartMillis(
                 message.getMatchTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
-    return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
+    long publishMillis =
+        Outages.estimateEarliestMillis(
+            message.getPublishTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
+    DeliveredMessage converted = message.toBuilder().setPublishTimeMillis(publishMillis).build();
+    return execution.getSubscriptions().applyMessage(instance, subscription, converted, startMillis)
         && findSubscription(instance) != null;
   }
 

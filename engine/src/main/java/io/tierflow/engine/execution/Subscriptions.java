@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.AgendaRecord;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.DetachedRecord;
@@ -12,6 +13,7 @@ import io.tierflow.engine.schema.OpenSubscription;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
@@ -216,13 +218,14 @@ public final class Subscriptions {
   /**
    * Triggers the subscription's event and runs the resulting steps. If its element is terminated
    * but not yet removed, closes the subscription instead and returns false. If the instance has
-   * deferred steps, which precede the message, takes those instead and returns false.
+   * deferred steps or a timer, which precede the message, takes those instead and returns false.
    *
    * @param startMillis when the waits that the message causes begin, in this slot's time
    */
   boolean applyMessage(
       Instance instance, Subscription subscription, DeliveredMessage message, long startMillis) {
-    if (execution.getInterpreter().hasDeferredSteps(instance)) {
+    if (execution.getInterpreter().hasDeferredSteps(instance)
+        || tryFireEarlierTimer(instance, subscription, message.getPublishTimeMillis())) {
       execution.getInterpreter().resumeAgenda(instance);
       execution.runSteps();
       return false;
@@ -231,8 +234,7 @@ public final class Subscriptions {
     boolean isLive = owner.isLive();
     if (isLive) {
       subscription.setLastAppliedMessageKey(message.getKey());
-      instance.getAttributes().clearTimerWaitStartMillis();
-      TimerSteps.countMessage(execution, instance);
+      TimerSteps.recordMessage(execution, instance, startMillis);
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
       execution.getEvents().receiveMessage(owner, event, message.getVariables());
@@ -246,6 +248,36 @@ public final class Subscriptions {
       Agenda.restartSteps(instance, startMillis);
     }
     return isLive;
+  }
+
+  /**
+   * A delayed wait can find a message buffered that was published after a timer was due. That timer
+   * must not overtake an earlier held input, or the unknown buffered messages of another key.
+   */
+  private boolean tryFireEarlierTimer(
+      Instance instance, Subscription subscription, long publishMillis) {
+    TimerEntries entries = new TimerEntries(execution, instance);
+    if (publishMillis <= 0 || entries.findTimerBefore(publishMillis) == null) {
+      return false;
+    }
+    long sameKeyCount =
+        instance.getLoadedElements().stream()
+            .flatMap(element -> element.listSubscriptionKeys().stream())
+            .map(key -> requireNonNull(instance.findSubscription(key)))
+            .filter(other ->
+                !other.isDrained()
+                    && other.getCorrelationKey().equals(subscription.getCorrelationKey()))
+            .count();
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    TimerId timer =
+        entries.findTimerBefore(
+            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())));
+    if (timer == null || sameKeyCount < instance.getAttributes().getUndrainedSubscriptionCount()) {
+      return false;
+    }
+    execution.getSettlement().setTimerDueMillis(timer.getDueMillis());
+    entries.fireBeforeEntry(timer);
+    return true;
   }
 
   /**

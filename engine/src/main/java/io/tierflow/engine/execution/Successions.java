@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.Succession;
@@ -43,7 +44,7 @@ final class Successions {
     List<Channel> channels = listStartChannels(mailbox, processId);
     requestStarts(channels, processId);
     if (lock.getPredecessorKey() != 0) {
-      loadPredecessor(lock);
+      TimerSteps.continueStep(instance.getAttributes(), loadPredecessor(lock), 0);
     } else if (channels.isEmpty()) {
       finishTransition(mailbox, lock, 0);
     } else {
@@ -85,6 +86,21 @@ final class Successions {
       }
     }
     return oldest;
+  }
+
+  /** Returns the time at which a start message must not have expired. */
+  long getStartMillis(Mailbox mailbox, String processId) {
+    long dueMillis = readPredecessor(mailbox, processId).getTimerWaitStartMillis();
+    long nowMillis = execution.getTimeMillis();
+    return dueMillis == 0 ? nowMillis : Math.min(dueMillis, nowMillis);
+  }
+
+  /** Returns the default instance unless an ended instance waits for the lock's transition. */
+  InstanceAttributesOrBuilder readPredecessor(Mailbox mailbox, String processId) {
+    StartLock lock = mailbox.findStartLock(processId);
+    return lock == null || lock.getPredecessorKey() == 0
+        ? InstanceAttributes.getDefaultInstance()
+        : loadPredecessor(lock).getAttributes();
   }
 
   /** Lets {@link #advanceNext} see the ended instance, if any, that waits for this matching. */

@@ -11,6 +11,7 @@ import io.tierflow.engine.state.Instance;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index entries of an instance's timers. A loop that restarts a timer would delete one entry
@@ -28,7 +29,7 @@ final class TimerEntries {
           .thenComparingInt(TimerId::getEventIndex);
 
   /** A timer whose time has come. */
-  private record DueTimer(TimerId id, long readyMillis, long dateMillis) {
+  private record DueTimer(TimerId id, long readyMillis, long dateMillis, long waitEndMillis) {
     /** Past dates become ready together, with the input that began their waits. */
     static final Comparator<DueTimer> ORDER =
         Comparator.comparingLong(DueTimer::readyMillis)
@@ -126,22 +127,41 @@ final class TimerEntries {
       instance.findElement(retained.getTimer().getOwnerKey());
     }
     List<DueTimer> timers = listDueTimers();
+    long dueMillis = entry.getDueMillis();
     DueTimer own =
         timers.stream()
             .filter(timer -> timer.id().equals(entry))
             .findFirst()
-            .orElse(new DueTimer(entry, entry.getDueMillis(), entry.getDueMillis()));
+            .orElse(new DueTimer(entry, dueMillis, dueMillis, dueMillis));
     DueTimer first = timers.stream().min(DueTimer.ORDER).orElse(own);
     if (DueTimer.ORDER.compare(first, own) >= 0) {
       return false;
     }
-    if (retained.hasTimer() && retained.getTimer().equals(first.id())) {
+    fireBeforeEntry(first.id());
+    return true;
+  }
+
+  /** Returns the first timer that was due before {@code millis}, unless there are too many. */
+  @Nullable TimerId findTimerBefore(long millis) {
+    if (!instance.tryLoadDueElements()) {
+      return null;
+    }
+    return listDueTimers().stream()
+        .filter(timer -> timer.waitEndMillis() < millis)
+        .min(DueTimer.ORDER)
+        .map(DueTimer::id)
+        .orElse(null);
+  }
+
+  /** Fires a due timer whose entry has not run, and deletes that entry. */
+  void fireBeforeEntry(TimerId timer) {
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && retained.getTimer().equals(timer)) {
       deleteRetainedEntry();
     } else {
-      execution.getDueTasks().cancelTimer(first.id());
+      execution.getDueTasks().cancelTimer(timer);
     }
-    fireTimer(first.id());
-    return true;
+    fireTimer(timer);
   }
 
   /**
@@ -169,11 +189,13 @@ final class TimerEntries {
       for (TimerRecord timer : owner.getDetails().getTimersList()) {
         long dueMillis = timer.getDueMillis();
         if (dueMillis <= execution.getTimeMillis() && owner.isLive()) {
+          long delayMillis = Timers.getStartDelayMillis(timer);
           timers.add(
               new DueTimer(
                   createId(owner.getKey(), timer),
-                  dueMillis - timer.getDeferredMillis(),
-                  dueMillis - Math.max(timer.getOverdueMillis(), timer.getInheritedDelayMillis())));
+                  dueMillis - (delayMillis == 0 ? timer.getDeferredMillis() : delayMillis),
+                  dueMillis - Math.max(timer.getOverdueMillis(), timer.getInheritedDelayMillis()),
+                  new Timers(execution.getTransaction()).getWaitEndMillis(timer)));
         }
       }
     }

@@ -5,6 +5,7 @@ import io.tierflow.bpmn.model.CaughtNames;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.background.TimerProgress;
 import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.Definition;
 import io.tierflow.engine.state.Element;
@@ -78,14 +79,26 @@ final class TimerSteps {
             () -> progress.onLateTimer(entryMillis - delayMillis, entryMillis, names, hasMessages));
   }
 
-  /** Counts a message that {@code instance} takes, if that continues a timer's step. */
-  static void countMessage(Execution execution, Instance instance) {
+  /** Notes a message whose waits begin at {@code startMillis}, if it continues a timer's step. */
+  static void recordMessage(Execution execution, Instance instance, long startMillis) {
+    if (instance.getAttributes().getTimerWaitStartMillis() != 0) {
+      instance.getAttributes().setTimerWaitStartMillis(startMillis);
+    }
     if (instance.getAttributes().getTimerStepDueMillis() != 0) {
       Set<String> names = listSignalNames(execution, instance);
       TimerProgress progress = execution.getServices().timerProgress();
       long key = instance.getKey();
       execution.getTransaction().runAfterSuccess(() -> progress.onMessageApplied(key, names));
     }
+  }
+
+  /** Passes the time of a timer's step, if any, on within a succession. */
+  static void continueStep(InstanceAttributesOrBuilder source, Instance target, long minMillis) {
+    long startMillis = source.getTimerWaitStartMillis();
+    target
+        .getAttributes()
+        .setTimerWaitStartMillis(startMillis == 0 ? 0 : Math.max(startMillis, minMillis))
+        .setTimerInheritanceCount(source.getTimerInheritanceCount());
   }
 
   /** Ends the timer's step, if any, of an instance that has settled. */

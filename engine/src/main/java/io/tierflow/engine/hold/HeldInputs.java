@@ -101,6 +101,18 @@ public final class HeldInputs {
     return entry.yieldCount < MAX_YIELD_COUNT ? entry.arrivalMillis : Long.MIN_VALUE;
   }
 
+  /** Ignores the entries of the due-time index. Returns the maximum value without an input. */
+  public long getFirstArrivalMillis(long instanceKey) {
+    InputQueue queue = queuesByInstanceKey.get(instanceKey);
+    return queue == null
+        ? Long.MAX_VALUE
+        : queue.entries.values().stream()
+            .filter(entry -> !(entry.input.source() instanceof ByteString))
+            .mapToLong(entry -> entry.arrivalMillis)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the keys under which inputs are queued. */
   public Collection<Long> getInstanceKeys() {
     return queuesByInstanceKey.keySet();

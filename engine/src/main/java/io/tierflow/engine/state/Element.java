@@ -139,6 +139,10 @@ public final class Element {
     return keys;
   }
 
+  public List<Long> listSubscriptionKeys() {
+    return Arrays.stream(stored.subscriptionKeys).boxed().toList();
+  }
+
   /** Returns whether the part of the agenda that is in memory has this element. */
   public boolean isScheduled() {
     return isScheduled;
