@@ -84,6 +84,17 @@ class StartTimerTest extends EngineFixture {
   }
 
   @Test
+  void newVersionOfAFileWithoutIndexTablesContinuesItsTimers() {
+    client.deployLevel1Resource(createModel("timeCycle", "R5/PT1S"));
+    cluster.runFor(2_500);
+
+    client.deployResource(createModel("timeCycle", "R5/PT1S"));
+    cluster.runFor(10_000);
+
+    assertThat(client.activateJobs("work")).hasSize(5);
+  }
+
+  @Test
   void restoredVersionKnowsTheFiringsOfItsUnchangedSuccessor() {
     client.deployResource(createModel("timeCycle", "R2/PT1S"));
     cluster.runFor(2_500);

@@ -83,16 +83,26 @@ final class TestClient {
     }
   }
 
+  /** Release 0.1.0 stored no index tables. */
+  void deployLevel1Resource(String xml) {
+    installResource(xml, compileResource(xml), new byte[0]);
+  }
+
   List<ExecutableProcess> deployResource(String xml) {
     return installResource(xml, compileResource(xml));
   }
 
   List<ExecutableProcess> installResource(String xml, List<ExecutableProcess> processes) {
+    return installResource(xml, processes, BpmnCompiler.encodeIndexTables(processes));
+  }
+
+  private List<ExecutableProcess> installResource(
+      String xml, List<ExecutableProcess> processes, byte[] indexTables) {
     Resource.Builder resource =
         Resource.newBuilder()
             .setName("test.bpmn")
             .setContent(ByteString.copyFromUtf8(xml))
-            .setIndexTables(ByteString.copyFrom(BpmnCompiler.encodeIndexTables(processes)));
+            .setIndexTables(ByteString.copyFrom(indexTables));
     for (ExecutableProcess process : processes) {
       latestProcesses.put(process.getId(), process);
       resource

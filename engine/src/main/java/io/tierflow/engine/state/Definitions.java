@@ -114,14 +114,19 @@ public final class Definitions {
     }
   }
 
-  /** Returns whether both definitions were deployed from the same bytes. */
+  /** Returns whether both definitions have the same bytes and element indexes. */
   public boolean hasSameResource(long firstKey, long secondKey) {
     Resource first = findResource(firstKey);
     Resource second = findResource(secondKey);
     return first != null
         && second != null
         && first.getContent().equals(second.getContent())
-        && first.getIndexTables().equals(second.getIndexTables());
+        && getElementIds(firstKey).equals(getElementIds(secondKey));
+  }
+
+  /** Release 0.1.0 stored no index tables, so only the compiled process has them. */
+  private List<String> getElementIds(long definitionKey) {
+    return getDefinition(definitionKey).process().getIndexTable().elementIds();
   }
 
   private @Nullable Resource findResource(long definitionKey) {
