@@ -183,6 +183,30 @@ class LateTimerTest extends EngineFixture {
   }
 
   @Test
+  void loopOverOverdueDatesRunsUntilItsDeadline() {
+    String date =
+        "=date and time(\"%s\") + duration(\"PT1S\") * round"
+            .formatted(Instant.ofEpochMilli(startMillis));
+    String window =
+        createSubProcess(
+            "window",
+            createNode("exclusiveGateway", "again"),
+            createCatch("next", createTimer("timeDate", date)),
+            Models.createScript("increment", "round", "=round + 1"),
+            "again");
+    long instanceKey =
+        deployAndStart(
+            "{'round':1}",
+            connectItems(START, window),
+            connectItems(createBoundary("deadline", "window", true, createDate(3_000_500)), LATE));
+    cluster.nowMillis += HOUR_MILLIS;
+    runOutage();
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("late");
+    assertThat(client.getVariables(instanceKey)).containsEntry("round", "3001");
+  }
+
+  @Test
   void lateMessageFiresNoTimerBeforeAnEarlierHeldInput() {
     long instanceKey =
         deployAndStart(
