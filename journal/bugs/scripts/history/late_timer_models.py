@@ -3,12 +3,12 @@
 from datetime import UTC, datetime
 
 
-def build_date(due_time: int) -> str:
+def build_date(due_time: float) -> str:
     date = datetime.fromtimestamp(due_time, UTC).isoformat()
     return f"<timerEventDefinition><timeDate>{date}</timeDate></timerEventDefinition>"
 
 
-def build_timer(element_id: str, due_time: int) -> str:
+def build_timer(element_id: str, due_time: float) -> str:
     return f'<intermediateCatchEvent id="{element_id}">{build_date(due_time)}</intermediateCatchEvent>'
 
 

@@ -1,9 +1,8 @@
-"""Shows that a signal misses the waits behind two date timers if both dates have passed during an outage.
+"""Shows that a signal misses the waits behind two date timers if a burst delays the first one past both dates.
 
-The broadcast is sent 4 s after the second date, while the node is paused. With --control, only that timer exists.
+The broadcast is sent 200 ms after the second date, and no node fails. With --control, only that timer exists.
 """
 
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -17,23 +16,19 @@ WAIT = '<intermediateCatchEvent id="wait"><signalEventDefinition signalRef="depa
 def check_bug(launcher: str, base_port: int, is_control: bool) -> bool:
     with Cluster(launcher, base_port, flags=["--partitions=1"]) as cluster, ThreadPoolExecutor(16) as pool:
         due_time = int(time.time()) + 30
-        elements = ("" if is_control else build_timer("first", due_time)) + build_timer("second", due_time + 1) + WAIT
+        elements = ("" if is_control else build_timer("first", due_time)) + build_timer("second", due_time + 0.1) + WAIT
         cluster.deploy_model(build_model("shipment", elements, "second wait" if is_control else "first second wait",
                                          '<signal id="depart" name="depart"/>'))
         keys = list(pool.map(
             lambda _: cluster.create_instance("shipment", {})["processInstanceKey"], range(INSTANCE_COUNT)))
-        cluster.processes[0].send_signal(signal.SIGSTOP)
         if time.time() > due_time:
             raise SetupError("the set-up ended after due_time")
-        time.sleep(due_time + 5 - time.time())
-        response = pool.submit(cluster.send_command, "/signals/broadcast", {"signalName": "depart"})
-        time.sleep(0.5)
-        cluster.processes[0].send_signal(signal.SIGCONT)
-        require_success(response.result())
+        time.sleep(due_time + 0.3 - time.time())
+        require_success(cluster.send_command("/signals/broadcast", {"signalName": "depart"}))
         time.sleep(3)
         missed_count = sum(
             pool.map(lambda key: cluster.send_request("GET", f"/v2/process-instances/{key}")[0] == 200, keys))
-    print(f"{missed_count} of {INSTANCE_COUNT} instances missed a signal that was sent 4 s after their last date")
+    print(f"{missed_count} of {INSTANCE_COUNT} instances missed a signal that was sent 200 ms after their last date")
     return missed_count > 0
 
 
