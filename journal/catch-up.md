@@ -119,4 +119,4 @@ replace, and under load compactions never pause. It now waits only for other sna
   the timeout applies to silence only (`CatchUpTest.slowInstallationStartsNoSecondTransfer`).
 - Outbox scans had no byte limit; they have one now (`HeldEffectTest.newTermScansLargeDeliveriesInBoundedSteps`).
 - Retired groups do stay in the metadata, and each flush of a gateway visits them. After a shrink from 256 to 4 partitions at 900 messages/s, the loops of three nodes took 1.1 cores,
-  against 0.9 to 1.1 without retired groups. That is left as it is; thousands of retired groups were not measured.
+  against 0.9 to 1.1 without retired groups. The next resize [now drops them](bugs/retired-groups.md); thousands of retired groups were not measured.

@@ -14,8 +14,7 @@ Only ticks with an unacknowledged chunk now count.
 
 **Cost.** About 100 bytes more in each hard state; the field is optional. A store that is lost before this release's first start still leaves no configuration.
 
-**Not fixed.** A damaged follower applies nothing, and takes at most 16,384 unapplied entries, or about 32 MiB. Beyond that, commits wait for the snapshot.
-That is the limit of [two faulty replicas](two-faulty-replicas.md).
+Commits still [waited beyond a backlog of 32 MiB](repair-backlog.md).
 
 The fix caused [three regressions](damaged-voter-regressions.md).
 

@@ -14,8 +14,7 @@ A check for any damage would end the only recovery of a readable store whose par
 
 **Cost.** A repaired replica reads the entries after its snapshot from disk. A group whose survivor is unreadable has no recovery without the other voter.
 
-**Not fixed.** A survivor whose store is damaged but readable becomes the only voter. Its node exits if a read fails before the demoted replica is promoted.
-`DamagedReplicaTest.damagedSurvivorKeepsRunningIfAReadFailsBeforeThePromotion` is expected to fail.
+A survivor whose store was damaged but readable [could still exit](unreadable-leader.md).
 
 **Test.** `DamagedReplicaTest.damagedFollowerKeepsABoundedBacklogOnDiskOnly`, `survivorWithAnUnreadableStoreDoesNotBecomeTheOnlyVoter` and `repairedFollowerReceivesNoEntryThatItsSnapshotContains`;
 `RecoveryCommandTest.statusProposesNoExclusionToASurvivorWithAnUnreadableStore`.

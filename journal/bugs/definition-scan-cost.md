@@ -1,4 +1,4 @@
-# Scans for deleted definitions slowed a large cluster (fixed, but for a new control leader)
+# Scans for deleted definitions slowed a large cluster
 
 **Found by** an independent tester of the removal of definitions (first row) and the review that followed, before any release had the scans.
 
@@ -12,7 +12,11 @@
 
 **Tests.** `ReferenceScannerTest`, the scan tests in the control module's `DeploymentTest`, and `scripts/operator/definition-scan-flushes-each-page.py`.
 
-## Open
+## A new control leader scanned again
 
-The delay is in the control leader's memory, so each new leader scans after 2 s and restarts the backoff. A fix would store the delay in the metadata; it was not attempted.
-`DeploymentTest.aNewControlLeaderKeepsTheScanDelay` is expected to fail.
+The delay was in the control leader's memory, so each new leader scanned after 2 s and restarted the backoff. The metadata now has the last scan's duration, the backoff, and the elapsed delay in steps of a minute.
+Without those steps, leaders that change more often than the delay would never scan. A new leader also continues a scan in progress, whose results the partitions repeat. The stored move epoch still discards it after any move.
+
+**Cost.** One metadata version per minute while a deleted version waits for a scan. The field is optional.
+
+**Tests.** `DeploymentTest.aNewControlLeaderKeepsTheScanDelay` and `theScanDelayElapsesAcrossControlLeaders`.

@@ -35,6 +35,10 @@ Its state fell from 80 to 28 MiB; that the rest awaits a compaction is not confi
 
 ## The ids (open)
 
-The heap could drop the summaries of removed versions. That alone would replace the refusal by unbounded growth: each entry is a file that every start reads,
-and that every new node and partition replays. The sequence needs a checkpoint, which is not built.
+**Attempt.** Cycles of deployment, deletion, seal and removal of one small process ran against the registry and one list of summaries. Version 55,578 was refused at 77 MiB of heap, so the limit of 96 MiB is no overestimate.
+Without the limit, 400,000 cycles took 549 MiB, in 1.6 million entries. So a deletion cannot simply release its share: that replaces a refusal by an `OutOfMemoryError` on every node and at every start.
+
+The heap could drop the summaries of removed versions. That alone would still grow without bound: each entry is a file that every start reads,
+and that every new node and partition replays. The sequence needs a checkpoint. Partitions, slots and nodes store their positions in it, and a restored one can be at any position,
+so each would need a second way to install definitions. That was judged riskier than the limit, and is not built.
 `DeploymentRegistryTest.deletedVersionsCountAgainstNoLimitOnIds` is expected to fail.

@@ -41,6 +41,11 @@ One seed, on a build with an [attempt that was removed](pause-in-election.md), e
 All nodes then lost power, and another never returned. `confirm-disk` refused the first disk as older than the node's last run, probably because no later process had run long enough to record it as current.
 That errs on the safe side, and the refusal names `--accept-data-loss`, which then loses nothing.
 
-It stays open. A marker on the disk would only shorten the interval: a crash can always fall between the last entry's sync and the marker, and only the absent node knows whether that entry was the last.
-`RecoveryCommandTest.confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded` is expected to fail, and `acceptingDataLossLosesNothingOnACopyThatHasCaughtUp` shows the remedy.
-The simulated operator now uses it for a disk that was rolled back and counts as outdated; all checks for lost data still apply.
+**Cause.** Only the control group's record said that the disk had caught up. A resumed replica had no such record at all, so it was refused until its replacement, which can wait for a node that is down.
+
+**Fix.** A disk that has caught up adds the recorded process to its own list. A resumed replica marks its hard state, behind its entries in the log. `status` names a restored disk until its mark is durable.
+
+**Limit.** A crash can fall between the last entry and the mark, which follows within about 200 ms if the control group answers. The refusal is then right: only the absent node knows whether that entry was the last.
+
+**Test.** `RecoveryCommandTest.confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded`, `DiskEvidenceTest.confirmDiskAcceptsAResumedReplicaThatHadCaughtUp` and `statusNamesARestoredDiskUntilItsCatchUpIsStored`.
+The simulated operator passes `--accept-data-loss` for a disk that was rolled back and still counts as outdated; all checks for lost data apply.

@@ -153,9 +153,14 @@ public final class ControlPlane {
     copy.getNewest().getMembersList().forEach(member -> bootstrap.sendProbe(member.getNodeId()));
   }
 
-  /** Whether the record names a process of this disk that its files do not know. */
+  /** Whether the record names another disk, or a process of this one that its files do not know. */
   public boolean isDiskOutdated() {
     return heartbeats.isDiskOutdated();
+  }
+
+  /** Whether this node cannot store the metadata, so that the control leader counts it as down. */
+  public boolean isDiskStalled() {
+    return copy.isSaveStalled();
   }
 
   /** All replicas have caught up, so from now on only a disk that knows this process is current. */
@@ -230,6 +235,7 @@ public final class ControlPlane {
 
   private void onTick() {
     channel.context.loop().schedule(MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
+    copy.observeWrites(TICK_MILLIS);
     if (channel.getClusterId() == 0) {
       bootstrap.onTick();
       recordCheck.advanceCheck();

@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.Reclamation;
 import io.tierflow.protocol.schema.ReferenceScan;
+import io.tierflow.protocol.schema.ScanSchedule;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.KeyValueReader;
@@ -44,6 +45,9 @@ final class DefinitionReclaimer {
 
   private static final long BACKOFF_LIMIT_MILLIS = 3_600_000;
 
+  /** The elapsed delay is recorded in such steps, so a failover loses at most one. */
+  private static final long IDLE_STEP_MILLIS = 60_000;
+
   private final ClusterState state;
   private final DeploymentRegistry registry;
   private final LeaderSession session;
@@ -57,11 +61,9 @@ final class DefinitionReclaimer {
 
   private @Nullable PreparedEntry preparedEntry;
   private boolean isPreparing;
-  private long scannedSequence;
-  private long moveEpochAtScan;
+
   private long scanMillis;
   private long idleMillis;
-  private long backoffMillis = MIN_DELAY_MILLIS;
 
   private record PreparedEntry(Reclamation reclamation, List<Deployment> rewrittenDeployments) {}
 
@@ -76,6 +78,13 @@ final class DefinitionReclaimer {
     this.session = session;
     this.proposeChanges = proposeChanges;
     diskExecutor = context.bindExecutor(context.backgroundPool());
+    // The partitions repeat their results for as long as the metadata has the scan.
+    scan = state.getHeader().hasReferenceScan() ? state.getHeader().getReferenceScan() : null;
+    idleMillis = state.getHeader().getScanSchedule().getIdleMillis();
+  }
+
+  private ScanSchedule getSchedule() {
+    return state.getHeader().getScanSchedule();
   }
 
   void addReferences(DefinitionReferences references) {
@@ -92,7 +101,7 @@ final class DefinitionReclaimer {
     if (isPreparing) {
       return;
     }
-    if (scan == null || state.getHeader().getLastMoveEpoch() != moveEpochAtScan) {
+    if (scan == null || state.getHeader().getLastMoveEpoch() != getSchedule().getMoveEpoch()) {
       scan = null;
       preparedEntry = null;
       withdrawScan();
@@ -107,26 +116,37 @@ final class DefinitionReclaimer {
 
   private void withdrawScan() {
     if (state.getHeader().hasReferenceScan()) {
-      state.editHeader().clearReferenceScan();
+      state
+          .editHeader()
+          .clearReferenceScan()
+          .setScanSchedule(getSchedule().toBuilder().setDurationMillis(scanMillis));
     }
   }
 
   /** The scans become rarer while they find only the same resources in use. */
   private void startScanIfDue() {
     DeletedResources deleted = registry.getDeletedResources();
-    long minDelayMillis = Math.max(MIN_DELAY_MILLIS, scanMillis * DELAY_PER_SCAN_DURATION);
-    long maxDelayMillis =
-        Math.max(BACKOFF_LIMIT_MILLIS, scanMillis * BACKOFF_LIMIT_PER_SCAN_DURATION);
-    long delayMillis =
-        deleted.getLastChangeSequence() > scannedSequence
-            ? minDelayMillis
-            : Math.clamp(backoffMillis, minDelayMillis, maxDelayMillis);
-    if (deleted.isEmpty() || idleMillis < delayMillis || !state.getMoves().isEmpty()) {
+    if (deleted.isEmpty()) {
       return;
     }
-    backoffMillis = 2 * delayMillis;
-    scannedSequence = registry.getEntryCount();
-    moveEpochAtScan = state.getHeader().getLastMoveEpoch();
+    ScanSchedule schedule = getSchedule();
+    long minDelayMillis =
+        Math.max(MIN_DELAY_MILLIS, schedule.getDurationMillis() * DELAY_PER_SCAN_DURATION);
+    long maxDelayMillis =
+        Math.max(
+            BACKOFF_LIMIT_MILLIS, schedule.getDurationMillis() * BACKOFF_LIMIT_PER_SCAN_DURATION);
+    long delayMillis =
+        deleted.getLastChangeSequence() > schedule.getDeploymentSequence()
+            ? minDelayMillis
+            : Math.clamp(schedule.getBackoffMillis(), minDelayMillis, maxDelayMillis);
+    if (idleMillis >= delayMillis && state.getMoves().isEmpty()) {
+      startScan(2 * delayMillis);
+    } else if (Math.min(idleMillis, delayMillis) >= schedule.getIdleMillis() + IDLE_STEP_MILLIS) {
+      state.editHeader().setScanSchedule(schedule.toBuilder().setIdleMillis(idleMillis));
+    }
+  }
+
+  private void startScan(long backoffMillis) {
     scanMillis = 0;
     idleMillis = 0;
     scannedSlots.clear();
@@ -135,9 +155,15 @@ final class DefinitionReclaimer {
     scan =
         ReferenceScan.newBuilder()
             .setId(state.getPendingIndex())
-            .setDeploymentSequence(scannedSequence)
+            .setDeploymentSequence(registry.getEntryCount())
             .build();
-    header.setReferenceScan(scan);
+    header
+        .setReferenceScan(scan)
+        .setScanSchedule(
+            ScanSchedule.newBuilder()
+                .setDeploymentSequence(scan.getDeploymentSequence())
+                .setMoveEpoch(header.getLastMoveEpoch())
+                .setBackoffMillis(backoffMillis));
   }
 
   private void prepareEntry(ReferenceScan finishedScan) {

@@ -46,6 +46,10 @@ final class DeploymentCopy {
     return summaries;
   }
 
+  boolean isWriting() {
+    return isWriting;
+  }
+
   void addLoadedSummaries(List<Deployment> loaded) {
     summaries.addAll(loaded);
   }

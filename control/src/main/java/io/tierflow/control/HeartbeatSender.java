@@ -15,6 +15,7 @@ import io.tierflow.protocol.schema.SlotMove;
 import io.tierflow.runtime.BatchTrigger;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -64,18 +65,29 @@ final class HeartbeatSender {
     template.getMemberBuilder().setDiskNearlyFull(isNearlyFull);
   }
 
+  /** The disk has caught up with the recorded process, so it lists that one before the report. */
   void reportProcess() {
-    template.getMemberBuilder().setProcessId(copy.getProcessId());
-    requestHeartbeat();
+    copy.storeProcess(
+        getRecordedMember().getProcessId(),
+        () -> {
+          template.getMemberBuilder().setProcessId(copy.getProcessId());
+          requestHeartbeat();
+        });
   }
 
   /** False once this process has caught up, even before the record shows that. */
   boolean isDiskOutdated() {
-    Member recorded = MetadataTable.MEMBERS.findRow(copy.getNewest(), channel.context.nodeId());
+    Member recorded = getRecordedMember();
     return template.getMember().getProcessId() == 0
-        && recorded != null
-        && recorded.getDiskId() == template.getMember().getDiskId()
-        && copy.lacksProcess(recorded.getProcessId());
+        && recorded.getDiskId() != 0
+        && (recorded.getDiskId() != template.getMember().getDiskId()
+            || copy.lacksProcess(recorded.getProcessId()));
+  }
+
+  private Member getRecordedMember() {
+    return Objects.requireNonNullElse(
+        MetadataTable.MEMBERS.findRow(copy.getNewest(), channel.context.nodeId()),
+        Member.getDefaultInstance());
   }
 
   void setDiskUsage(long usableBytes, long totalBytes) {

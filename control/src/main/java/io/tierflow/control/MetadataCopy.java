@@ -33,7 +33,8 @@ final class MetadataCopy {
   private long loadedIndex;
   private boolean initialized;
   private boolean saving;
-  private long saveStartMillis;
+  private long writtenFileCount;
+  private long millisWithoutProgress;
 
   private final long processId;
 
@@ -89,12 +90,33 @@ final class MetadataCopy {
     return id != 0 && processIds != null && !processIds.contains(id);
   }
 
+  /**
+   * Runs {@code onDurable} once {@link #lacksProcess} is false for {@code id} after any restart.
+   */
+  void storeProcess(long id, Runnable onDurable) {
+    if (!lacksProcess(id)) {
+      onDurable.run();
+      return;
+    }
+    diskExecutor.run(() -> files.appendProcessId(id), onDurable);
+  }
+
   long getLoadedIndex() {
     return loadedIndex;
   }
 
+  /**
+   * A chunk of deployments can have thousands of files, so each written file counts as progress.
+   */
+  void observeWrites(long tickMillis) {
+    long previousCount = writtenFileCount;
+    writtenFileCount = files.getWrittenFileCount();
+    boolean isPending = (saving || deployments.isWriting()) && writtenFileCount == previousCount;
+    millisWithoutProgress = isPending ? millisWithoutProgress + tickMillis : 0;
+  }
+
   boolean isSaveStalled() {
-    return saving && channel.getNowMillis() - saveStartMillis > STALL_TIMEOUT_MILLIS;
+    return millisWithoutProgress > STALL_TIMEOUT_MILLIS;
   }
 
   boolean isLoaded() {
@@ -159,7 +181,7 @@ final class MetadataCopy {
   private void saveNewest() {
     Metadata snapshot = newest;
     saving = true;
-    saveStartMillis = channel.getNowMillis();
+
     diskExecutor.run(
         () -> files.saveSnapshot(snapshot),
         () -> {

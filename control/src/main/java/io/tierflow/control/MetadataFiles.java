@@ -14,6 +14,7 @@ import io.tierflow.runtime.FileStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,11 +45,13 @@ final class MetadataFiles {
   private static final String TEMPORARY_FILE = "metadata.tmp";
   private static final String TEMPORARY_DEPLOYMENT_FILE = "deployment.tmp";
   private static final String PROCESS_FILE = "processes";
+  private static final String TEMPORARY_PROCESS_FILE = "processes.tmp";
   private static final int MAX_PROCESS_COUNT = 1_000;
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final FileStore files;
+  private final AtomicLong writtenFileCount = new AtomicLong();
 
   MetadataFiles(FileStore files) {
     this.files = files;
@@ -115,13 +118,18 @@ final class MetadataFiles {
     List<Long> ids = new ArrayList<>(stored == null ? List.of() : stored.getProcessIdsList());
     ids.add(processId);
     writeFile(
-        TEMPORARY_FILE,
+        TEMPORARY_PROCESS_FILE,
         ProcessHistory.newBuilder()
             .addAllProcessIds(ids.subList(Math.max(0, ids.size() - MAX_PROCESS_COUNT), ids.size()))
             .build());
-    files.renameFile(TEMPORARY_FILE, PROCESS_FILE);
+    files.renameFile(TEMPORARY_PROCESS_FILE, PROCESS_FILE);
     files.syncDirectory();
     return stored == null ? null : ids;
+  }
+
+  /** Does not block. */
+  long getWrittenFileCount() {
+    return writtenFileCount.get();
   }
 
   static String getDeploymentFile(long sequence) {
@@ -137,6 +145,7 @@ final class MetadataFiles {
       file.write(0, buffer);
       file.sync();
     }
+    writtenFileCount.incrementAndGet();
   }
 
   private <T extends Message> @Nullable T readFile(String name, Parser<T> parser) {

@@ -7,7 +7,6 @@ import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +121,6 @@ class DeploymentTest {
   }
 
   @Test
-  @ExpectedFailure(message = "a scan before the delay has elapsed")
   void aNewControlLeaderKeepsTheScanDelay() {
     TestCluster cluster = startClusterWithReferencedDeletion(Duration.ofSeconds(50));
     TestNode leader = cluster.getLeader(0);
@@ -130,6 +128,20 @@ class DeploymentTest {
     leader.start();
 
     assertNextScanAfter(cluster, 500);
+  }
+
+  @Test
+  void theScanDelayElapsesAcrossControlLeaders() {
+    TestCluster cluster = startClusterWithReferencedDeletion(Duration.ofSeconds(50));
+    assertNextScanAfter(cluster, 500);
+    for (int failoverCount = 0; failoverCount < 3; failoverCount++) {
+      cluster.runSeconds(130);
+      TestNode leader = cluster.getLeader(0);
+      leader.killProcess();
+      leader.start();
+    }
+
+    assertNextScanAfter(cluster, 1_000 - 3 * 120);
   }
 
   /** Returns once the first scan has found the reference. */

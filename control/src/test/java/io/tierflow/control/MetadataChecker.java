@@ -3,6 +3,8 @@ package io.tierflow.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.MetadataTable;
+import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
@@ -26,9 +28,14 @@ final class MetadataChecker {
         .isGreaterThanOrEqualTo(previous.getPurgeWatermarkMillis());
     if (first == null) {
       checkSlots(next);
-      previous
-          .getGroupsList()
-          .forEach(group -> checkGroup(group, next.getGroups(group.getGroupId())));
+      BitSet droppedIds = DroppedGroups.findIds(next);
+      assertThat(DroppedGroups.findIds(previous).stream())
+          .as("dropped groups")
+          .allMatch(droppedIds::get);
+      previous.getGroupsList().stream()
+          .filter(group -> !droppedIds.get(group.getGroupId()))
+          .forEach(
+              group -> checkGroup(group, MetadataTable.GROUPS.findRow(next, group.getGroupId())));
       assertThat(next.getDeploymentsCount()).isEqualTo(next.getDeploymentCount());
     }
   }
@@ -58,7 +65,7 @@ final class MetadataChecker {
     int nextSlot = 0;
     for (SlotAssignment owner : metadata.getSlotMapList()) {
       assertThat(owner.getSlots().getStart()).as("slot map start").isEqualTo(nextSlot);
-      assertThat(metadata.getGroups(owner.getPartitionId()).getRetired())
+      assertThat(MetadataTable.GROUPS.findRow(metadata, owner.getPartitionId()).getRetired())
           .as("retired owner")
           .isFalse();
       nextSlot = owner.getSlots().getEnd();

@@ -12,7 +12,6 @@ import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.ResizePlan;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.SlotMove;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,7 +60,6 @@ class ResizeTest {
   }
 
   @Test
-  @ExpectedFailure(message = "groups in the metadata")
   void repeatedResizesDoNotGrowTheMetadata() {
     TestCluster cluster = TestCluster.startCluster(1, 3, 1);
     List<Integer> groupCounts = new ArrayList<>();
@@ -72,6 +70,25 @@ class ResizeTest {
     }
 
     assertThat(groupCounts.get(3)).as("groups in the metadata").isEqualTo(groupCounts.get(1));
+  }
+
+  @Test
+  void resizeDirectlyAfterACancellationToleratesItsDroppedMoveTargets() {
+    TestCluster cluster = TestCluster.startCluster(1, 3, 1);
+    cluster.expectOk(TestCluster.createResize(2));
+    cluster.scheduler.waitUntil(
+        "a move", () -> cluster.getMetadata().getMovesCount() > 0, Duration.ofSeconds(10));
+    cluster.expectOk(
+        ControlRequest.newBuilder().setResizeAction(ControlRequest.ResizeAction.CANCEL).build());
+    cluster.scheduler.waitUntil(
+        "the cancellation", () -> !cluster.getMetadata().hasResize(), Duration.ofSeconds(10));
+
+    cluster.expectOk(TestCluster.createResize(2));
+    cluster.waitUntilSettled();
+
+    assertThat(cluster.getMetadata().getGroupsList())
+        .extracting(Group::getGroupId)
+        .containsExactly(0, 1, 3);
   }
 
   @Test

@@ -3,12 +3,15 @@ package io.tierflow.node;
 import io.tierflow.gateway.core.ClusterHealth;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
 import io.tierflow.runtime.LoopContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Tracks which nodes and engines run, from announcements that every node sends to every member. The
@@ -28,6 +31,8 @@ public final class ClusterHealthTracker implements ClusterHealth {
   private final long startNanos;
   private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
   private final Map<Integer, Long> announcedNanosByPartition = new HashMap<>();
+  private final Map<Integer, Boolean> isDiskNearlyFullByNode = new HashMap<>();
+  private boolean isDiskNearlyFull;
   private long nextAnnouncementNanos;
   private volatile long lastEngineNanos;
 
@@ -48,7 +53,10 @@ public final class ClusterHealthTracker implements ClusterHealth {
     }
     nextAnnouncementNanos = nowNanos + INTERVAL_NANOS;
     NodeStatus.Builder status =
-        NodeStatus.newBuilder().setQueryId(ANNOUNCEMENT_QUERY_ID).setNodeId(context.nodeId());
+        NodeStatus.newBuilder()
+            .setQueryId(ANNOUNCEMENT_QUERY_ID)
+            .setNodeId(context.nodeId())
+            .setDiskNearlyFull(isDiskNearlyFull);
     StatusCollector.addStatuses(status, List.of(), engines);
     Envelope envelope = Envelope.newBuilder().setNodeStatus(status).build();
     metadata
@@ -72,7 +80,26 @@ public final class ClusterHealthTracker implements ClusterHealth {
     return isRecent(announcedNanosByNode.getOrDefault(nodeId, startNanos));
   }
 
+  void setDiskNearlyFull(boolean isNearlyFull) {
+    isDiskNearlyFull = isNearlyFull;
+  }
+
+  /** Returns the running nodes with a nearly full disk. The record serves until an announcement. */
+  Set<Integer> findNearlyFullNodeIds(Metadata metadata) {
+    return metadata.getMembersList().stream()
+        .filter(member -> member.getState() != Member.State.DOWN && hasNearlyFullDisk(member))
+        .map(Member::getNodeId)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** A member's silence counts only once announcements arrive, if only this node's own. */
+  private boolean hasNearlyFullDisk(Member member) {
+    return isDiskNearlyFullByNode.getOrDefault(member.getNodeId(), member.getDiskNearlyFull())
+        && (announcedNanosByNode.isEmpty() || isNodeReachable(member.getNodeId()));
+  }
+
   void onAnnouncement(NodeStatus status) {
+    isDiskNearlyFullByNode.put(status.getNodeId(), status.getDiskNearlyFull());
     announcedNanosByNode.put(status.getNodeId(), context.loop().getMonotonicNanos());
     status.getEnginesList().forEach(engine -> recordEngine(engine.getPartitionId()));
   }

@@ -66,6 +66,7 @@ public final class NodeCore implements Network.Listener {
   private final String grpcAddress;
   private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
+  private Set<Integer> nearlyFullNodeIds = Set.of();
   private boolean diskNearlyFull;
   private boolean warmingUp;
   private boolean hasLedPartition;
@@ -119,8 +120,7 @@ public final class NodeCore implements Network.Listener {
     healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
     diskId = disk.log().getDiskId();
     statusCollector = new StatusCollector(context, control, this::getMetadata);
-    recoveryCommands =
-        new RecoveryCommands(context.nodeId(), statusCollector, control, replicaLoops);
+    recoveryCommands = new RecoveryCommands(context, statusCollector, control, replicaLoops);
   }
 
   public void start() {
@@ -179,6 +179,7 @@ public final class NodeCore implements Network.Listener {
     diskNearlyFull = nearlyFull;
     control.setDiskUsage(usableBytes, totalBytes);
     control.setDiskNearlyFull(nearlyFull);
+    clusterHealth.setDiskNearlyFull(nearlyFull);
     replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskNearlyFull(nearlyFull));
   }
 
@@ -270,6 +271,7 @@ public final class NodeCore implements Network.Listener {
   private void onNodeStatus(NodeStatus status) {
     if (status.getQueryId() == ClusterHealthTracker.ANNOUNCEMENT_QUERY_ID) {
       clusterHealth.onAnnouncement(status);
+      updateNearlyFullNodes();
       forwardLeaderHints(status);
     } else {
       statusCollector.onNodeStatus(status);
@@ -307,8 +309,17 @@ public final class NodeCore implements Network.Listener {
     metadata = updated;
     relay.onMetadata(updated);
     gateway.onMetadata(updated);
+    updateNearlyFullNodes();
     replicaLoops.onMetadata(updated);
     healthMonitor.onMetadata(updated);
+  }
+
+  private void updateNearlyFullNodes() {
+    Set<Integer> nodeIds = clusterHealth.findNearlyFullNodeIds(metadata);
+    if (!nodeIds.equals(nearlyFullNodeIds)) {
+      nearlyFullNodeIds = nodeIds;
+      replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setNearlyFullNodeIds(nodeIds));
+    }
   }
 
   private void onRecordConfirmed(RecordEvidence evidence) {

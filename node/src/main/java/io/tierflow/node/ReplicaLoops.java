@@ -3,6 +3,7 @@ package io.tierflow.node;
 import io.tierflow.control.state.Groups;
 import io.tierflow.node.health.HealthMonitor;
 import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
@@ -10,6 +11,7 @@ import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +31,8 @@ import java.util.stream.IntStream;
  */
 public final class ReplicaLoops implements HealthMonitor.Replicas {
   /** The replicas and engines of all loops, in the order of their group ids. */
-  public record Status(List<ReplicaStatus> replicas, List<EngineStatus> engines) {}
+  public record Status(
+      List<ReplicaStatus> replicas, List<EngineStatus> engines, boolean hasReplicaInTransition) {}
 
   private final int nodeId;
   private final List<ReplicaLoop> loops;
@@ -40,6 +43,7 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
 
   private final Map<Integer, Group> reconciledGroups = new HashMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
+  private BitSet droppedGroupIds = new BitSet();
   private boolean isStarted;
 
   ReplicaLoops(int nodeId, List<ReplicaLoop> loops, List<Integer> recoveredGroupIds) {
@@ -77,9 +81,23 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
     for (Group group : updated.getGroupsList()) {
       // An assignment without a replica could not take its later rank into account.
       boolean isLocal = loopByGroupId.containsKey(group.getGroupId()) || hasLocalReplica(group);
-      if (isLocal && !group.equals(reconciledGroups.put(group.getGroupId(), group))) {
-        getLoop(group.getGroupId()).runTask(loop -> loop.getReplicas().reconcileGroup(group));
+      if (isLocal) {
+        reconcileGroup(group);
       }
+    }
+    droppedGroupIds = DroppedGroups.findIds(updated);
+    loopByGroupId.keySet().forEach(this::retireIfDropped);
+  }
+
+  private void retireIfDropped(int groupId) {
+    if (groupId > Groups.CONTROL_GROUP_ID && droppedGroupIds.get(groupId)) {
+      reconcileGroup(DroppedGroups.createRecord(groupId));
+    }
+  }
+
+  private void reconcileGroup(Group group) {
+    if (!group.equals(reconciledGroups.put(group.getGroupId(), group))) {
+      getLoop(group.getGroupId()).runTask(loop -> loop.getReplicas().reconcileGroup(group));
     }
   }
 
@@ -98,6 +116,8 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
   /** Runs {@code task} on the loop of {@code groupId}, and assigns one if there is none. */
   void runOnOwner(int groupId, Consumer<ReplicaLoop> task) {
     if (isStarted) {
+      // A former host that has lost its tombstone must still answer that the group is retired.
+      retireIfDropped(groupId);
       getLoop(groupId).runTask(task);
     }
   }
@@ -116,7 +136,9 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
         (loop, onResult) ->
             onResult.accept(
                 new Status(
-                    loop.getReplicas().getStatuses(), loop.getPartitions().getEngineStatuses())),
+                    loop.getReplicas().getStatuses(),
+                    loop.getPartitions().getEngineStatuses(),
+                    loop.getReplicas().hasReplicaInTransition())),
         statuses -> callback.accept(mergeStatuses(statuses)));
   }
 
@@ -141,7 +163,6 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
 
   /** Admits the existing replicas without the answers of the other voters. */
   void confirmDisk() {
-    start();
     runOnAll(loop -> loop.getReplicas().confirmDisk());
   }
 
@@ -176,7 +197,8 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
         statuses.stream()
             .flatMap(status -> status.engines().stream())
             .sorted(Comparator.comparingInt(EngineStatus::partitionId))
-            .toList());
+            .toList(),
+        statuses.stream().anyMatch(Status::hasReplicaInTransition));
   }
 
   private ReplicaLoop getLoop(int groupId) {

@@ -7,12 +7,12 @@ import io.tierflow.partition.index.IndexTracker;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
-import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
 import java.util.BitSet;
+import java.util.Set;
 import java.util.function.Function;
 
 /** What the partition leaders of one event loop share. Confined to that loop. */
@@ -48,6 +48,7 @@ final class PartitionEnvironment {
   long unappliedBytes;
 
   private final BitSet partitionsWithFullReplica = new BitSet();
+  private Set<Integer> nearlyFullNodeIds = Set.of();
 
   PartitionEnvironment(
       LoopContext context,
@@ -69,16 +70,21 @@ final class PartitionEnvironment {
 
   void setMetadata(Metadata updated) {
     metadata = updated;
+    updatePartitionsWithFullReplica();
+  }
+
+  void setNearlyFullNodeIds(Set<Integer> nodeIds) {
+    nearlyFullNodeIds = nodeIds;
+    updatePartitionsWithFullReplica();
+  }
+
+  private void updatePartitionsWithFullReplica() {
     partitionsWithFullReplica.clear();
-    for (Member member : updated.getMembersList()) {
-      if (member.getDiskNearlyFull() && member.getState() != Member.State.DOWN) {
-        updated.getGroupsList().stream()
-            .filter(group ->
-                group.getTarget().getReplicasList().stream()
-                    .anyMatch(replica -> replica.getNodeId() == member.getNodeId()))
-            .forEach(group -> partitionsWithFullReplica.set(group.getGroupId()));
-      }
-    }
+    metadata.getGroupsList().stream()
+        .filter(group ->
+            group.getTarget().getReplicasList().stream()
+                .anyMatch(replica -> nearlyFullNodeIds.contains(replica.getNodeId())))
+        .forEach(group -> partitionsWithFullReplica.set(group.getGroupId()));
   }
 
   /** A follower stores all that its leader accepts, so its disk counts as much as the leader's. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -111,6 +112,13 @@ public final class PartitionHost {
   /** While true, new instances and messages are refused, and all other commands are served. */
   public void setDiskNearlyFull(boolean diskNearlyFull) {
     environment.diskNearlyFull = diskNearlyFull;
+  }
+
+  /**
+   * Has the effect of {@link #setDiskNearlyFull} on each partition with a replica on these nodes.
+   */
+  public void setNearlyFullNodeIds(Set<Integer> nodeIds) {
+    environment.setNearlyFullNodeIds(nodeIds);
   }
 
   /** Returns the throttle that follows the congestion of this loop's partitions. */

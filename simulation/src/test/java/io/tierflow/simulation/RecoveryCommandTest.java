@@ -94,7 +94,6 @@ class RecoveryCommandTest {
   }
 
   @Test
-  @ExpectedFailure(message = "is older than the node's last run")
   void confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded() {
     restartAfterUnrecordedCatchUp();
 
@@ -146,9 +145,9 @@ class RecoveryCommandTest {
     assertThat(scenario.readRegister(nodeC, registerKey)).isEqualTo(1);
   }
 
-  @Test
-  @ExpectedFailure(message = "refusal")
-  void confirmDiskIsRefusedForANewDiskThatIsNotRecorded() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmDiskIsRefusedForANewDiskThatIsNotRecorded(boolean acceptsDataLoss) {
     nodeC.stop(Termination.KILL);
     scenario.runForMillis(DEMOTION_MILLIS);
     Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
@@ -157,9 +156,9 @@ class RecoveryCommandTest {
     scenario.runForMillis(10_000);
     assertThat(scenario.getStatusProblems(nodeB)).contains("has lost its disk");
 
-    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
-        .as("refusal")
-        .isNotEmpty();
+    assertThat(
+            scenario.waitForResult(nodeB.getNode().confirmDisk(acceptsDataLoss)).getErrorMessage())
+        .contains("would change nothing");
   }
 
   @Test

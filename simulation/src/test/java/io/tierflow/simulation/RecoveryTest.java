@@ -189,8 +189,9 @@ class RecoveryTest {
         .isEqualTo(logStartIndex);
   }
 
-  @Test
-  void restoredDisksDoNotReviveARetiredPartition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredDisksDoNotReviveARetiredPartition(boolean isRecordDropped) {
     Scenario scenario = new Scenario(1, 3, 2);
     long registerKey = createRegister(scenario, false);
     List<Machine> restored = scenario.getFollowers(Scenario.CONTROL_GROUP_ID);
@@ -203,6 +204,10 @@ class RecoveryTest {
     scenario.waitForConvergence();
     assertThat(scenario.cluster.getActiveGroups()).extracting(Group::getGroupId).doesNotContain(2);
     scenario.writeRegister(gateway, registerKey, 2);
+
+    if (isRecordDropped) {
+      dropRecordAndTombstones(scenario, restored);
+    }
 
     // Each restored node catches up in the live groups, but keeps its old metadata.
     SimulatedNetwork.Filter filter = scenario.dropMessages(Envelope::hasControl);
@@ -217,6 +222,55 @@ class RecoveryTest {
     scenario.network.removeFilter(filter);
 
     assertThat(Commands.getVariable(scenario.waitForResult(read), "value")).isEqualTo(2);
+    scenario.finishAndVerify();
+  }
+
+  /** Wipes the machine that is not {@code restored}, once the record of partition 2 is gone. */
+  private static void dropRecordAndTombstones(Scenario scenario, List<Machine> restored) {
+    resizeAndWait(scenario, 2);
+    assertThat(scenario.getGroup(2)).isNull();
+    Machine wiped =
+        scenario.cluster.getMachines().stream()
+            .filter(machine -> !restored.contains(machine))
+            .findFirst()
+            .orElseThrow();
+    wiped.stop(Termination.KILL);
+    wiped.getDisk().wipe();
+    wiped.start();
+    scenario.runForMillis(5_000);
+    scenario.waitForConvergence();
+    resizeAndWait(scenario, 1);
+  }
+
+  private static void resizeAndWait(
+      Scenario scenario, int partitionCount, Machine... brokenMachines) {
+    scenario.startResize(partitionCount);
+    scenario.runForMillis(100);
+    scenario.waitForConvergence(brokenMachines);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatMissedARetirementAndItsRecordDeletesTheReplica(boolean isRestarted) {
+    Scenario scenario = new Scenario(1, 4, 2);
+    long registerKey = createRegister(scenario, false);
+    Machine absent = scenario.getFollowers(2).getFirst();
+    scenario.writeRegister(absent, registerKey, 1);
+    scenario.isolateMachine(absent);
+    scenario.runForMillis(15_000);
+    resizeAndWait(scenario, 1, absent);
+    resizeAndWait(scenario, 2, absent);
+    assertThat(scenario.getGroup(2)).isNull();
+
+    if (isRestarted) {
+      absent.stop(Termination.KILL);
+      absent.start();
+    }
+    scenario.network.healLinks();
+    scenario.startLoad(20).runForMillis(5_000);
+
+    assertThat(absent.getNode().findReplica(2)).isNull();
+    assertThat(scenario.readRegister(absent, registerKey)).isEqualTo(1);
     scenario.finishAndVerify();
   }
 

@@ -2,6 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.control.state.MetadataTable;
 import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.core.Requests;
@@ -187,7 +188,7 @@ final class Scenario {
   }
 
   Group getGroup(int groupId) {
-    return cluster.getNewestMetadata().getGroups(groupId);
+    return MetadataTable.GROUPS.findRow(cluster.getNewestMetadata(), groupId);
   }
 
   /** Starts a new machine and adds it to the cluster. */

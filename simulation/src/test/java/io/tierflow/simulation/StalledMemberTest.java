@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.ControlRequest;
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.simulation.cluster.Machine;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,30 @@ class StalledMemberTest {
     assertThat(scenario.cluster.getNewestMetadata().hasResize()).isFalse();
     stalled.getNode().process().setDiskStalled(false);
     scenario.waitForConvergence();
+  }
+
+  @Test
+  void stallThatADeploymentMeetsFirstMarksTheNodeDown() {
+    scenario.runForMillis(5_000);
+    stalled.getNode().process().setDiskStalled(true);
+    long definitionKey =
+        scenario
+            .cluster
+            .getNewestMetadata()
+            .getDeployments(0)
+            .getResources(0)
+            .getProcesses(0)
+            .getDefinitionKey();
+    scenario
+        .workload
+        .getClient()
+        .sendControlUntilAnswered(
+            ControlRequest.newBuilder().setDeleteDefinitionKey(definitionKey).build(), _ -> {});
+
+    scenario.runForMillis(20_000);
+
+    assertThat(scenario.cluster.getNewestMetadata().getMembers(stalled.getNodeId()).getState())
+        .isEqualTo(Member.State.DOWN);
   }
 
   @Test

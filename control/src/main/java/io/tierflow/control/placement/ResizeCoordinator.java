@@ -63,6 +63,7 @@ public final class ResizeCoordinator {
     mover.space.clearAbortedCopies();
     beginResize(partitionCount);
     createNextPartitions();
+    state.dropRetiredGroups();
     return plan;
   }
 

@@ -3,6 +3,7 @@ package io.tierflow.control.state;
 import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
+import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
@@ -155,12 +156,20 @@ public final class ClusterState {
     return groupById.values().stream().filter(Groups::isLivePartition).toList();
   }
 
+  /** See {@link DroppedGroups}. */
+  public void dropRetiredGroups() {
+    changed |= groupById.headMap(groupById.lastKey()).values().removeIf(Group::getRetired);
+  }
+
   public int getNextGroupId() {
     return groupById.isEmpty() ? CONTROL_GROUP_ID : groupById.lastKey() + 1;
   }
 
   public @Nullable Group findGroup(int groupId) {
-    return groupById.get(groupId);
+    Group group = groupById.get(groupId);
+    return group == null && groupId < getNextGroupId()
+        ? DroppedGroups.createRecord(groupId)
+        : group;
   }
 
   public Group getGroup(int groupId) {

@@ -8,6 +8,7 @@ import static io.tierflow.gateway.core.RoutingFailures.UNREACHABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.CallIds;
+import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Group;
@@ -17,6 +18,7 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class RequestRouter {
   private final CoreContext context;
   private final long startNanos;
   private final Consumer<PartitionChannel> linkListener;
+  private BitSet droppedGroupIds = new BitSet();
   private final RoutingTable routingTable = new RoutingTable();
   private final Map<Integer, PartitionChannel> channels = new TreeMap<>();
 
@@ -180,18 +183,32 @@ final class RequestRouter {
 
   void mergeMetadata(Metadata metadata) {
     boolean hasChanged = routingTable.mergeMetadata(metadata);
+    droppedGroupIds = DroppedGroups.findIds(metadata);
     for (Group group : metadata.getGroupsList()) {
       if (group.getGroupId() != RoutingTable.UNKNOWN_PARTITION) {
-        PartitionChannel channel = getChannel(group.getGroupId());
-        boolean wasRetired = channel.link.isRetired();
-        channel.link.setGroup(group);
-        if (!adoptLeader(channel) && wasRetired != group.getRetired()) {
-          linkListener.accept(channel);
-        }
+        mergeGroup(group);
+      }
+    }
+    for (int partitionId : List.copyOf(channels.keySet())) {
+      if (isDropped(partitionId) && !getChannel(partitionId).link.isRetired()) {
+        mergeGroup(DroppedGroups.createRecord(partitionId));
       }
     }
     if (hasChanged) {
       rerouteCalls();
+    }
+  }
+
+  private boolean isDropped(int partitionId) {
+    return partitionId > RoutingTable.UNKNOWN_PARTITION && droppedGroupIds.get(partitionId);
+  }
+
+  private void mergeGroup(Group group) {
+    PartitionChannel channel = getChannel(group.getGroupId());
+    boolean wasRetired = channel.link.isRetired();
+    channel.link.setGroup(group);
+    if (!adoptLeader(channel) && wasRetired != group.getRetired()) {
+      linkListener.accept(channel);
     }
   }
 
@@ -473,6 +490,9 @@ final class RequestRouter {
     if (channel == null) {
       channel = new PartitionChannel(context, partitionId);
       channels.put(partitionId, channel);
+      if (isDropped(partitionId)) {
+        channel.link.setGroup(DroppedGroups.createRecord(partitionId));
+      }
       if (partitionId != RoutingTable.UNKNOWN_PARTITION) {
         linkListener.accept(channel);
       }

@@ -144,6 +144,10 @@ public final class StatusDocument {
       problems.add(
           "Node %d has lost its disk, and the control group has not recorded the new one"
               .formatted(member.getNodeId()));
+    } else if (status != null && status.getDiskOutdated()) {
+      problems.add(
+          "Node %d runs on an older copy of its disk, and has not stored that it has caught up"
+              .formatted(member.getNodeId()));
     }
     if (status == null) {
       checkSilentNode(member.getNodeId());
@@ -316,10 +320,14 @@ public final class StatusDocument {
     replicaByNodeId.forEach((nodeId, replica) -> checkReplica(group, nodeId, replica, commitIndex));
   }
 
+  public static boolean isAwaitingAdmission(NodeStatus.Replica replica) {
+    return replica.getAwaitedNodeIdsCount() > 0 || replica.getAwaitsRecord();
+  }
+
   private void checkReplica(Group group, int nodeId, NodeStatus.Replica replica, long commitIndex) {
     String subject = "%s: the replica on node %d".formatted(formatGroup(group), nodeId);
     NodeStatus status = statusByNodeId.getOrDefault(nodeId, NodeStatus.getDefaultInstance());
-    boolean isWaiting = replica.getAwaitedNodeIdsCount() > 0 || replica.getAwaitsRecord();
+    boolean isWaiting = isAwaitingAdmission(replica);
     if (replica.getHasLostEntries()
         && !isWaiting
         && Groups.getNodeIds(group.getCommitted()).equals(List.of(nodeId))) {

@@ -42,15 +42,18 @@ final class Health {
   }
 
   /**
-   * After its start, a node is ready while it can serve any partition, unless a voter of it has
-   * fallen far behind or it is degraded, which requires faster peers. An election, a new learner or
-   * the outage of some partitions is the same on all nodes, so a load balancer would remove them
-   * all and stop the other partitions too.
+   * After its start, a node is ready while it can serve any partition, unless its disk has stalled,
+   * a voter of it has fallen far behind or it is degraded, which requires faster peers. An
+   * election, a new learner or the outage of some partitions is the same on all nodes, so a load
+   * balancer would remove them all and stop the other partitions too.
    */
   void onSample(NodeSample sample) {
     sampledNanos = sample.sampledNanos();
     String reason = hasStarted ? null : findStartupFailure(sample);
     hasStarted = reason == null;
+    if (reason == null && sample.isDiskStalled()) {
+      reason = "The node's disk has stalled";
+    }
     if (reason == null && !sample.reachesEngine()) {
       reason = "The node reaches no partition with a running engine";
     }

@@ -32,6 +32,7 @@ record NodeSample(
     boolean reachesEngine,
     boolean isRecordedMember,
     boolean warmingUp,
+    boolean isDiskStalled,
     NodeHealth health,
     long delayNanos) {
 
@@ -63,6 +64,7 @@ record NodeSample(
         core.getClusterHealth().hasAnyEngine(),
         core.isRecordedMember(),
         core.isWarmingUp(),
+        core.getControlPlane().isDiskStalled(),
         core.getHealthMonitor().getHealth(),
         core.getHealthMonitor().getDelayNanos());
   }

@@ -56,6 +56,18 @@ class HealthTest {
   }
 
   @Test
+  void nodeIsNotReadyWhileItsDiskIsStalled() {
+    Metadata.Builder metadata = Metadata.newBuilder();
+    metadata.addSlotMapBuilder().setPartitionId(1);
+    Health health = new Health();
+
+    health.onSample(createSample(System.nanoTime(), metadata.build(), List.of(), true));
+    assertThat(health.findReadinessFailure()).isEqualTo("The node's disk has stalled");
+    health.onSample(createSample(System.nanoTime(), metadata.build(), List.of(), false));
+    assertThat(health.findReadinessFailure()).isNull();
+  }
+
+  @Test
   void grpcStatusFollowsAStallOfTheEventLoop() throws IOException {
     Metadata.Builder joined = Metadata.newBuilder();
     joined.addSlotMapBuilder().setPartitionId(1);
@@ -90,6 +102,11 @@ class HealthTest {
 
   private static NodeSample createSample(
       long sampledNanos, Metadata metadata, List<Integer> assignedGroupIds) {
+    return createSample(sampledNanos, metadata, assignedGroupIds, false);
+  }
+
+  private static NodeSample createSample(
+      long sampledNanos, Metadata metadata, List<Integer> assignedGroupIds, boolean isDiskStalled) {
     return new NodeSample(
         sampledNanos,
         metadata,
@@ -102,6 +119,7 @@ class HealthTest {
         true,
         true,
         false,
+        isDiskStalled,
         NodeHealth.HEALTHY,
         0);
   }

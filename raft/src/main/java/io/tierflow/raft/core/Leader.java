@@ -80,6 +80,13 @@ final class Leader implements RoleState, Leadership {
     return sessionStarted && log.getConfigurations().isLatestCommitted();
   }
 
+  /** A sole voter with an unreadable store starts no session, and has no successor yet. */
+  private boolean mustPromoteSuccessor() {
+    return log.getCommitIndex() >= firstIndex
+        && log.getConfigurations().isLatestCommitted()
+        && replica.isIrreparableAmong(Configurations.getAllVoters(replica.getConfiguration()));
+  }
+
   private long computeRetainedIndex() {
     long index = log.getCommitIndex();
     for (PeerReplicator peer : peers.getAll()) {
@@ -154,6 +161,10 @@ final class Leader implements RoleState, Leadership {
     return index;
   }
 
+  private void appendConfiguration(Configuration configuration) {
+    appendEntry(LogEntry.newBuilder().setConfiguration(configuration));
+  }
+
   private void updatePeers() {
     peers.updateMembers(membershipChange.getLearners());
   }
@@ -187,16 +198,18 @@ final class Leader implements RoleState, Leadership {
     }
     replica.retainedIndex = computeRetainedIndex();
     replica.demotionPending = membershipChange.isDemotionPending();
+    boolean isBacklogBlocking = peers.getQuorumValue(1, peer -> peer.acceptsEntries() ? 1 : 0) == 0;
     for (PeerReplicator peer : peers.getAll()) {
+      peer.setRequiredForCommits(isBacklogBlocking);
       peer.onTick(isConfigurationSettled());
       replica.storedIndexByPeer.merge(
           peer.id, Math.min(peer.getCountedIndex(), log.getCommitIndex()), Math::max);
     }
     // Changes start one at a time, and only after a commit in the leader's own term.
     if (isConfigurationSettled() && !transfer.isActive()) {
-      membershipChange
-          .proposeNextConfiguration()
-          .ifPresent(next -> appendEntry(LogEntry.newBuilder().setConfiguration(next)));
+      membershipChange.proposeNextConfiguration().ifPresent(this::appendConfiguration);
+    } else if (mustPromoteSuccessor()) {
+      membershipChange.proposeRepromotion().ifPresent(this::appendConfiguration);
     }
     if (transfer.onTick()) {
       onApplied();

@@ -65,6 +65,11 @@ final class LeadershipTransfer {
     }
     if (replica.handoverDue) {
       startTransfer("the node is shutting down", _ -> true);
+    } else if (replica.storeHealth == StoreHealth.UNREADABLE) {
+      // This leader has no proposals that a backoff would protect, or that a successor must await.
+      startTransfer(
+          "the local store is unreadable",
+          peer -> peer.getCountedIndex() >= replica.log.getLastIndex());
     } else if (replica.tickCount < nextStartTick) {
       return false;
     } else if (replica.conditions.isStorageStalled()) {

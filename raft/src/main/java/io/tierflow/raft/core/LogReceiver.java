@@ -120,6 +120,7 @@ final class LogReceiver {
         .setDefersPreferredLeadership(!replica.conditions.acceptsPreferredLeadership())
         .setHealth(replica.conditions.getHealth())
         .setStorageStalled(replica.conditions.isStorageStalled())
+        .setAcceptsRepairBacklog(replica.acceptsRepairBacklog)
         .setBacklogged(isBacklogged());
   }
 

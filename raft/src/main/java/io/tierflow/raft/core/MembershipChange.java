@@ -48,7 +48,16 @@ final class MembershipChange {
    * one is committed, and that the leader has committed an entry of its own term.
    */
   Optional<Configuration> proposeNextConfiguration() {
-    Optional<Configuration> next = findNextConfiguration().map(Configuration.Builder::build);
+    return buildProposal(findNextConfiguration());
+  }
+
+  /** Has the requirements of {@link #proposeNextConfiguration}, and removes no replica. */
+  Optional<Configuration> proposeRepromotion() {
+    return buildProposal(findRepromotion(replica.getConfiguration()));
+  }
+
+  private Optional<Configuration> buildProposal(Optional<Configuration.Builder> builder) {
+    Optional<Configuration> next = builder.map(Configuration.Builder::build);
     next.ifPresent(this::logConfiguration);
     return next;
   }

@@ -114,6 +114,10 @@ final class PeerHealth {
     return status.getHealth();
   }
 
+  boolean acceptsRepairBacklog() {
+    return status.getAcceptsRepairBacklog();
+  }
+
   boolean isBacklogged() {
     return status.getBacklogged();
   }

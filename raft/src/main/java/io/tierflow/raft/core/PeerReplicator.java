@@ -48,6 +48,8 @@ final class PeerReplicator {
    */
   private @Nullable Repair repair;
 
+  private boolean isRequiredForCommits;
+
   private Effect.@Nullable ReadEntries pendingRead;
   private long pendingReadTicks;
   private long sentRound;
@@ -97,6 +99,15 @@ final class PeerReplicator {
   /** Whether the peer has responded to this leader, and recently. */
   boolean isPresent() {
     return incarnation != 0 && health.isWorking();
+  }
+
+  /** Whether the peer counts toward new commits within the usual limit of its backlog. */
+  boolean acceptsEntries() {
+    return admitted && isPresent() && !health.isBacklogged();
+  }
+
+  void setRequiredForCommits(boolean isRequired) {
+    isRequiredForCommits = isRequired;
   }
 
   boolean isAdmitted() {
@@ -198,7 +209,15 @@ final class PeerReplicator {
   private boolean hasWindowCapacity() {
     return window.size() < MAX_IN_FLIGHT_APPENDS
         && windowBytes < MAX_IN_FLIGHT_BYTES
-        && !health.isBacklogged();
+        && (!health.isBacklogged() || mayExceedBacklog());
+  }
+
+  /**
+   * Without a repair from this store, further commits could trim the log beyond the only intact
+   * store, which is then on a replica that is down.
+   */
+  private boolean mayExceedBacklog() {
+    return repair != null && isRequiredForCommits && health.acceptsRepairBacklog();
   }
 
   void onEntriesRead(Effect.ReadEntries request, List<LogEntry> entries) {

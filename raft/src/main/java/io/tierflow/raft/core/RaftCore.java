@@ -152,7 +152,13 @@ public final class RaftCore {
 
   /** Returns the index above which a replica that is down or behind still needs the log. */
   public long getRetainedIndex() {
-    return replica.retainedIndex;
+    // A replica that applies nothing extends the log's limit as one that is behind does.
+    return canApplyEntries() ? replica.retainedIndex : log.getBaseIndex();
+  }
+
+  /** The log exceeds its limit with entries that the store has not flushed. */
+  public void onLogLimitReached() {
+    replica.acceptsRepairBacklog = false;
   }
 
   /** {@code snapshot} describes the one that the driver is receiving, if any. */
@@ -320,6 +326,7 @@ public final class RaftCore {
   /** The store was replaced by one that is durable at {@code state}. */
   public void onSnapshotInstalled(RaftAppliedState state) {
     replica.storeHealth = StoreHealth.INTACT;
+    replica.acceptsRepairBacklog = false;
     log.alignWithStore(state);
     log.saveCommitIndex();
     advanceRecovery(() -> recovery.admitIfPromoted(state.getConfiguration()));
@@ -330,9 +337,11 @@ public final class RaftCore {
     return replica.storeHealth;
   }
 
-  /** Whether this is the only voter, and its store is unreadable. */
+  /** Whether the store is unreadable, and no other replica exists, not even a demoted one. */
   public boolean isIrreparable() {
-    return !isClosed() && replica.isIrreparableIn(getNewestCommittedConfiguration());
+    return !isClosed()
+        && replica.isIrreparableAmong(
+            Configurations.getAllMembers(getNewestCommittedConfiguration()));
   }
 
   /** A damaged follower applies nothing, so that the leader's snapshot is not behind its store. */
@@ -349,6 +358,7 @@ public final class RaftCore {
    */
   public void onStoreDamaged(StoreHealth health) {
     if (health.compareTo(replica.storeHealth) > 0) {
+      replica.acceptsRepairBacklog |= replica.storeHealth == StoreHealth.INTACT;
       replica.storeHealth = health;
       if (health == StoreHealth.UNREADABLE && roles.getRole() instanceof Leader leader) {
         resignLeadership(leader, "a read of its store has failed");
@@ -448,6 +458,9 @@ public final class RaftCore {
       catchUp.onHeartbeat(message.getHeartbeat().getCommitIndex());
       replica.storedIndexByPeer.merge(sender, message.getHeartbeat().getCommitIndex(), Math::max);
       logReceiver.onHeartbeat(sender, message.getHeartbeat());
+      if (catchUp.isCaughtUp()) {
+        recovery.onCaughtUp();
+      }
     } else if (message.hasTimeoutNow() && election.canCampaign()) {
       logReceiver.updateCommitIndex(message.getTimeoutNow().getCommitIndex());
       election.startElection("node " + sender.getNodeId() + " transfers the leadership");

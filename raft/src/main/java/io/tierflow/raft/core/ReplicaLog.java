@@ -88,6 +88,10 @@ public final class ReplicaLog {
     saveHardState(hardState.toBuilder().setVote(candidate));
   }
 
+  void saveRecoveredEntries() {
+    saveHardState(hardState.toBuilder().setHasRecoveredEntries(true));
+  }
+
   void saveCommitIndex() {
     if (hardState.getCommitIndex() != commitIndex
         || !hardState.getCommittedConfiguration().equals(configurations.getCommitted())) {

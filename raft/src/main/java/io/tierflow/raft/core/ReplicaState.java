@@ -31,6 +31,9 @@ final class ReplicaState {
   long tickCount;
   StoreHealth storeHealth = StoreHealth.INTACT;
 
+  /** True from the damage of the store until its repair, or until the log reaches its limit. */
+  boolean acceptsRepairBacklog;
+
   /** An applied entry that is corrupt on disk, or 0. A peer that lacks it needs a snapshot. */
   long corruptIndex;
 
@@ -111,13 +114,13 @@ final class ReplicaState {
       return getConfiguration();
     }
     Configuration reduced = Configurations.excludeFromEvenSets(getConfiguration(), lostNodeId);
-    return isIrreparableIn(reduced) ? getConfiguration() : reduced;
+    // A sole voter with a damaged disk cannot restart.
+    return isIrreparableAmong(Configurations.getAllVoters(reduced)) ? getConfiguration() : reduced;
   }
 
-  /** Whether the store is unreadable, and {@code configuration} has no voter to replace it from. */
-  boolean isIrreparableIn(Configuration configuration) {
-    return storeHealth == StoreHealth.UNREADABLE
-        && Configurations.getAllVoters(configuration).equals(List.of(id));
+  /** Whether the store is unreadable, and {@code members} has none to replace it from. */
+  boolean isIrreparableAmong(List<ReplicaId> members) {
+    return storeHealth == StoreHealth.UNREADABLE && members.equals(List.of(id));
   }
 
   boolean isVoter() {

@@ -121,13 +121,26 @@ final class VoterRecovery {
     if (admitted && !isBehindAnswers(log.getLastPosition())) {
       return false;
     }
-    if (replica.id.getDiskId() != replica.conditions.getDiskId()) {
+    if (isResumedWithoutEntries()) {
       return true;
     }
     return isPossibleVoter()
         && (isEmpty(replica.id)
             || answers.values().stream()
                 .anyMatch(answer -> answer.getAskerStoredIndex() > log.getLastIndex()));
+  }
+
+  private boolean isResumedWithoutEntries() {
+    return replica.id.getDiskId() != replica.conditions.getDiskId()
+        && !log.getHardState().getHasRecoveredEntries();
+  }
+
+  /** The mark follows the entries in the log, so no crash preserves it without them. */
+  void onCaughtUp() {
+    if (isResumedWithoutEntries() && !hasLostEntries()) {
+      log.saveRecoveredEntries();
+      replica.output.requestFlush();
+    }
   }
 
   void onRecordConfirmed(RecordEvidence newEvidence) {

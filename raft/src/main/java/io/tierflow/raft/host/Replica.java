@@ -147,6 +147,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
 
   /** The log asks for a flush of the store, so that it can delete entries. */
   void requestStoreFlush() {
+    core.onLogLimitReached();
     applier.requestFlush();
   }
 

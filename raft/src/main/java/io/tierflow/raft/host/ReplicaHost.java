@@ -86,6 +86,7 @@ public final class ReplicaHost {
   public void reconcileGroup(Group group) {
     boolean isRelevant =
         lifecyclesByGroupId.containsKey(group.getGroupId())
+            || group.getRetired()
             || hasReplicaOn(group, host.context.nodeId());
     if (isRelevant && ownsGroup.test(group.getGroupId())) {
       getLifecycle(group.getGroupId()).setGroup(group);
@@ -165,6 +166,11 @@ public final class ReplicaHost {
   /** Returns the age of the oldest incomplete sync of the log. */
   public long getSyncDelayNanos() {
     return host.syncBatcher.getPendingNanos();
+  }
+
+  /** Whether a replica is being opened, created or deleted. It has no status meanwhile. */
+  public boolean hasReplicaInTransition() {
+    return lifecyclesByGroupId.values().stream().anyMatch(ReplicaLifecycle::isBusy);
   }
 
   /** Returns the open replicas in the order of their group ids. */

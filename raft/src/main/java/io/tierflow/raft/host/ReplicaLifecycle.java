@@ -70,6 +70,10 @@ final class ReplicaLifecycle {
     return replica;
   }
 
+  boolean isBusy() {
+    return busy;
+  }
+
   /** Opens the recovered replica, or completes a deletion that a crash may have interrupted. */
   void recoverReplica() {
     if (getHardState().hasReplica()) {
@@ -403,6 +407,7 @@ final class ReplicaLifecycle {
             .clearVote()
             .clearCommitIndex()
             .clearCommittedConfiguration()
+            .clearHasRecoveredEntries()
             .build();
     busy = true;
     log.saveHardState(tombstone);

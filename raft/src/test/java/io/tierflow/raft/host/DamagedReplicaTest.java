@@ -55,8 +55,7 @@ class DamagedReplicaTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void damagedReplicaPassesItsLogToTheOnlyIntactOne(boolean hasFailedRead) {
-    TestCluster cluster = TestCluster.start(3);
-    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    TestCluster cluster = startWithLongLogs();
     SimulatedNetwork.Filter filter =
         cluster.dropMessages(
             message -> message.hasAppend() && message.getReceiver().getNodeId() == 2);
@@ -98,8 +97,7 @@ class DamagedReplicaTest {
 
   /** Runs until the backlog of the damaged follower is full. */
   private static TestCluster startWithoutIntactReplica() {
-    TestCluster cluster = TestCluster.start(3);
-    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    TestCluster cluster = startWithLongLogs();
     cluster.getNode(2).killProcess();
     damageStore(cluster.getNode(0), false);
     damageStore(cluster.getNode(1), false);
@@ -183,8 +181,7 @@ class DamagedReplicaTest {
 
   @Test
   void repairedFollowerAppliesTheBacklogThatFollowsItsSnapshot() {
-    TestCluster cluster = TestCluster.start(3);
-    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    TestCluster cluster = startWithLongLogs();
     SimulatedNetwork.Filter filter =
         cluster.dropMessages(message -> message.getSnapshotChunk().getLast());
     damageStore(cluster.getNode(1), false);
@@ -199,8 +196,7 @@ class DamagedReplicaTest {
 
   @Test
   void repairedFollowerReceivesNoEntryThatItsSnapshotContains() {
-    TestCluster cluster = TestCluster.start(3);
-    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    TestCluster cluster = startWithLongLogs();
     SimulatedNetwork.Filter filter = cluster.dropMessages(RaftMessage::hasSnapshotChunk);
     damageStore(cluster.getNode(1), false);
     exceedBacklogBytes(cluster);
@@ -246,7 +242,6 @@ class DamagedReplicaTest {
   }
 
   @Test
-  @ExpectedFailure(message = "is damaged and has no other replica")
   void damagedSurvivorKeepsRunningIfAReadFailsBeforeThePromotion() {
     TestCluster cluster = startWithTwoVoters();
     TestNode survivor = cluster.getNode(0);
@@ -259,6 +254,86 @@ class DamagedReplicaTest {
     damageStore(survivor, true);
 
     assertThatCode(() -> cluster.runForMillis(1_000)).doesNotThrowAnyException();
+  }
+
+  /** Node 1 is the excluded voter, and node 2 the demoted one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soleVoterWithAnUnreadableStorePromotesTheReplicaThatRepairsIt(int returningNodeId) {
+    TestCluster cluster = startWithLongLogs();
+    TestNode survivor = cluster.getNode(0);
+    cluster.getNode(2).killProcess();
+    cluster.runForMillis(15_000);
+    cluster.getNode(1).killProcess();
+    cluster.runForMillis(5_000);
+    survivor.executeTask(() -> survivor.host.continueWithout(1, Set.of()));
+    cluster.waitForWrites();
+    damageStore(survivor, true);
+    cluster.runForMillis(10_000);
+
+    cluster.getNode(returningNodeId).start();
+
+    cluster.waitUntil("the store is replaced", () -> !isDamaged(survivor));
+    cluster.waitForWrites();
+    cluster.getNode(3 - returningNodeId).start();
+    cluster.verifyStores();
+  }
+
+  @Test
+  void leaderWithAnUnreadableStoreHandsOverAsSoonAsItsSuccessorHasTheLog() {
+    TestCluster cluster = startWithLongLogs();
+    SimulatedNetwork.Filter filter =
+        cluster.dropMessages(
+            message -> message.hasAppend() && message.getReceiver().getNodeId() == 2);
+    cluster.waitForWrites();
+    cluster.getNode(1).killProcess();
+    damageStore(cluster.getNode(0), true);
+    cluster.runForMillis(60_000);
+
+    cluster.network.removeFilter(filter);
+    cluster.runForMillis(1_000);
+
+    assertThat(cluster.findLeader()).isSameAs(cluster.getNode(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsThatNeedADamagedFollowerContinueUpToTheLimitOfItsLog(boolean hasFailedRead) {
+    TestCluster cluster = startWithLongLogs();
+    TestNode follower = cluster.getNode(1);
+    cluster.getNode(2).killProcess();
+    SimulatedNetwork.Filter filter = cluster.dropMessages(RaftMessage::hasSnapshotChunk);
+    damageStore(follower, hasFailedRead);
+    exceedBacklogBytes(cluster);
+    cluster.setLoadEnabled(true);
+    cluster.waitForWrites();
+
+    follower.logStorage.setRetainedEntryCount(1);
+    cluster.runForMillis(1_000);
+    cluster.assertNoWritesForMillis(1_000);
+
+    cluster.network.removeFilter(filter);
+    cluster.waitForWrites();
+    cluster.getNode(2).start();
+    cluster.verifyStores();
+  }
+
+  @Test
+  void damagedFollowerThatNoCommitNeedsKeepsTheUsualBacklog() {
+    TestCluster cluster = startWithLongLogs();
+    cluster.dropMessages(RaftMessage::hasSnapshotChunk);
+    damageStore(cluster.getNode(1), false);
+
+    exceedBacklogBytes(cluster);
+
+    assertThat(cluster.getNode(1).getStatus().lastIndex())
+        .isLessThan(cluster.getNode(0).getStatus().commitIndex());
+  }
+
+  private static TestCluster startWithLongLogs() {
+    TestCluster cluster = TestCluster.start(3);
+    cluster.nodes.forEach(node -> node.logStorage.setRetainedEntryCount(100_000));
+    return cluster;
   }
 
   /** Replaces the load by 48 entries of 1 MiB. */

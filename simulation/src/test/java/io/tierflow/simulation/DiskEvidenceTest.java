@@ -1,0 +1,106 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What {@code confirm-disk} knows about the disk of B, in a group with the leader A. */
+class DiskEvidenceTest {
+  private static final int PARTITION_ID = 1;
+  private static final long DEMOTION_MILLIS = 15_000;
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Machine nodeA = scenario.getLeader(PARTITION_ID);
+  private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
+  private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
+  private final long registerKey = scenario.createRegister();
+
+  @Test
+  void confirmDiskIsRefusedForAWipedNodeWithoutMetadata() {
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().wipe();
+    nodeB.start();
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .contains("would change nothing");
+  }
+
+  @Test
+  void confirmDiskIsRefusedForADiskThatAnotherOneHasReplaced() {
+    nodeB.stop(Termination.KILL);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeB.getDisk().wipe();
+    nodeB.start();
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.waitForConvergence();
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().restoreFrom(backup);
+    nodeB.start();
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .isNotEmpty();
+  }
+
+  @Test
+  void confirmDiskDuringTheStartAwaitsTheEvidenceOfThePeers() {
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.runForMillis(1_000);
+    Stream.of(nodeC, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    scenario.runForMillis(2_000);
+    nodeB.getDisk().restoreFrom(backup);
+    nodeB.start();
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .contains("has lost entries");
+  }
+
+  @Test
+  void confirmDiskAcceptsAResumedReplicaThatHadCaughtUp() {
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeB.stop(Termination.KILL);
+    nodeB.getDisk().wipe();
+    nodeB.start();
+    scenario.runForMillis(10_000);
+    scenario.writeRegister(nodeA, registerKey, 2);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.POWER_LOSS));
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(3_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage()).isEmpty();
+
+    nodeB.getNode().continueWithout(nodeA.getNodeId());
+    assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(2);
+  }
+
+  @Test
+  void statusNamesARestoredDiskUntilItsCatchUpIsStored() {
+    nodeB.stop(Termination.KILL);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeB.start();
+    scenario.runForMillis(5_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeB.stop(Termination.KILL);
+    nodeB.getDisk().restoreFrom(backup);
+    SimulatedNetwork.Filter filter =
+        scenario.dropMessages(envelope ->
+            envelope.getRaft().hasAppend()
+                && envelope.getRaft().getReceiver().getNodeId() == nodeB.getNodeId());
+    nodeB.start();
+    scenario.runForMillis(3_000);
+    assertThat(scenario.getStatusProblems(nodeA)).contains("runs on an older copy");
+
+    scenario.network.removeFilter(filter);
+    scenario.runForMillis(3_000);
+    assertThat(scenario.getStatusProblems(nodeA)).doesNotContain("runs on an older copy");
+  }
+}

@@ -1,0 +1,67 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.core.Outcome;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.runtime.testing.SimulatedStateStorage;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.cluster.RunningNode;
+import io.tierflow.simulation.workload.Commands;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A partition learns the state of its followers' disks without a control quorum. */
+class NearlyFullAnnouncementTest {
+  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Machine leader = scenario.getLeader(1);
+  private final Machine follower = scenario.getFollowers(1).getFirst();
+  private final SimulatedStateStorage storage = follower.getDisk().getState();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusalsEndOnceTheNodeHasSpaceOrIsDown(boolean isKilled) {
+    fillDisk();
+    assertThat(publishAfterAnnouncements()).isEqualTo(Outcome.OVERLOADED);
+    stopControlGroup();
+
+    if (isKilled) {
+      follower.stop(Termination.KILL);
+    } else {
+      storage.setCapacityBytes(MachineDisk.CAPACITY_BYTES);
+    }
+
+    assertThat(publishAfterAnnouncements()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void refusalsBeginOnceTheDiskIsNearlyFull() {
+    assertThat(publishAfterAnnouncements()).isEqualTo(Outcome.OK);
+    stopControlGroup();
+    fillDisk();
+
+    assertThat(publishAfterAnnouncements()).isEqualTo(Outcome.OVERLOADED);
+  }
+
+  private void fillDisk() {
+    storage.setCapacityBytes(storage.getUsedBytes() + MachineDisk.MIN_FREE_BYTES / 2);
+  }
+
+  private void stopControlGroup() {
+    scenario.dropMessages(envelope ->
+        envelope.hasRaft() && envelope.getRaft().getGroupId() == Scenario.CONTROL_GROUP_ID);
+  }
+
+  private Outcome publishAfterAnnouncements() {
+    for (int second = 0; second < 5; second++) {
+      scenario.cluster.getRunningNodes().forEach(RunningNode::announceEngines);
+      scenario.runForMillis(1_000);
+    }
+    return scenario
+        .callGateway(
+            leader, Commands.publishMessage("unused", "key", 0, Commands.createVariables("key")))
+        .outcome();
+  }
+}
