@@ -12,6 +12,25 @@ A confirmation leaves the index key unchanged, so shortening reads the stored le
 
 **Rejected without building.** Letting the new process answer for the old one would keep the leases after a kill too. A timeout update would move the deadline by the gateway's clock error and by each retry.
 
-**Cost.** One write per running job at a stop, also without the setting, and one read per shortened lease. No stored format changes. A lease whose partition is unavailable throughout the stop still ends early.
+**Cost.** One write per running job at a stop, also without the setting, and one read per shortened lease. No stored format changes.
 
 **Tests.** `DeliveryConfirmationTest`, `JobDispatchTest.switchKeepsAConfirmedLeaseUntilItsDeadline` and `scripts/history/quick-restart-ends-leases.py`.
+
+## The same when all nodes stop together
+
+**Found by** a model, from reading the code.
+
+**Symptom.** All three nodes got SIGTERM while one had delivered 300 jobs. After the start, 125, 0 and 150 of them went to a second worker in three rounds.
+
+**Cause.** The nodes without jobs exit within half a second, so the partitions lose their quorum before the confirmations are committed.
+
+**Fix.** The stopping node writes its unconfirmed deliveries to a file, and its next process confirms them.
+
+| Option | Why not |
+| --- | --- |
+| Stopping nodes wait for each other | It misses nodes that are stopped one after another |
+| Shorten no lease after a full start | The setting would have no effect after a kill of all nodes, or of a sole one |
+
+**Limit.** The leases still end if the node confirms them later than `failed-node-lease` after their partition has returned.
+
+**Tests.** `DeliveryConfirmationTest.laterProcessConfirmsTheDeliveriesOfAStopWithoutLeader`, `PlannedStopTest` and `scripts/history/full-stop-ends-leases.py`.

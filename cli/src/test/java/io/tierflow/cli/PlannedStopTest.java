@@ -3,11 +3,13 @@ package io.tierflow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.camunda.client.CamundaClient;
+import io.camunda.client.api.command.ClientException;
 import io.camunda.client.api.worker.JobHandler;
 import io.camunda.zeebe.model.bpmn.Bpmn;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -59,6 +61,46 @@ class PlannedStopTest {
       assertThat(startedJobKeys).hasSize(JOB_COUNT).doesNotHaveDuplicates();
       // Otherwise closing the client would wait for its open poll.
       cluster.faults.killNodes(List.of(1));
+    }
+  }
+
+  @Test
+  void leasesOutlastFailedNodeLeaseAfterAStopWithoutQuorum(@TempDir Path directory)
+      throws Exception {
+    Map<String, String> settings = Map.of("warm-up", "0s", "failed-node-lease", "20s");
+    try (TestCluster cluster = new TestCluster(directory, 3, settings);
+        CamundaClient client = cluster.openClient(0)) {
+      createJobs(client);
+      TestCluster.waitUntil("a job starts", () -> tryPollJobs(client) && !startedJobKeys.isEmpty());
+
+      for (int nodeId : List.of(2, 1, 0)) {
+        cluster.faults.terminateNode(nodeId);
+      }
+      // Without node 2, no partition returns before node 0 has.
+      cluster.cluster.startNode(cluster.cluster.getNode(0));
+      cluster.cluster.startNode(cluster.cluster.getNode(1));
+      TestCluster.waitUntil("the partitions serve", () -> tryPollJobs(client));
+      Thread.sleep(25_000);
+
+      TestCluster.waitUntil("a poll succeeds", () -> tryPollJobs(client));
+      assertThat(startedJobKeys).doesNotHaveDuplicates();
+    }
+  }
+
+  private boolean tryPollJobs(CamundaClient client) {
+    try {
+      client
+          .newActivateJobsCommand()
+          .jobType("work")
+          .maxJobsToActivate(JOB_COUNT)
+          .timeout(Duration.ofHours(1))
+          .requestTimeout(Duration.ofSeconds(1))
+          .execute()
+          .getJobs()
+          .forEach(job -> startedJobKeys.add(job.getKey()));
+      return true;
+    } catch (ClientException e) {
+      return false;
     }
   }
 

@@ -14,6 +14,7 @@ import io.tierflow.node.monitoring.Monitoring;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.warmup.WarmUp;
 import io.tierflow.protocol.UnknownFormatException;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.raft.host.ReplicaHost;
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.LoopContext;
@@ -48,6 +49,8 @@ public final class NodeProcess {
   private final ClientServer clientServer;
   private final Duration shutdownGrace;
   private final long handoverTimeoutMillis;
+  private final DeliveryFile deliveryFile;
+  private final boolean shortensLeases;
   private final CountDownLatch stopped = new CountDownLatch(1);
 
   private NodeProcess(NodeSettings settings, NodeThreads threads, DataDirectory directory)
@@ -55,6 +58,8 @@ public final class NodeProcess {
     this.threads = threads;
     this.directory = directory;
     shutdownGrace = settings.shutdownGrace();
+    shortensLeases = settings.core().failedGatewayLeaseMillis() > 0;
+    deliveryFile = new DeliveryFile(settings.dataDirectory());
     handoverTimeoutMillis = ReplicaHost.getMaxHandoverMillis(settings.core().raft()) + 1_000;
     NodeSecurity security = settings.security();
     network =
@@ -135,6 +140,7 @@ public final class NodeProcess {
               threads.readPool,
               threads.backgroundPool);
       NodeProcess node = new NodeProcess(settings, threads, directory);
+      node.confirmSavedDeliveries();
       LOG.info(
           "Node {} listens on {} {} TLS: gRPC {}, HTTP {}, cluster {}",
           settings.nodeId(),
@@ -172,11 +178,25 @@ public final class NodeProcess {
         () -> core.getReplicaLoops().handOverLeadership(() -> handedOver.complete(true)));
     handedOver.completeOnTimeout(false, handoverTimeoutMillis, TimeUnit.MILLISECONDS).join();
     clientServer.shutdown(CLIENT_DRAIN_TIMEOUT_MILLIS);
+    saveUnconfirmedDeliveries();
     network.close();
     threads.stop();
     directory.close();
     LOG.info("Stopped");
     stopped.countDown();
+  }
+
+  private void confirmSavedDeliveries() {
+    List<Lease> leases = deliveryFile.readLeases();
+    threads.loop.execute(() -> core.getGateway().confirmDeliveries(leases));
+  }
+
+  private void saveUnconfirmedDeliveries() {
+    CompletableFuture<List<Lease>> leases = new CompletableFuture<>();
+    threads.loop.execute(() ->
+        leases.complete(
+            shortensLeases ? core.getGateway().listUnconfirmedDeliveries() : List.of()));
+    deliveryFile.writeLeases(leases.completeOnTimeout(List.of(), 1, TimeUnit.SECONDS).join());
   }
 
   public void awaitStop() throws InterruptedException {

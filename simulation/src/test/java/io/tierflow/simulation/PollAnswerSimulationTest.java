@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
+import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;
@@ -276,6 +277,30 @@ class PollAnswerSimulationTest {
     scenario.runForMillis(6_000);
 
     assertThat(pollJobs(unjoined, timeoutMillis)).isEqualTo(Answer.REFUSED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removedNodeDeniesNoJobOfALaterPartition(boolean isIsolatedMeanwhile) {
+    scenario = new Scenario(1, 4, 1);
+    Machine removed = getMachine(3);
+    startInstances(2 * MAX_JOBS);
+    int jobCount = pollJobs(removed, NO_WAIT).jobs().size();
+    if (isIsolatedMeanwhile) {
+      scenario.isolateMachine(removed);
+    }
+    scenario.submitOperation(ControlRequest.newBuilder().setRemoveNodeId(removed.getNodeId()));
+    scenario.runForMillis(120_000);
+    scenario.addNewNode();
+    scenario.startResize(4);
+    scenario.runForMillis(120_000);
+    scenario.network.healLinks();
+
+    for (int round = 0; round < 100 && jobCount < 2 * MAX_JOBS; round++) {
+      Answer answer = pollJobs(removed, 600);
+      assertThat(answer).as("round %d", round).isNotEqualTo(Answer.NO_JOBS);
+      jobCount += answer.jobs().size();
+    }
   }
 
   @Test

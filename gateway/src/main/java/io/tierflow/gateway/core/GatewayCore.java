@@ -12,6 +12,7 @@ import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.AwaitResult;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
@@ -259,6 +260,19 @@ public final class GatewayCore {
   /** Returns the jobs that this gateway has delivered, and that are not known to have ended. */
   public int getUnfinishedJobCount() {
     return jobs.getUnfinishedJobCount();
+  }
+
+  /**
+   * Call at the end of a shutdown. The next process passes the result to {@link
+   * #confirmDeliveries}.
+   */
+  public List<Lease> listUnconfirmedDeliveries() {
+    return jobs.listUnconfirmedDeliveries();
+  }
+
+  /** Makes {@code leases} last until their deadlines, although their gateway has stopped. */
+  public void confirmDeliveries(List<Lease> leases) {
+    jobs.confirmDeliveries(leases);
   }
 
   /** Ends every pending call as if its timeout had expired. */

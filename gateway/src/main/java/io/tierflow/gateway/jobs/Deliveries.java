@@ -13,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ final class Deliveries {
   private static final long DRAINING_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long MAX_CANCELLED_NANOS = DAYS.toNanos(1);
   private static final long CHECK_TIMEOUT_MILLIS = 1_000;
-  private static final int MAX_RUNNING_CHECKS = 64;
+  static final int MAX_RUNNING_CHECKS = 64;
 
   /** A lease whose job was passed to a worker. */
   static final class Delivery {
@@ -43,6 +45,7 @@ final class Deliveries {
     private long checkNanos;
     private boolean isCancelled;
     private boolean isConfirmationSent;
+    private boolean isConfirmed;
 
     private Delivery(Lease lease, Worker worker, long deliveredNanos) {
       this.lease = lease;
@@ -76,6 +79,12 @@ final class Deliveries {
   boolean hasUnsentConfirmation() {
     return isDraining
         && deliveriesByJobKey.values().stream().anyMatch(delivery -> !delivery.isConfirmationSent);
+  }
+
+  Stream<Lease> streamUnconfirmedLeases() {
+    return deliveriesByJobKey.values().stream()
+        .filter(delivery -> !delivery.isConfirmed)
+        .map(delivery -> delivery.lease);
   }
 
   long getTotalCount() {
@@ -169,24 +178,33 @@ final class Deliveries {
         forgetDelivery(delivery);
         continue;
       }
-      UpdateJob.Builder query =
-          UpdateJob.newBuilder()
-              .setJobKey(delivery.lease.getJobKey())
-              .setLeaseId(delivery.lease.getLeaseId())
-              .setConfirmDelivery(isDraining);
+      boolean isConfirmation = isDraining;
       boolean isFirstConfirmation = isDraining && !delivery.isConfirmationSent;
       delivery.isConfirmationSent = isDraining;
       runningCheckCount++;
-      host.submitCommand(
-          Request.newBuilder().setUpdateJob(query),
-          CHECK_TIMEOUT_MILLIS,
+      checkLease(
+          host,
+          delivery.lease,
+          isConfirmation,
           result -> {
+            delivery.isConfirmed |= isConfirmation && result == CommandResult.APPLIED;
             handleCheckResult(delivery, result);
             if (isFirstConfirmation) {
               startDueChecks();
             }
           });
     }
+  }
+
+  /** The result is {@code APPLIED} while {@code lease} lasts. */
+  static void checkLease(
+      JobHost host, Lease lease, boolean isConfirmation, Consumer<CommandResult> callback) {
+    UpdateJob.Builder query =
+        UpdateJob.newBuilder()
+            .setJobKey(lease.getJobKey())
+            .setLeaseId(lease.getLeaseId())
+            .setConfirmDelivery(isConfirmation);
+    host.submitCommand(Request.newBuilder().setUpdateJob(query), CHECK_TIMEOUT_MILLIS, callback);
   }
 
   private void handleCheckResult(Delivery delivery, CommandResult result) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Registers the workers' demand with every leader, and passes the leased jobs to subscriptions. */
@@ -51,6 +52,7 @@ public final class JobBroker {
 
   private final JobHost host;
   private final JobSettings settings;
+  private final InheritedDeliveries inheritedDeliveries;
   private final JobHost.EarliestTimer tickTimer;
   private final Map<Integer, JobSession> sessions = new TreeMap<>();
   private final Map<JobSelection, Subscription> subscriptions = new LinkedHashMap<>();
@@ -77,6 +79,7 @@ public final class JobBroker {
     this.settings = settings;
     ledger = new LeaseLedger(host, settings);
     deliveries = new Deliveries(host, ledger, settings.maxRememberedLeases());
+    inheritedDeliveries = new InheritedDeliveries(host);
     writeBudget = new WriteBudget(host);
     tickTimer = host.createTimer(this::runTick);
   }
@@ -127,6 +130,17 @@ public final class JobBroker {
   /** Returns whether a shutdown has yet to confirm a delivery, and reaches a partition. */
   public boolean hasUnsentConfirmation() {
     return hasServingSession() && deliveries.hasUnsentConfirmation();
+  }
+
+  public List<Lease> listUnconfirmedDeliveries() {
+    return Stream.concat(
+            inheritedDeliveries.getUnconfirmedLeases().stream(),
+            deliveries.streamUnconfirmedLeases())
+        .toList();
+  }
+
+  public void confirmDeliveries(List<Lease> leases) {
+    inheritedDeliveries.addLeases(leases);
   }
 
   public boolean hasUnsettledSession() {
@@ -540,6 +554,7 @@ public final class JobBroker {
   public void shutDown() {
     isShutDown = true;
     deliveries.startDraining();
+    inheritedDeliveries.stopSending();
     for (Subscription subscription : List.copyOf(subscriptions.values())) {
       subscription.shutDown();
       removeSubscription(subscription);
