@@ -69,3 +69,18 @@ In 9 kills with `--workers 20 --threads 34 --rate 200`, both versions at once on
 
 **Tests.** `UndeliveredLeaseTest`. `StreamingWorkerSimulationTest.multithreadedWorkersCauseFewReturnedLeases` is expected to fail: it allows 1% of returned leases, and 3,000 jobs cause about 600.
 It needs random arrivals and a network delay of 1 ms for that count; without the delay, there are 170.
+
+## More kills did not confirm the difference
+
+Both versions ran at once on three saturated cores, with the C1 compiler only, and with `--signals KILL --downtime 1 --settle 8 --retry-completions`. The table counts the jobs that were open at the end or had waited for their timeout.
+
+| Options | Kills per version | 0.2.0 | 0.3.0 |
+| --- | --- | --- | --- |
+| `--workers 12 --rate 240 --backlog 480` | 12 | At least 80 | 0 |
+| The same | 12 | 1 to 5 | 0 |
+| `--workers 20 --threads 34 --rate 200` | 9 | 9 | 5 |
+
+In a second run of the last row, 0.2.0 left 17; the run of 0.3.0 was stopped before its report. In the first row, 0.2.0 lost three of its six streams, probably to overfilled workers.
+
+With a backlog, one response carries up to 16 or 32 jobs. So a run in which 0.2.0 left 3 jobs and 0.3.0 left 12 can differ by a single response. No code was changed.
+Without a backlog, the two paired runs total 16 and 26 jobs in 18 kills and disagree in direction, so they neither show nor exclude a difference.

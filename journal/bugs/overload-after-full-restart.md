@@ -34,3 +34,10 @@ These single audits show no gain from the fix. The first two had a further resta
 **Failed attempt.** The prototype counted refused creations as starved slots. They then kept each other out for 30 s after the load had ended.
 
 **Cost.** While messages alone exceed the capacity, nearly all creations are refused. Throughput under overload was not measured again on real processes.
+
+## Rules that were considered and not built
+
+| Rule | Why not |
+| --- | --- |
+| Admit a key that has been refused for 15 s, whatever the load | At 130 to 300 calls/s, 3,000 callers need 10 to 23 s. Their calls would time out with an unknown outcome instead of being refused |
+| Refuse on arrival whenever a leader has no credit, so that no refusal comes after 2 to 4 s | On arrival, an overload looks like an election or a short stall, whose calls must wait and succeed |

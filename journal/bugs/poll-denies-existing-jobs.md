@@ -21,3 +21,10 @@ costs a demand per partition and poll. A long poll is refused if a partition has
 **Cost.** A poll that does not wait and gets fewer jobs than it asked for takes about two more quorum rounds. For up to 3 s after a node's failure, one that finds no job is refused.
 
 **Test.** `PollAnswerSimulationTest`, `JobDeliveryTest.anImmediatePollFailsIfASlotHasMovedToAnUnknownPartition`, `GrpcServerTest`.
+
+## A removed node that still runs (not reproduced)
+
+**Suspected by** a model, from reading the code: a long poll needs evidence only from the partitions that its node knows.
+
+A removed node of a real cluster delivered the job of each of 23 polls, short and long, before and after a resize. In the simulator, it denies no job after a resize onto a new node either,
+even if it was cut off meanwhile: `PollAnswerSimulationTest.removedNodeDeniesNoJobOfALaterPartition`. Not tried: a node that reaches the old partitions, but gets no metadata during a resize.

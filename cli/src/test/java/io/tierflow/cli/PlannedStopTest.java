@@ -76,9 +76,7 @@ class PlannedStopTest {
       for (int nodeId : List.of(2, 1, 0)) {
         cluster.faults.terminateNode(nodeId);
       }
-      // Without node 2, no partition returns before node 0 has.
-      cluster.cluster.startNode(cluster.cluster.getNode(0));
-      cluster.cluster.startNode(cluster.cluster.getNode(1));
+      cluster.cluster.start();
       TestCluster.waitUntil("the partitions serve", () -> tryPollJobs(client));
       Thread.sleep(25_000);
 
