@@ -115,7 +115,6 @@ class LongCycleTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs after the next message")
   void endOfAnInstanceIsAnsweredAfterTheLaterWaitOfItsSuccessorExists() {
     deployModel(
         connectItems(MESSAGE_START, "cycle"),
@@ -144,17 +143,100 @@ class LongCycleTest extends EngineFixture {
     assertThat(client.findInstances("k")).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure(message = "jobs after the next message")
-  void broadcastIsAnsweredAfterTheLaterWaitExists() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellationIsAnsweredAfterTheLaterWaitOfTheSuccessorExists(boolean isRetried) {
+    long key = startWithBufferedSuccessor(FINITE_LIMIT);
+    Request.Builder cancellation = createCancelRequest(key);
+    if (isRetried) {
+      client.submitHeldRequest(cancellation);
+      restartPartitions();
+    }
+
+    client.sendAndExpectOk(cancellation.setIsRetry(isRetried));
+
+    assertNextMessageArrives("k");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endlessSuccessorDelaysItsPredecessorAndItsKeyOnlyForALimitedTime(boolean hasNewTerm) {
+    long key = startWithBufferedSuccessor(UNREACHABLE_LIMIT);
+    long callId = client.submitHeldRequest(createCancelRequest(key));
+    cluster.runFor(1_000);
+    assertThat(cluster.responses).doesNotContainKey(callId);
+    if (hasNewTerm) {
+      restartPartitions();
+    }
+    long startMillis = cluster.nowMillis;
+
+    long successorKey = client.findInstances("k").getLast();
+    Request.Builder confirmation = client.startRequestForKey(successorKey).clearRequestId();
+    confirmation.getConfirmHitBuilder().setKey(successorKey).setCorrelationKey("k");
+    assertThat(client.sendRequest(confirmation).getStatus())
+        .as("successor in a search that names its predecessor")
+        .isEqualTo(Response.Status.NOT_FOUND);
+    client.publishMessage("order", "k", 0, "{}");
+
+    List<Long> foundKeys = client.findInstances("k");
+    assertThat(foundKeys).hasSize(1).doesNotContain(key);
+    assertThat(client.isRunning(key)).isFalse();
+    assertThat(cluster.nowMillis - startMillis).isLessThan(DEADLINE_MILLIS);
+    foundKeys.forEach(client::cancelInstance);
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void broadcastIsAnsweredAfterTheLaterWaitExists(boolean isInterrupting) {
     deployAndStart(
         formatVariables("k", FINITE_LIMIT),
-        connectItems(START, createCatch("begin", Models.SIGNAL), "cycle"),
+        connectItems(START, createTask("work")),
+        connectItems(createBoundary("begin", "work", isInterrupting, Models.SIGNAL), "cycle"),
         WAIT_AFTER_CYCLE);
 
     client.broadcastSignal("alert", "{}");
 
     assertNextMessageArrives("k");
+  }
+
+  /** Such a start travels to another slot as a signal. */
+  @Test
+  void startMessageWithoutAKeyIsAnsweredAfterTheLaterWaitExists() {
+    deployModel(connectItems(MESSAGE_START, "cycle"), WAIT_AFTER_CYCLE);
+
+    client.publishMessage("order", "", 0, formatVariables("k", FINITE_LIMIT));
+
+    assertNextMessageArrives("k");
+  }
+
+  @Test
+  void startSignalIsAnsweredAfterTheLaterWaitExists() {
+    deployModel(
+        connectItems(createNode("startEvent", "start", Models.SIGNAL), "cycle"), WAIT_AFTER_CYCLE);
+
+    client.broadcastSignal("alert", formatVariables("k", FINITE_LIMIT));
+
+    assertNextMessageArrives("k");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endlessLoopDelaysOnlyTheBroadcastsOfItsFirstSeconds(boolean isInterrupting) {
+    long key =
+        deployAndStart(
+            formatVariables("k", UNREACHABLE_LIMIT),
+            connectItems(START, createTask("work")),
+            connectItems(createBoundary("begin", "work", isInterrupting, Models.SIGNAL), CYCLE));
+
+    for (long timeoutMillis : List.of(DEADLINE_MILLIS, 1_000L)) {
+      long startMillis = cluster.nowMillis;
+      client.broadcastSignal("alert", "{}");
+      assertThat(cluster.nowMillis - startMillis).isLessThan(timeoutMillis);
+    }
+
+    client.cancelInstance(key);
+    cluster.assertNoRecordRemains();
   }
 
   @Test
@@ -284,6 +366,20 @@ class LongCycleTest extends EngineFixture {
     cluster.runFor(DEADLINE_MILLIS);
 
     assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+  }
+
+  private long startWithBufferedSuccessor(int successorLimit) {
+    deployModel(connectItems(MESSAGE_START, "cycle"), WAIT_AFTER_CYCLE);
+    client.publishMessage("order", "k", 0, formatVariables("k", 1));
+    client.publishMessage(
+        "order", "k", TestClient.TTL_MILLIS, formatVariables("k", successorLimit));
+    return client.findInstances("k").getFirst();
+  }
+
+  private Request.Builder createCancelRequest(long key) {
+    Request.Builder request = client.startRequestForKey(key);
+    request.getCancelInstanceBuilder().setInstanceKey(key);
+    return request;
   }
 
   private void publishBeforeDeadline(String name, String key) {

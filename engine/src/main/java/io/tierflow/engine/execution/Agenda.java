@@ -44,6 +44,7 @@ final class Agenda {
 
   private @Nullable AgendaPage firstPage;
   private Repetitions repetitions;
+  private boolean followsSignal;
 
   /** The interpreter's queue of runnable agendas has this one. */
   boolean isRunnable;
@@ -53,6 +54,7 @@ final class Agenda {
     this.instance = instance;
     this.attributes = instance.getAttributes();
     this.repetitions = new Repetitions(attributes.getAgenda());
+    this.followsSignal = followsSignal(instance);
     if (attributes.hasAgenda()) {
       execution.getSubscriptions().restoreDetached(instance);
     }
@@ -93,6 +95,11 @@ final class Agenda {
     return isEndless(instance.getAttributes().getAgenda());
   }
 
+  /** Returns whether a signal caused some of the stored steps before they counted as endless. */
+  static boolean followsSignal(Instance instance) {
+    return instance.getAttributes().getAgenda().getFollowsSignal();
+  }
+
   private static boolean isEndless(AgendaRecord record) {
     return record.getIsEndless();
   }
@@ -128,6 +135,10 @@ final class Agenda {
     }
   }
 
+  void recordSignal() {
+    followsSignal |= !isEndless(instance);
+  }
+
   void addStep(long work, long writeHash) {
     repetitions.addStep(work, writeHash);
   }
@@ -135,6 +146,7 @@ final class Agenda {
   /** Notes that the queue is empty, so that the steps of the next input count from zero. */
   void endRun() {
     repetitions = new Repetitions(AgendaRecord.getDefaultInstance());
+    followsSignal = false;
     if (attributes.hasAgenda()) {
       attributes.getAgendaBuilder().clearRunKey().clearIsEndless().clearSpentWork();
     }
@@ -194,6 +206,7 @@ final class Agenda {
     if (record.getRunKey() == 0) {
       record.setRunKey(execution.getTransaction().generateKey());
     }
+    record.setFollowsSignal(followsSignal);
     repetitions.saveCounts(record);
     long pauseMillis = reservePause(record.getSpentWork());
     List<Element> elements = List.copyOf(appended);

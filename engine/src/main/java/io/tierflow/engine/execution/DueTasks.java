@@ -257,7 +257,8 @@ public final class DueTasks {
 
   /** An endless loop takes turns with the inputs, or it could keep its instance unsettled. */
   private boolean isEndless(InstanceRef ref) {
-    return Agenda.isEndless(requireNonNull(execution.getState().findInstance(ref)));
+    Instance instance = requireNonNull(execution.getState().findInstance(ref));
+    return Agenda.isEndless(instance) && !execution.getSettlement().delaysPredecessor(instance);
   }
 
   /**

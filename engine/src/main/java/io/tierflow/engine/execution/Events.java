@@ -136,6 +136,10 @@ public final class Events {
 
   /** Carries out a message or signal event as a step, which raises an incident if it fails. */
   void receiveMessage(Element owner, FlowNode event, ByteString variables) {
+    if (event instanceof CatchEvent caught
+        && caught.getDefinition() instanceof EventDefinition.Signal) {
+      execution.getInterpreter().resumeAgenda(owner.getInstance()).recordSignal();
+    }
     try {
       execution.getStepGuard().beginStep(execution, owner);
       triggerEvent(owner, event, Records.splitVariables(variables));

@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.background.DueIndex;
@@ -10,6 +12,7 @@ import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Mailbox;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,8 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Settlement {
   /**
-   * How long an applied message waits for quiescence. Meanwhile it blocks its channel, its feed and
-   * the purge watermark, so an endless loop must confirm it within a call's default deadline.
+   * How long an applied message or signal, or a succession, waits for quiescence. Meanwhile a
+   * message blocks its channel, its feed and the purge watermark, so an endless loop must confirm
+   * it within a call's default deadline.
    */
   static final long QUIESCENCE_TIMEOUT_MILLIS = 5_000;
 
@@ -66,7 +70,26 @@ public final class Settlement {
   public boolean isSettled(Instance instance) {
     return instance.getAttributes().getUndrainedSubscriptionCount() == 0
         && !instance.getAttributes().hasSuccession()
-        && !execution.getInterpreter().hasDeferredSteps(instance);
+        && !execution.getInterpreter().hasDeferredSteps(instance)
+        && !delaysPredecessor(instance);
+  }
+
+  /**
+   * Returns whether an ended instance waits for the loop of its successor, {@code instance}. The
+   * call that ended it promises the waits behind that loop.
+   */
+  boolean delaysPredecessor(Instance instance) {
+    if (!isInRecentLoop(instance) || !execution.getSuccessions().isStarting(instance)) {
+      return false;
+    }
+    String processId = instance.getRoot().getDefinition().getProcessId();
+    Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
+    return requireNonNull(mailbox.findStartLock(processId)).getPredecessorKey() != 0;
+  }
+
+  private boolean isInRecentLoop(Instance instance) {
+    return execution.getInterpreter().isInUndecidedLoop(instance)
+        && Agenda.getAgeMillis(instance, execution.getTimeMillis()) < QUIESCENCE_TIMEOUT_MILLIS;
   }
 
   /** Returns whether the instance is settled, and no loop of it can still come to a wait. */
@@ -75,14 +98,17 @@ public final class Settlement {
   }
 
   /**
-   * Returns whether the instance may confirm what it has applied from the channel. A signal does
-   * not wait for quiescence, or one endless loop would block each instance that throws it.
+   * Returns whether the instance may confirm what it has applied from the channel. A signal reaches
+   * many instances, so it waits only for a loop that a signal or an unconfirmed start began.
    */
   boolean mayConfirmMessages(Instance instance, String channelName) {
-    boolean awaitsQuiescence =
-        !channelName.equals(Channel.SIGNAL_NAME)
-            && Agenda.getAgeMillis(instance, execution.getTimeMillis()) < QUIESCENCE_TIMEOUT_MILLIS;
-    return awaitsQuiescence ? isQuiescent(instance) : isSettled(instance);
+    if (!isSettled(instance)) {
+      return false;
+    }
+    return !isInRecentLoop(instance)
+        || (channelName.equals(Channel.SIGNAL_NAME)
+            && !Agenda.followsSignal(instance)
+            && instance.getAttributes().getStartMessageKey() == 0);
   }
 
   /**

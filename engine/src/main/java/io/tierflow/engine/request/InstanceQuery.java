@@ -123,11 +123,13 @@ final class InstanceQuery {
     return Response.getDefaultInstance();
   }
 
-  /** Such an instance is a hit to confirm only if it became the holder after the search. */
+  /** Such an instance is a hit to confirm only if it becomes the holder after the search. */
   private boolean isNamedByStartLock(Element root) {
     Mailbox mailbox = execution.getState().getMailbox(root.getInstance().getPlacementKey());
     StartLock lock = mailbox.findStartLock(root.getDefinition().getProcessId());
-    return lock != null && lock.getHolderKey() == root.getKey();
+    return lock != null
+        && (lock.getHolderKey() == root.getKey()
+            || (lock.isInTransition() && root.getInstance().getAttributes().getHoldsStartLock()));
   }
 
   /** The process may have replaced the subscriptions of the hit by others with the same key. */
