@@ -37,9 +37,9 @@ But it is not *quiescent* until its agenda is empty, and the answers that promis
 Nothing new is stored. A process without a condition, multi-instance or call activity repeats the same flows, so its loop is certainly endless, and is acknowledged as before.
 That is wrong only if its forks alone multiply one token into tens of thousands.
 
-Three calls are still acknowledged early, and are expected failures:
+Three calls were still acknowledged early. The first two [now wait as long as the third](long-cycle-of-signal-or-successor.md):
 
-| Call | Why it does not wait |
+| Call | Why it did not wait |
 | --- | --- |
 | One that ends an instance whose successor loops | The attempt kept the start lock in transition. The next message arrived, but a search named both instances at once, and a cancellation of the ended one stayed unanswered. That one would also keep its closes, which block broadcasts |
 | A broadcast | Not built. One endless instance would stop every throw event of that signal, and after 256 signals every broadcast of its name |
