@@ -30,7 +30,7 @@ Each message is a short run of its own, so the step never counted as long. It no
 Extending the query's time instead would have let one loop over past dates hold all signals.
 
 **Unrelated signals.** Every signal still awaited a step of any process with a signal event, until it had done the work of 300,000 steps. Pauses between costly steps, or waits that were slow to register, made that 5 to 23 s or more.
-If all names of the process are known, only those signals now await a timer that is overdue by 500 ms. Naming every step at once was rejected, because a postponement costs up to 500 ms, and a usual step takes a few commits.
+If all names of the process are known, only those signals now await a timer that is overdue by 500 ms. Beside 20 costly instances, a broadcast then took 0.7 s instead of 27 (one run each). Naming every step at once was rejected, because a postponement costs up to 500 ms, and a usual step takes a few commits.
 
 **What remains.** A computed name or process id is unknown until the wait begins, since the step's last script can set its variable. An exact fix must therefore hold every signal for the whole step, or publish the signal and retain it for the instance.
 The first lets one instance stop all signals. The second acknowledges a signal before a wait has received it, and needs a stored subscription to all names. Evaluating the name in advance would only be a guess.

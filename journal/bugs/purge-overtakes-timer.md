@@ -20,4 +20,4 @@ Other long steps do not hold the bound: their calls are unanswered meanwhile, so
 
 **Limit.** Beyond 100,000 unfinished steps in a partition, only the first 100,000 and the opens of the others hold the bound.
 
-**Test.** `PurgeBoundTest`, with restarts and slot moves.
+**Test.** `PurgeBoundTest`, with restarts and slot moves. On one node, the wait behind a step of 117 s missed a message with a TTL of 4 s. It now takes it, and the watermark lags by up to 109 s instead of 13 (one run each).

@@ -47,7 +47,7 @@ final class StuckWorkProblems {
                   lagMillis / 1_000,
                   holderIds.isEmpty()
                       ? ""
-                      : ". Partitions " + holderIds + " wait for an answer from another slot"));
+                      : ". Partitions " + holderIds + " wait for a timer or for another slot"));
     }
     return problems;
   }
