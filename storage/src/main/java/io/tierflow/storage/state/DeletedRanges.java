@@ -51,7 +51,7 @@ final class DeletedRanges {
     List<Sample> samples = new ArrayList<>();
     int index = 0;
     for (Map.Entry<byte[], byte[]> range : endsByStart.entrySet()) {
-      boolean hasWholeSlots = range.getKey().length <= Short.BYTES;
+      boolean hasWholeSlots = coversWholeSlots(range.getKey());
       if (hasWholeSlots || index++ % interval == 0) {
         samples.add(
             new Sample(
@@ -61,6 +61,10 @@ final class DeletedRanges {
       }
     }
     return samples;
+  }
+
+  static boolean coversWholeSlots(byte[] start) {
+    return start.length <= Short.BYTES;
   }
 
   void forEachRange(BiConsumer<byte[], byte[]> action) {

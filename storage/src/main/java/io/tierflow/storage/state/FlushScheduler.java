@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * order on one thread. After a failure no task runs, because a store must not skip a buffer.
  */
 final class FlushScheduler implements AutoCloseable {
-  private static final long MAX_BUFFER_BYTES = 64 << 20;
   private static final long MIN_DISK_BUDGET_BYTES = 4 << 20;
   private static final int MAX_SORTED_RUN_COUNT = 48;
 
@@ -30,6 +29,7 @@ final class FlushScheduler implements AutoCloseable {
 
   private final RocksDatabase database;
   private final long budgetBytes;
+  private final long maxBufferBytes;
   private final PagePool pages = new PagePool();
   private final Set<BufferedStore> stores = ConcurrentHashMap.newKeySet();
   private final AtomicLong activeBytes = new AtomicLong();
@@ -41,9 +41,10 @@ final class FlushScheduler implements AutoCloseable {
   private volatile boolean closing;
   private volatile long diskBudgetBytes = Long.MAX_VALUE;
 
-  FlushScheduler(RocksDatabase database) {
+  FlushScheduler(RocksDatabase database, Volume volume) {
     this.database = database;
     budgetBytes = database.options().writeBufferBytes;
+    maxBufferBytes = Math.min(volume.getMaxFlushBytes(), budgetBytes / 3);
   }
 
   BufferedStore openStore(RocksStore tables) {
@@ -99,7 +100,7 @@ final class FlushScheduler implements AutoCloseable {
    * as large as the average buffer. The rest of the budget takes the writes during a flush.
    */
   void startDueFlush(BufferedStore writtenStore) {
-    if (writtenStore.getActiveBytes() > Math.min(MAX_BUFFER_BYTES, budgetBytes / 3)) {
+    if (writtenStore.getActiveBytes() > maxBufferBytes) {
       writtenStore.startFlush();
     } else if (activeBytes.get() > Math.min(budgetBytes / 8 * 7, diskBudgetBytes)) {
       stores.stream()

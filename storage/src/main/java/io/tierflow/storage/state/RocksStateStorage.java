@@ -44,7 +44,7 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
     database = opened.database();
     TransferDirectory.deleteAll(database.directory());
     diskSpace = new DiskSpace(volume.usableBytes(), database.options().minFreeDiskBytes);
-    scheduler = new FlushScheduler(database);
+    scheduler = new FlushScheduler(database, volume);
     opened
         .handles()
         .forEach((name, handle) ->

@@ -108,7 +108,7 @@ final class RocksStore implements RocksReader {
           !callIfIntact(
               () -> {
                 Path file = database.directory().resolve(FLUSH_FILE);
-                buffer.writeTable(file);
+                buffer.writeTable(file, this::isDeletionNeeded);
                 exports.forEach(export -> export.addIncrement(file));
                 List<String> files = List.of(file.toString());
                 database.db().ingestExternalFile(handle, files, database.options().ingestion);
@@ -119,6 +119,15 @@ final class RocksStore implements RocksReader {
     }
     rangeDeletedBytes.addAndGet(deletedBytes);
     refreshLayout();
+  }
+
+  /**
+   * A slot move clears its range in the target, which is normally empty. That deletion would join
+   * the files of all later records in the range, and a compaction can only take them together.
+   */
+  private boolean isDeletionNeeded(byte[] start, byte[] end) {
+    return !DeletedRanges.coversWholeSlots(start)
+        || callIfIntact(() -> inspector.hasLiveRecords(start, end), true, false);
   }
 
   /** {@code flush} ingests the write buffers above these tables. */
@@ -159,6 +168,9 @@ final class RocksStore implements RocksReader {
   boolean compactFiles(Compaction compaction) {
     return callIfIntact(
         () -> {
+          if (compaction.conditional() && inspector.exceedsLiveBytes(compaction.requiredBytes())) {
+            return true;
+          }
           try (CompactionOptions options = new CompactionOptions()) {
             options
                 .setCompression(

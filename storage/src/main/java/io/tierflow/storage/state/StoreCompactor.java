@@ -37,6 +37,9 @@ final class StoreCompactor {
   private boolean reclaiming;
   private boolean damageSeen;
 
+  /** Whether the last full compaction failed or skipped files. */
+  private boolean previousPassIncomplete;
+
   StoreCompactor(BufferedStore store, long maxFileBytes) {
     this.store = store;
     this.maxFileBytes = maxFileBytes;
@@ -95,7 +98,8 @@ final class StoreCompactor {
             || MergePolicy.isFullCompactionDue(layout))) {
       reclaiming = reclaimDue;
       reclaimDue = false;
-      fullCompaction = new FullCompaction(maxFileBytes, tables::hasLiveRecords);
+      fullCompaction =
+          new FullCompaction(maxFileBytes, tables::hasLiveRecords, previousPassIncomplete);
     }
     Compaction compaction = selectStep(layout, budget);
     if (compaction == null) {
@@ -118,6 +122,7 @@ final class StoreCompactor {
         tables.clearRangeDeletedBytes();
       }
       if (!succeeded) {
+        previousPassIncomplete = true;
         fullCompaction = null;
       }
     }
@@ -133,6 +138,7 @@ final class StoreCompactor {
     }
     runningStep = fullCompaction.selectStep(layout, budget);
     if (runningStep == null) {
+      previousPassIncomplete = fullCompaction.hasSkippedFiles();
       fullCompaction = null;
       // It is due again at once if it has skipped what did not fit.
       nextFullCompactionNanos = System.nanoTime() + RETRY_DELAY_NANOS;

@@ -27,6 +27,9 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
   private static final String UNCOMPRESSED = "NoCompression";
   private static final int MAX_GROWTH_PERCENT = 20;
 
+  /** The sequence number, the lengths, and a share of the index and the filter. */
+  private static final int RECORD_OVERHEAD_BYTES = 16;
+
   TableLayout readLayout() {
     List<SortedRun> runs = new ArrayList<>();
     for (LevelMetaData level : db.getColumnFamilyMetaData(handle).levels()) {
@@ -102,13 +105,31 @@ record TableInspector(RocksDB db, ColumnFamilyHandle handle) {
 
   /** Returns whether any run has a record that is not deleted in the key range of {@code file}. */
   boolean hasLiveRecords(TableFile file) throws RocksDBException {
-    try (Slice bound = new Slice(getSuccessor(file.largestKey().toByteArray()));
+    return hasLiveRecords(
+        file.smallestKey().toByteArray(), getSuccessor(file.largestKey().toByteArray()));
+  }
+
+  boolean hasLiveRecords(byte[] start, byte[] end) throws RocksDBException {
+    try (Slice bound = new Slice(end);
         ReadOptions options = new ReadOptions();
         RocksIterator iterator =
             db.newIterator(handle, options.setFillCache(false).setIterateUpperBound(bound))) {
-      iterator.seek(file.smallestKey().toByteArray());
+      iterator.seek(start);
       iterator.status();
       return iterator.isValid();
+    }
+  }
+
+  /** Reads the records that are not deleted until they exceed {@code maxBytes} in a table. */
+  boolean exceedsLiveBytes(long maxBytes) throws RocksDBException {
+    try (ReadOptions options = new ReadOptions();
+        RocksIterator iterator = db.newIterator(handle, options.setFillCache(false))) {
+      long liveBytes = 0;
+      for (iterator.seekToFirst(); iterator.isValid() && liveBytes <= maxBytes; iterator.next()) {
+        liveBytes += iterator.key().length + iterator.value().length + RECORD_OVERHEAD_BYTES;
+      }
+      iterator.status();
+      return liveBytes > maxBytes;
     }
   }
 

@@ -16,4 +16,9 @@ record Volume(LongSupplier usableBytes, long totalBytes) {
   long getMaxFileBytes() {
     return Math.clamp(totalBytes / 512, 1 << 20, 16 << 20);
   }
+
+  /** A flush writes one file, which a compaction can only take whole. */
+  long getMaxFlushBytes() {
+    return 4 * getMaxFileBytes();
+  }
 }

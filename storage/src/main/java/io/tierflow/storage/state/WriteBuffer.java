@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,7 @@ final class WriteBuffer {
   }
 
   /** Creates the synced table {@code file} from this buffer, which is not empty. */
-  void writeTable(Path file) {
+  void writeTable(Path file, BiPredicate<byte[], byte[]> isDeletionNeeded) {
     try {
       // After a crash during an ingestion, the name can be a second link to a live table.
       Files.deleteIfExists(file);
@@ -139,7 +140,12 @@ final class WriteBuffer {
               return true;
             });
         drainToTable(group, table);
-        deletedRanges.forEachRange(table::addRangeDeletion);
+        deletedRanges.forEachRange((start, end) -> {
+          // RocksDB refuses an empty table.
+          if (!table.hasRecords() || isDeletionNeeded.test(start, end)) {
+            table.addRangeDeletion(start, end);
+          }
+        });
         table.finishTable();
       }
     } catch (IOException e) {

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compactions on a volume whose free space is a capacity less the size of the tables. */
 class CompactionSpaceTest {
@@ -109,6 +111,51 @@ class CompactionSpaceTest {
     capacityBytes.set(initialBytes + 6 * MIB);
     waitUntil("space is free", () -> measureTableBytes(directory) < initialBytes - MIB);
     assertThat(getFiles(store)).contains(oldestFiles.get(oldestFiles.size() / 2));
+  }
+
+  /** A slot move clears its range in the target before it writes there. */
+  @Test
+  void nearlyFullDiskReclaimsDeletionsInImportedSlots() {
+    writeUncompactedRuns(() -> deleteRecords(store, range(0, 1)), RECORD_COUNT / 2);
+    assertReclaimsWithin(6 * MIB, 12 * MIB);
+    assertRecordsBelow(RECORD_COUNT / 2);
+  }
+
+  /** The range deletion joins all files of its run, so no step can take a part of that run. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000})
+  void nearlyFullDiskRewritesAnIndivisibleStoreWhoseLiveRecordsFit(int keptCount) {
+    writeUncompactedRuns(() -> putRecords(store, range(-1, 0), 0, VALUE_BYTES), keptCount);
+    assertReclaimsWithin(6 * MIB, 2 * MIB);
+    assertRecordsBelow(keptCount);
+  }
+
+  @Test
+  void flushedFilesOfASmallDiskAreSmall() {
+    storage.close();
+    openStorage(new StateSettings(256 * MIB, 2, 8 * MIB));
+    putRecords(store, range(0, RECORD_COUNT), 0, VALUE_BYTES);
+    store.flush();
+    assertThat(getFiles(store)).isNotEmpty().allMatch(file -> file.sizeBytes() <= 4 * MIB);
+  }
+
+  /** Flushes the oldest run, clears all slots, fills them, and keeps {@code keptCount} records. */
+  private void writeUncompactedRuns(Runnable writeOldestRun, int keptCount) {
+    capacityBytes.set(0);
+    writeOldestRun.run();
+    store.flush();
+    deleteSlots(store, 0, 16_384);
+    putRecords(store, range(0, RECORD_COUNT), 0, VALUE_BYTES);
+    store.flush();
+    deleteRecords(store, range(keptCount, RECORD_COUNT));
+    store.flush();
+  }
+
+  private void assertRecordsBelow(int endId) {
+    for (int id = -1; id < RECORD_COUNT; id++) {
+      assertThat(store.get(createKey(id)))
+          .isEqualTo(id >= 0 && id < endId ? createValue(id, 0, VALUE_BYTES) : null);
+    }
   }
 
   /** The free space is 40% of the store, and the newer runs are 20% of it. */
@@ -253,9 +300,13 @@ class CompactionSpaceTest {
   }
 
   private void openStorage() {
+    openStorage(SETTINGS);
+  }
+
+  private void openStorage(StateSettings settings) {
     storage =
         new RocksStateStorage(
-            DatabaseOpener.openDatabase(directory, new RocksOptions(SETTINGS, true)),
+            DatabaseOpener.openDatabase(directory, new RocksOptions(settings, true)),
             new Volume(() -> capacityBytes.get() - measureTableBytes(directory), 0));
     store = storage.openStore(1);
   }

@@ -28,9 +28,17 @@ public final class FullCompaction {
 
   private @Nullable TableFile lastSplitFile;
   private boolean finished;
+  private boolean skippedFiles;
+  private boolean conditionalMergeDue;
 
-  /** {@code hasLiveRecords} tells whether a file's key range has a record that is not deleted. */
-  public FullCompaction(long maxFileBytes, Predicate<TableFile> hasLiveRecords) {
+  /**
+   * @param hasLiveRecords tells whether a file's key range has a record that is not deleted
+   * @param previousPassIncomplete makes this pass first try one merge of all runs. That needs space
+   *     only for the live records, however large the files are that no step can divide.
+   */
+  public FullCompaction(
+      long maxFileBytes, Predicate<TableFile> hasLiveRecords, boolean previousPassIncomplete) {
+    conditionalMergeDue = previousPassIncomplete;
     this.maxFileBytes = maxFileBytes;
     this.hasLiveRecords = hasLiveRecords;
   }
@@ -39,12 +47,22 @@ public final class FullCompaction {
     return sourceLevel;
   }
 
+  public boolean hasSkippedFiles() {
+    return skippedFiles;
+  }
+
   /**
    * Returns the next step, or null at the end. A key range that exceeds {@code budget} is skipped.
    */
   public @Nullable Compaction selectStep(TableLayout layout, SpaceBudget budget) {
     if (finished || layout.runs().isEmpty()) {
       return null;
+    }
+    if (conditionalMergeDue && !started && layout.getSizeBytes() > budget.targetBytes()) {
+      conditionalMergeDue = false;
+      sourceLevel = 0;
+      return new Compaction(
+          layout.getFiles(), LAST_LEVEL, maxFileBytes, budget.maxBytes() / 2, true);
     }
     if (!started) {
       started = true;
@@ -96,6 +114,7 @@ public final class FullCompaction {
       }
       merge = candidate;
     }
+    skippedFiles = merge == null && levelZeroCount > 0;
     if (merge != null) {
       beginLevel(layout, merge.outputLevel());
     } else if (levelZeroCount < runs.size()) {
@@ -119,38 +138,65 @@ public final class FullCompaction {
     long targetBytes = budget.targetBytes();
     List<TableFile> inputs = addOverlappingFiles(layout, sources);
     long requiredBytes = TableFile.sumSizes(inputs);
-    if (requiredBytes > targetBytes) {
-      if (canSplit(sources, inputs, budget.maxBytes())) {
-        lastSplitFile = firstFile;
-        long sourceBytes = TableFile.sumSizes(sources);
-        long partBytes = (long) ((double) sourceBytes * targetBytes / requiredBytes / 2);
-        return new Compaction(sources, sourceLevel, Math.max(1, partBytes), sourceBytes);
+    boolean isOversized = requiredBytes > targetBytes;
+    if (isOversized && canSplit(sources, inputs, budget.maxBytes())) {
+      lastSplitFile = firstFile;
+      long sourceBytes = TableFile.sumSizes(sources);
+      long partBytes = (long) ((double) sourceBytes * targetBytes / requiredBytes / 2);
+      return new Compaction(sources, sourceLevel, Math.max(1, partBytes), sourceBytes);
+    }
+    // Longer ranges rewrite fewer boundary files twice. Target files that a range deletion joins
+    // would otherwise be rewritten for each source file.
+    long limitBytes =
+        isOversized ? Math.min(requiredBytes + targetBytes, budget.maxBytes()) : targetBytes;
+    int overlapCount = inputs.size() - sources.size();
+    for (TableFile next :
+        source.files().subList(source.files().indexOf(firstFile) + 1, source.files().size())) {
+      List<TableFile> extended = source.findFiles(firstFile.smallestKey(), next.largestKey());
+      List<TableFile> extendedInputs = addOverlappingFiles(layout, extended);
+      if (!isPending(next)
+          || TableFile.sumSizes(extendedInputs) > limitBytes
+          || (isOversized && extendedInputs.size() - extended.size() > overlapCount)) {
+        break;
       }
-      // The deletion of a slot range cannot be split, but what it covers is not written again.
-      requiredBytes = TableFile.sumSizes(inputs.stream().filter(hasLiveRecords).toList());
-    } else {
-      // Longer ranges rewrite fewer boundary files twice.
-      for (TableFile next :
-          source.files().subList(source.files().indexOf(firstFile) + 1, source.files().size())) {
-        List<TableFile> extended = source.findFiles(firstFile.smallestKey(), next.largestKey());
-        List<TableFile> extendedInputs = addOverlappingFiles(layout, extended);
-        if (!isPending(next) || TableFile.sumSizes(extendedInputs) > targetBytes) {
-          break;
-        }
-        sources = extended;
-        inputs = extendedInputs;
-        requiredBytes = TableFile.sumSizes(inputs);
-      }
+      sources = extended;
+      inputs = extendedInputs;
+      requiredBytes = TableFile.sumSizes(inputs);
+    }
+    if (isOversized) {
+      requiredBytes -= estimateDroppedBytes(layout, inputs);
     }
     cursor = sources.getLast().largestKey();
-    return requiredBytes > budget.maxBytes()
-        ? null
-        : new Compaction(inputs, targetLevel, maxFileBytes, requiredBytes);
+    if (requiredBytes > budget.maxBytes()) {
+      skippedFiles = true;
+      return null;
+    }
+    return new Compaction(inputs, targetLevel, maxFileBytes, requiredBytes);
+  }
+
+  /**
+   * The deletion of a slot range cannot be split, but what it covers is not written again. A record
+   * that a newer run deletes is written again, since the step does not include that deletion.
+   */
+  private long estimateDroppedBytes(TableLayout layout, List<TableFile> inputs) {
+    List<TableFile> deadFiles = inputs.stream().filter(hasLiveRecords.negate()).toList();
+    long recordCount =
+        deadFiles.stream().mapToLong(file -> file.entryCount() - file.deletionCount()).sum();
+    long newerDeletionCount =
+        layout.runs().stream()
+            .filter(run -> run.level() < sourceLevel)
+            .flatMap(run -> run.files().stream())
+            .mapToLong(TableFile::deletionCount)
+            .sum();
+    double keptFraction = Math.min(1, (double) newerDeletionCount / Math.max(1, recordCount));
+    return (long) (TableFile.sumSizes(deadFiles) * (1 - keptFraction));
   }
 
   /** A split helps if it leaves fewer overlapping files, and if the previous one had an effect. */
   private boolean canSplit(List<TableFile> sources, List<TableFile> inputs, long maxBytes) {
-    return inputs.size() > sources.size() + 2
+    SortedRun overlapping =
+        new SortedRun(targetLevel, inputs.subList(sources.size(), inputs.size()));
+    return overlapping.countIndivisibleParts() > 2
         && TableFile.sumSizes(sources) <= maxBytes
         && (lastSplitFile == null
             || !lastSplitFile.smallestKey().equals(sources.getFirst().smallestKey())

@@ -2,6 +2,7 @@ package io.tierflow.storage.state.compaction;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One file of level 0, or all files of another level in key order. */
 public record SortedRun(int level, List<TableFile> files) {
@@ -29,6 +30,11 @@ public record SortedRun(int level, List<TableFile> files) {
       start--;
     }
     return files.subList(start, end);
+  }
+
+  /** Counts the files, and those that share boundary keys as one. */
+  long countIndivisibleParts() {
+    return IntStream.range(0, files.size()).filter(index -> !sharesKeyWithPrevious(index)).count();
   }
 
   private boolean sharesKeyWithPrevious(int index) {

@@ -83,6 +83,10 @@ public final class TableBuilder implements AutoCloseable {
     writer.finishFile(buildMetaBlock(handles));
   }
 
+  public boolean hasRecords() {
+    return recordCount > 0;
+  }
+
   private int addEntry(byte[] key, int type, int sizeBytes) {
     if (recordCount > 0 && Arrays.compareUnsigned(lastKey, key) >= 0) {
       throw new IllegalArgumentException("The key does not follow the previous key");
