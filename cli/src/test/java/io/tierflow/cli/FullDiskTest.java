@@ -10,6 +10,7 @@ import io.tierflow.cli.TestCluster.CommandResult;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +74,16 @@ class FullDiskTest {
           .subList(keptCount, instanceKeys.size())
           .forEach(key -> client.newCancelInstanceCommand(key).execute());
       waitUntil("half of the disk is free", () -> disk.getUsableSpace() > disk.getTotalSpace() / 2);
-      DiskWorkload.completeJobs(client, keptCount);
-      assertThat(tryCreateInstance(client)).isTrue();
+      // The node measures its disk periodically, and reports the result to the control group.
+      long freedNanos = System.nanoTime();
+      waitUntil(
+          "a creation is accepted",
+          () -> {
+            long elapsedNanos = System.nanoTime() - freedNanos;
+            assertThat(Duration.ofNanos(elapsedNanos)).isLessThan(Duration.ofSeconds(3));
+            return tryCreateInstance(client);
+          });
+      DiskWorkload.completeJobs(client, keptCount + 1);
     }
   }
 
