@@ -84,9 +84,7 @@ final class CompactionScheduler implements AutoCloseable {
       return;
     }
     compactors.keySet().retainAll(stores);
-    stores.forEach(store ->
-        compactors.computeIfAbsent(
-            store, _ -> new StoreCompactor(store, volume.getMaxFileBytes())));
+    stores.forEach(store -> compactors.computeIfAbsent(store, this::createCompactor));
     List<Candidate> candidates =
         compactors.values().stream()
             .map(compactor -> new Candidate(compactor, compactor.tables.getLayout().runs().size()))
@@ -108,6 +106,15 @@ final class CompactionScheduler implements AutoCloseable {
     startCompactions(candidates, () -> urgent);
     // Otherwise space is reclaimed in one store at a time, by a thread that has nothing else to do.
     startCompactions(candidates, () -> !isReclaiming());
+  }
+
+  /**
+   * A step takes a file whole, so the largest must fit a disk that is at its minimum of free space.
+   */
+  private StoreCompactor createCompactor(BufferedStore store) {
+    long maxLevelZeroBytes =
+        Math.max(diskSpace.getMinFreeBytes() / 2, 2 * volume.getMaxFlushBytes());
+    return new StoreCompactor(store, volume.getMaxFileBytes(), maxLevelZeroBytes);
   }
 
   /**

@@ -27,6 +27,7 @@ final class StoreCompactor {
   final RocksStore tables;
   private final BufferedStore store;
   private final long maxFileBytes;
+  private final long maxLevelZeroBytes;
   private final Set<TableFile> busyFiles = new HashSet<>();
   private @Nullable FullCompaction fullCompaction;
   private @Nullable Compaction runningStep;
@@ -40,9 +41,10 @@ final class StoreCompactor {
   /** Whether the last full compaction failed or skipped files. */
   private boolean previousPassIncomplete;
 
-  StoreCompactor(BufferedStore store, long maxFileBytes) {
+  StoreCompactor(BufferedStore store, long maxFileBytes, long maxLevelZeroBytes) {
     this.store = store;
     this.maxFileBytes = maxFileBytes;
+    this.maxLevelZeroBytes = maxLevelZeroBytes;
     tables = store.getTables();
   }
 
@@ -105,7 +107,7 @@ final class StoreCompactor {
     if (compaction == null) {
       compaction =
           MergePolicy.selectMerge(
-              layout, countIdleRuns(layout), budget.targetBytes(), maxFileBytes);
+              layout, countIdleRuns(layout), budget.targetBytes(), maxFileBytes, maxLevelZeroBytes);
     }
     if (compaction != null) {
       busyFiles.addAll(compaction.inputs());

@@ -25,8 +25,22 @@ public final class MergePolicy {
   /**
    * Returns a merge of at most {@code maxBytes} among the {@code idleRunCount} newest runs, or null
    * if none is due.
+   *
+   * @param maxLevelZeroBytes limits a merge into level 0, which writes one file
    */
   public static @Nullable Compaction selectMerge(
+      TableLayout layout,
+      int idleRunCount,
+      long maxBytes,
+      long maxFileBytes,
+      long maxLevelZeroBytes) {
+    Compaction merge = findMerge(layout, idleRunCount, maxBytes, maxFileBytes);
+    return merge != null && merge.outputLevel() == 0 && merge.requiredBytes() > maxLevelZeroBytes
+        ? findMerge(layout, idleRunCount, maxLevelZeroBytes, maxFileBytes)
+        : merge;
+  }
+
+  private static @Nullable Compaction findMerge(
       TableLayout layout, int idleRunCount, long maxBytes, long maxFileBytes) {
     List<SortedRun> runs = layout.runs();
     if (runs.size() < TRIGGER_RUN_COUNT) {
