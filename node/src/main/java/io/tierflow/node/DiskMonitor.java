@@ -47,6 +47,7 @@ public final class DiskMonitor {
     long plannableBytes =
         usableBytes - resumeBytes - space.getReservedBytes(DiskSpace.Purpose.SNAPSHOT);
     core.setDiskUsage(Math.max(0, plannableBytes), totalBytes.getAsLong(), nearlyFull);
+    core.setRewriteDiskBytes(plannableBytes - space.getMinFreeBytes());
     context.loop().schedule(INTERVAL_NANOS, this::measureUsage);
   }
 }

@@ -183,6 +183,10 @@ public final class NodeCore implements Network.Listener {
     replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskNearlyFull(nearlyFull));
   }
 
+  void setRewriteDiskBytes(long byteCount) {
+    replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setRewriteDiskBytes(byteCount));
+  }
+
   public HealthMonitor getHealthMonitor() {
     return healthMonitor;
   }

@@ -172,7 +172,7 @@ final class ActivePartition {
     engine.onTick();
     advanceControlOrders();
     advanceReferenceScan();
-    dictionaryRemover.onTick();
+    dictionaryRemover.onTick(stateBytes);
     long nowMillis = state.environment.getMonotonicMillis();
     if (nowMillis >= nextReportMillis) {
       nextReportMillis = nowMillis + REPORT_INTERVAL_MILLIS;

@@ -32,6 +32,7 @@ final class DictionaryRemover {
 
   private final PartitionState state;
   private List<ByteString> dictionaryKeys = List.of();
+  private boolean hasLoggedPause;
 
   /** Null while a step is in progress, and after the last. */
   private @Nullable Runnable nextStep = this::findDictionaries;
@@ -43,11 +44,22 @@ final class DictionaryRemover {
     this.state = state;
   }
 
-  void onTick() {
+  /** A rewritten record is larger, so the pass pauses while a copy of the state would not fit. */
+  void onTick(long stateBytes) {
+    boolean hasSpace =
+        state.environment.rewriteDiskBytes >= stateBytes
+            && !state.environment.hasNearlyFullDisk(state.getPartitionId());
+    if (!hasSpace && !dictionaryKeys.isEmpty() && nextStep != null) {
+      if (!hasLoggedPause) {
+        hasLoggedPause = true;
+        LOG.warn(
+            "Partition {} keeps its compression dictionaries until more disk space is free",
+            state.getPartitionId());
+      }
+      return;
+    }
     Runnable step = nextStep;
-    if (step != null
-        && !state.environment.diskNearlyFull
-        && !state.environment.congestion.isCongested()) {
+    if (step != null && !state.environment.congestion.isCongested()) {
       nextStep = null;
       step.run();
     }

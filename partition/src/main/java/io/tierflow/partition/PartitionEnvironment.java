@@ -43,6 +43,7 @@ final class PartitionEnvironment {
 
   Metadata metadata = Metadata.getDefaultInstance();
   boolean diskNearlyFull;
+  long rewriteDiskBytes = Long.MAX_VALUE;
 
   /** The uncompressed size of all proposed entries that are not yet applied. */
   long unappliedBytes;

@@ -114,6 +114,11 @@ public final class PartitionHost {
     environment.diskNearlyFull = diskNearlyFull;
   }
 
+  /** Sets the free space that optional rewrites may use. It is negative on a disk that has none. */
+  public void setRewriteDiskBytes(long byteCount) {
+    environment.rewriteDiskBytes = byteCount;
+  }
+
   /**
    * Has the effect of {@link #setDiskNearlyFull} on each partition with a replica on these nodes.
    */

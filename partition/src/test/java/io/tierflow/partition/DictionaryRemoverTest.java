@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.protocol.schema.SlotMove;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,6 +83,21 @@ class DictionaryRemoverTest {
     fixture.scheduler.runFor(Duration.ofSeconds(5));
 
     assertThat(fixture.countSlotRecords(1)).isZero();
+  }
+
+  @Test
+  void rewritePausesWhileACopyOfTheStateWouldNotFit() {
+    PartitionFixture fixture = createUpgradedPartition(1);
+
+    fixture.host.setRewriteDiskBytes(1_000);
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.sessions.get(1).store.get(DICTIONARY_KEY)).isNotNull();
+    assertCounters(fixture, 1, 7);
+
+    fixture.host.setRewriteDiskBytes(1 << 20);
+    fixture.scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.sessions.get(1).store.get(DICTIONARY_KEY)).isNull();
+    assertCounters(fixture, 1, 7);
   }
 
   private static PartitionFixture createUpgradedPartition(long seed) {
