@@ -303,6 +303,24 @@ class RecoveryCommandTest {
     scenario.writeRegister(restarted, registerKey, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,0", "1,2"})
+  void plannedRestartDirectlyAfterASilentFailureNeedsNoOperator(
+      int failedIndex, int restartedIndex) {
+    List<Machine> machines = List.of(nodeA, nodeB, nodeC);
+    Machine restarted = machines.get(restartedIndex);
+    scenario.runForMillis(1_000);
+    machines.get(failedIndex).getNode().process().setPaused(true);
+    scenario.runForMillis(30);
+
+    stopGracefully(restarted);
+    restarted.start();
+    scenario.runForMillis(3_000);
+
+    assertThat(restarted.getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
+    scenario.writeRegister(restarted, registerKey, 1);
+  }
+
   @Test
   void preferredLeaderDoesNotReturnWhileAPlannedStopAwaitsADemotion() {
     stopGracefully(nodeA);

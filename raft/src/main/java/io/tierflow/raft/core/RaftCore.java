@@ -280,9 +280,12 @@ public final class RaftCore {
       return false;
     }
     boolean isLeaderInformed = roles.getLeaderId() != null && replica.tickCount >= suspicionEndTick;
-    return isLeaderInformed
-        ? replica.demotionPending
-        : expectsElection && MembershipChange.permitsDemotion(log.getCommittedConfiguration());
+    boolean mayHaveFailure =
+        isLeaderInformed
+            ? stopNotices.isAwaitingAnswers(replica.settings.getElectionTicks() + SUSPICION_TICKS)
+            : expectsElection;
+    return (isLeaderInformed && replica.demotionPending)
+        || (mayHaveFailure && MembershipChange.permitsDemotion(log.getCommittedConfiguration()));
   }
 
   /** A replica that was replaced or removed never restarts, so its stop notice stays. */

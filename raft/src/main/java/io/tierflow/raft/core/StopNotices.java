@@ -4,7 +4,9 @@ import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.RaftMessage.StopNotice;
 import io.tierflow.protocol.schema.RaftMessage.StopQuery;
 import io.tierflow.protocol.schema.ReplicaId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Maintains {@link ReplicaState#stoppingReplicas}. A notice outlives its process, and a replica can
@@ -13,16 +15,38 @@ import java.util.List;
 final class StopNotices {
   private final ReplicaState replica;
 
+  /** The replicas that have sent a notice since this one announced its stop. */
+  private final Set<ReplicaId> answeredReplicas = new HashSet<>();
+
+  private long announcementTick;
+
   StopNotices(ReplicaState replica) {
     this.replica = replica;
   }
 
   void announceStop() {
-    replica.stoppingReplicas.add(replica.id);
+    if (replica.stoppingReplicas.add(replica.id)) {
+      answeredReplicas.clear();
+      announcementTick = replica.tickCount;
+    }
     getOtherMembers().forEach(this::sendNotice);
+    getSilentVoters().forEach(this::sendQuery);
+  }
+
+  /** Whether a voter may have failed just before the stop, too recently to be suspected. */
+  boolean isAwaitingAnswers(long timeoutTicks) {
+    return !replica.stoppingReplicas.contains(replica.id)
+        || (replica.tickCount < announcementTick + timeoutTicks && !getSilentVoters().isEmpty());
+  }
+
+  private List<ReplicaId> getSilentVoters() {
+    return Configurations.getAllVoters(replica.getConfiguration()).stream()
+        .filter(voter -> !voter.equals(replica.id) && !answeredReplicas.contains(voter))
+        .toList();
   }
 
   void onNotice(ReplicaId sender, StopNotice notice) {
+    answeredReplicas.add(sender);
     if (notice.getIsWithdrawn()) {
       replica.stoppingReplicas.remove(sender);
     } else {
@@ -41,10 +65,14 @@ final class StopNotices {
     }
     for (ReplicaId member : getOtherMembers()) {
       if (replica.stoppingReplicas.contains(member)) {
-        replica.output.sendMessage(
-            createMessage(member).setStopQuery(StopQuery.getDefaultInstance()));
+        sendQuery(member);
       }
     }
+  }
+
+  private void sendQuery(ReplicaId receiver) {
+    replica.output.sendMessage(
+        createMessage(receiver).setStopQuery(StopQuery.getDefaultInstance()));
   }
 
   private void sendNotice(ReplicaId receiver) {

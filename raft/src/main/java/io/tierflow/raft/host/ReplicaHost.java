@@ -206,6 +206,7 @@ public final class ReplicaHost {
     waitForDemotions(
         computeDeadlineNanos(NEW_LEADER_ELECTION_TIMEOUTS),
         computeDeadlineNanos(DEMOTION_ELECTION_TIMEOUTS),
+        HANDOVER_POLL_NANOS,
         onDone);
   }
 
@@ -221,7 +222,8 @@ public final class ReplicaHost {
             electionTimeoutCount * host.settings.electionTimeoutMillis());
   }
 
-  private void waitForDemotions(long electionDeadlineNanos, long deadlineNanos, Runnable onDone) {
+  private void waitForDemotions(
+      long electionDeadlineNanos, long deadlineNanos, long delayNanos, Runnable onDone) {
     EventLoop loop = host.context.loop();
     // The notice is repeated, because it may be lost.
     loop.execute(
@@ -230,9 +232,14 @@ public final class ReplicaHost {
     if (loop.getMonotonicNanos() < deadlineNanos
         && getReplicas().stream()
             .anyMatch(replica -> replica.getCore().isAwaitingDemotion(expectsElection))) {
+      // Healthy voters answer within a round trip, so the first checks follow each other closely.
+      long nextDelayNanos =
+          Math.min(
+              2 * delayNanos,
+              TimeUnit.MILLISECONDS.toNanos(host.settings.heartbeatIntervalMillis()));
       loop.schedule(
-          TimeUnit.MILLISECONDS.toNanos(host.settings.heartbeatIntervalMillis()),
-          () -> waitForDemotions(electionDeadlineNanos, deadlineNanos, onDone));
+          delayNanos,
+          () -> waitForDemotions(electionDeadlineNanos, deadlineNanos, nextDelayNanos, onDone));
     } else {
       transferLeaderships(onDone);
     }

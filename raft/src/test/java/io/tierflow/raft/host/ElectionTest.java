@@ -2,6 +2,7 @@ package io.tierflow.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.testing.Latency;
@@ -73,7 +74,7 @@ class ElectionTest {
   @Test
   void lowTermFollowerReconnectsAsLeaderCrashes() {
     cluster.network.isolateNodes(List.of(2));
-    leader.executeTask(() -> leader.host.handOverLeadership(() -> {}));
+    leader.executeTask(() -> leader.host.setHealth(NodeHealth.DEGRADED));
     cluster.waitUntil("node 1 leads", () -> cluster.findLeader() == cluster.getNode(1));
     cluster.waitForWrites();
     leader.killProcess();
