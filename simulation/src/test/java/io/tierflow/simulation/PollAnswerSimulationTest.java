@@ -222,6 +222,42 @@ class PollAnswerSimulationTest {
   }
 
   @Test
+  void growthRefusesNoIdleLongPoll() {
+    scenario = new Scenario(1, 3, 2);
+    delayLinks(getMachine(0), 10);
+    List<Recorder> polls = new ArrayList<>();
+    for (int index = 0; index < 1_000; index++) {
+      scenario.scheduler.schedule(
+          Duration.ofMillis(5L * index), () -> polls.add(startPoll(getMachine(0), 1_000)));
+    }
+    scenario.runForMillis(1_000);
+
+    scenario.startResize(8);
+    scenario.runForMillis(6_000);
+
+    assertThat(polls).hasSize(1_000).noneMatch(poll -> poll.isRelocated);
+    assertThat(polls).allMatch(poll -> poll.answers.equals(List.of(Answer.NO_JOBS)));
+  }
+
+  @Test
+  void longPollIsRefusedInTimeIfANewPartitionWithSlotsDoesNotAnswer() {
+    Machine gateway = getMachine(0);
+    scenario.dropMessages(envelope ->
+        envelope.getResponses().getPartitionId() > 1
+            && envelope.getResponses().getJobEventsCount() > 0);
+    scenario.startResize(4);
+    scenario.cluster.waitUntil(
+        "the first move",
+        () -> scenario.cluster.getNewestMetadata().getSlotMapCount() > 1,
+        Scenario.TIMEOUT);
+
+    Recorder poll = startPoll(gateway, 1_000);
+    scenario.runForMillis(1_050 + PollRequest.FINAL_CHECK_MILLIS);
+
+    assertThat(poll.answers).containsExactly(Answer.REFUSED);
+  }
+
+  @Test
   void longPollOfANodeWithAStalledDiskNeedsNoRetiredPartition() {
     scenario = new Scenario(1, 3, 2);
     Machine stalled = scenario.getFollowers(Scenario.CONTROL_GROUP_ID).getFirst();

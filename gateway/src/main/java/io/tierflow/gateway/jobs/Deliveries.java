@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The partition usually reports the end. A report can be lost with a leader, so each job is also
  * looked up whenever its age has doubled.
  *
+ * <p>If the lookups stay unanswered for a job timeout, the job may stop counting for its stream,
+ * which would otherwise get no job of any other partition. Its lease is still looked up.
+ *
  * <p>A worker is not told of a cancellation, so such a job can count until the worker's result.
  *
  * <p>During a shutdown, each lookup also confirms the delivery. A partition would otherwise treat
@@ -46,11 +49,51 @@ final class Deliveries {
     private boolean isCancelled;
     private boolean isConfirmationSent;
     private boolean isConfirmed;
+    private boolean usesCapacity = true;
+    private boolean hasResult;
+    private int pendingResultCount;
+    private boolean isUnanswered;
+
+    /** The first of the consecutive unanswered lookups, or the worker's last result if later. */
+    private long unansweredSinceNanos;
 
     private Delivery(Lease lease, Worker worker, long deliveredNanos) {
       this.lease = lease;
       this.worker = worker;
       this.deliveredNanos = deliveredNanos;
+    }
+
+    void recordResultStart() {
+      hasResult = true;
+      pendingResultCount++;
+    }
+
+    /** A worker that repeats its result still holds the job. */
+    void recordResultEnd(long nowNanos) {
+      pendingResultCount--;
+      unansweredSinceNanos = nowNanos;
+    }
+
+    private void recordLookup(CommandResult result, long nowNanos) {
+      unansweredSinceNanos = isUnanswered ? unansweredSinceNanos : nowNanos;
+      isUnanswered = result == CommandResult.INCONCLUSIVE;
+      if (isUnanswered
+          && pendingResultCount == 0
+          && nowNanos - unansweredSinceNanos >= getTimeoutNanos()
+          && worker.permitsUnconfirmedJobEnd(hasResult)) {
+        releaseCapacity(nowNanos);
+      }
+    }
+
+    private long getTimeoutNanos() {
+      return MILLISECONDS.toNanos(worker.subscription.selection.timeoutMillis());
+    }
+
+    private void releaseCapacity(long nowNanos) {
+      if (usesCapacity) {
+        usesCapacity = false;
+        worker.finishJob(nowNanos - deliveredNanos);
+      }
     }
   }
 
@@ -132,9 +175,8 @@ final class Deliveries {
     ledger.removeLease(lease);
     checkSchedule.remove(delivery);
     delivery.isCancelled = true;
-    long timeoutNanos =
-        MILLISECONDS.toNanos(delivery.worker.subscription.selection.timeoutMillis());
-    delivery.checkNanos = delivery.deliveredNanos + Math.min(timeoutNanos, MAX_CANCELLED_NANOS);
+    delivery.checkNanos =
+        delivery.deliveredNanos + Math.min(delivery.getTimeoutNanos(), MAX_CANCELLED_NANOS);
     checkSchedule.add(delivery);
   }
 
@@ -154,7 +196,7 @@ final class Deliveries {
   private void forgetDelivery(Delivery delivery) {
     deliveriesByJobKey.remove(delivery.lease.getJobKey());
     checkSchedule.remove(delivery);
-    delivery.worker.finishJob(host.getNanos() - delivery.deliveredNanos);
+    delivery.releaseCapacity(host.getNanos());
   }
 
   /** From now on, a shutdown waits for the jobs, so they are looked up often. */
@@ -217,6 +259,7 @@ final class Deliveries {
       // Only a check that makes progress starts another before the next tick, which paces them.
       startDueChecks();
     } else if (delivery.equals(deliveriesByJobKey.get(delivery.lease.getJobKey()))) {
+      delivery.recordLookup(result, host.getNanos());
       scheduleCheck(delivery);
     }
   }

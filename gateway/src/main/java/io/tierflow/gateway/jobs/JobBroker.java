@@ -284,10 +284,22 @@ public final class JobBroker {
    * partition has no job before its first term.
    */
   boolean hasServedPoll(Subscription subscription, long sequence) {
+    return hasServingSession() && findAwaitedSessions(subscription, sequence).isEmpty();
+  }
+
+  /** Returns whether {@link #hasServedPoll} fails only for partitions that have never answered. */
+  boolean awaitsOnlyNewPartitions(Subscription subscription, long sequence) {
+    List<JobSession> awaited = findAwaitedSessions(subscription, sequence);
     return hasServingSession()
-        && sessions.values().stream()
-            .filter(session -> !session.link.isRetired() && session.link.getTerm() != 0)
-            .allMatch(session -> session.hasServedPoll(subscription, sequence));
+        && !awaited.isEmpty()
+        && awaited.stream().noneMatch(JobSession::hasConfirmedDemand);
+  }
+
+  private List<JobSession> findAwaitedSessions(Subscription subscription, long sequence) {
+    return sessions.values().stream()
+        .filter(session -> !session.link.isRetired() && session.link.getTerm() != 0)
+        .filter(session -> !session.hasServedPoll(subscription, sequence))
+        .toList();
   }
 
   long getNextSequence() {
@@ -443,7 +455,9 @@ public final class JobBroker {
     // The stored result of a client's earlier call may refer to an earlier lease. The partition
     // reports the end of this one.
     boolean mayBeReplayed = request.hasRequestId() && !request.hasCompleteJob();
+    delivery.recordResultStart();
     return result -> {
+      delivery.recordResultEnd(host.getNanos());
       boolean isApplied = result == CommandResult.APPLIED;
       if (result == CommandResult.JOB_NOT_FOUND || (isApplied && !mayBeReplayed)) {
         deliveries.endLease(delivery.lease);

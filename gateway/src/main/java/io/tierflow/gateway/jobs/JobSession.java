@@ -116,6 +116,10 @@ final class JobSession {
         : lastConfirmedSequence >= sequence && !getCredit(subscription).hasBacklog;
   }
 
+  boolean hasConfirmedDemand() {
+    return lastConfirmedSequence != 0;
+  }
+
   /** Returns whether the engine waits for a demand, or will have to ask for one. */
   boolean owesDemand() {
     return (isPinged || !unsettledCounts.isEmpty()) && !link.isRetired();

@@ -6,8 +6,8 @@ package io.tierflow.gateway.jobs;
  * @param maxJobs at least 1
  * @param timeoutMillis how long to wait for a new job; negative to ask only for existing jobs
  * @param deadlineMillis how long the client waits for the answer, as far as that is known
- * @param finalCheckMillis how long a short poll waits after its timeout for all slots to confirm
- *     that they have no job
+ * @param finalCheckMillis how long a poll may wait after its timeout for all slots to confirm that
+ *     they have no job
  */
 public record PollRequest(
     int maxJobs, long timeoutMillis, long deadlineMillis, long finalCheckMillis) {
@@ -30,8 +30,12 @@ public record PollRequest(
     return timeoutMillis < MIN_LONG_TIMEOUT_MILLIS;
   }
 
+  /** Returns for how long the client is known to wait for an answer with jobs. */
   public long getMaxDurationMillis() {
-    long durationMillis = isShort() ? Math.max(0, timeoutMillis) + finalCheckMillis : timeoutMillis;
-    return Math.min(durationMillis, deadlineMillis);
+    return isShort() ? getFinalCheckEndMillis() : Math.min(timeoutMillis, deadlineMillis);
+  }
+
+  long getFinalCheckEndMillis() {
+    return Math.min(Math.max(0, timeoutMillis) + finalCheckMillis, deadlineMillis);
   }
 }

@@ -38,12 +38,23 @@ final class PollWorker extends Worker {
     timer =
         request.isShort() && !request.isImmediate()
             ? scheduleTask(request.timeoutMillis(), this::startFinalCheck)
-            : scheduleTask(request.getMaxDurationMillis(), this::answerPoll);
+            : scheduleTask(request.getMaxDurationMillis(), this::handleTimeout);
+  }
+
+  /** A long poll that ends just as a partition starts needs the evidence of a short poll. */
+  private void handleTimeout() {
+    if (!isInFinalCheck
+        && subscription.heldJobs.isEmpty()
+        && subscription.broker.awaitsOnlyNewPartitions(subscription, openedSequence)) {
+      startFinalCheck();
+    } else {
+      answerPoll();
+    }
   }
 
   private void startFinalCheck() {
     timer =
-        scheduleTask(request.getMaxDurationMillis() - request.timeoutMillis(), this::answerPoll);
+        scheduleTask(request.getFinalCheckEndMillis() - request.timeoutMillis(), this::answerPoll);
     isInFinalCheck = true;
     subscription.addShortPoll(this);
   }

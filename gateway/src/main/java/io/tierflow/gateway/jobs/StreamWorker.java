@@ -42,6 +42,12 @@ final class StreamWorker extends Worker {
     return window.isShared();
   }
 
+  /** A job without a result may have been extended, and one more can deadlock a polling worker. */
+  @Override
+  boolean permitsUnconfirmedJobEnd(boolean hasResult) {
+    return hasResult || !window.isShared();
+  }
+
   @Override
   int getFreeCapacity() {
     return isRelocating ? 0 : Math.max(0, window.getSize() - unfinishedCount);

@@ -43,6 +43,14 @@ abstract class Worker implements JobHandle {
     return false;
   }
 
+  /**
+   * Returns whether a job may stop using capacity without its partition's answer. {@code hasResult}
+   * is true if the worker has sent a result for the job through this gateway.
+   */
+  boolean permitsUnconfirmedJobEnd(boolean hasResult) {
+    return false;
+  }
+
   /** Returns whether the worker's name is in {@code names}, a set of {@code WorkerMix}. */
   final boolean isNamedIn(long names) {
     return (names & nameBit) != 0;
