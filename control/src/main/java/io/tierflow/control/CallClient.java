@@ -38,6 +38,7 @@ final class CallClient {
     final EventLoop.Timer timeout;
     @Nullable ControlResponse response;
     long resendAtMillis;
+    boolean wasSent;
 
     PendingCall(
         ControlRequest request, Consumer<ControlResponse> callback, EventLoop.Timer timeout) {
@@ -131,6 +132,7 @@ final class CallClient {
     if (call.response != null || heartbeats.getChallenge() == 0) {
       return;
     }
+    call.wasSent = true;
     // One more millisecond for each 16 KB keeps repeats of large deployments out of the queues.
     call.resendAtMillis = channel.getNowMillis() + RESEND_MILLIS + (pendingBytes >> 14);
     channel.sendToLeader(
@@ -170,7 +172,16 @@ final class CallClient {
   }
 
   private void expireCall(long callId, long timeoutMillis) {
-    ControlResponse response = requireNonNull(callById.get(callId)).response;
+    PendingCall call = requireNonNull(callById.get(callId));
+    if (!call.wasSent) {
+      completeCall(
+          callId,
+          createFailure(
+              ControlResponse.Status.UNAVAILABLE,
+              "This node has not joined a cluster or reached its control leader. The request had no effect"));
+      return;
+    }
+    ControlResponse response = call.response;
     String cause =
         response == null || findPartitionsBehind(response).isEmpty()
             ? "the control leader did not answer, so the outcome is unknown"

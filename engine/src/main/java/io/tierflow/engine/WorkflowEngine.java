@@ -34,7 +34,6 @@ import io.tierflow.engine.state.Mailbox;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.DeploymentReader;
-import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;
@@ -42,6 +41,7 @@ import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -65,6 +65,11 @@ public final class WorkflowEngine implements Engine {
   private final CleanupReview cleanupReview;
   private final InstallationPlanner installations;
   private final FailedGatewayLeases failedGatewayLeases;
+
+  /** The slots that were acquired since the last scan of start timers began. */
+  private final BitSet startTimerSlots = new BitSet();
+
+  private boolean isScanningStartTimers;
 
   /** With a {@code failedGatewayLeaseMillis} of 0, every lease lasts until its deadline. */
   public WorkflowEngine(
@@ -203,7 +208,10 @@ public final class WorkflowEngine implements Engine {
     slotProbe.acquireSlots(slots);
     cleanupReview.acquireSlots(slots);
     dateTimerReview.restartReview();
-    scanStartTimers(RecordKind.TIMER_START.startDefinitionKey().buildRange(), slots);
+    startTimerSlots.set(slots.getStart(), slots.getEnd());
+    if (!isScanningStartTimers) {
+      beginStartTimerScan();
+    }
   }
 
   @Override
@@ -298,8 +306,18 @@ public final class WorkflowEngine implements Engine {
     timerProcessIds.forEach(startTimerTasks::reconcileTimers);
   }
 
+  /** A new leader can acquire thousands of slot ranges, which share one scan. */
+  private void beginStartTimerScan() {
+    isScanningStartTimers = !startTimerSlots.isEmpty();
+    if (isScanningStartTimers) {
+      BitSet slots = (BitSet) startTimerSlots.clone();
+      startTimerSlots.clear();
+      scanStartTimers(RecordKind.TIMER_START.startDefinitionKey().buildRange(), slots);
+    }
+  }
+
   /** A deployment may have been installed while neither owner of a moving slot served it. */
-  private void scanStartTimers(KeyRange range, SlotRange slots) {
+  private void scanStartTimers(KeyRange range, BitSet slots) {
     host.scanRanges(
         List.of(range),
         START_TIMER_PAGE_SIZE,
@@ -307,10 +325,12 @@ public final class WorkflowEngine implements Engine {
           List<KeyValue> page = pages.getFirst();
           page.stream()
               .map(entry -> entry.value().toStringUtf8())
-              .filter(processId -> Slots.containsSlot(slots, StartTimers.getSlot(processId)))
+              .filter(processId -> slots.get(StartTimers.getSlot(processId)))
               .forEach(startTimerTasks::reconcileTimers);
           if (page.size() == START_TIMER_PAGE_SIZE) {
             scanStartTimers(range.getRangeAfter(page.getLast().key()), slots);
+          } else {
+            beginStartTimerScan();
           }
         });
   }

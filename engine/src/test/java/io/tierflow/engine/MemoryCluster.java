@@ -89,6 +89,9 @@ final class MemoryCluster {
   /** Commands to these slots are lost. */
   final Set<Integer> blockedSlots = new HashSet<>();
 
+  /** These slots belong to the partition that does not own their half. No engine is notified. */
+  final Set<Integer> swappedSlots = new HashSet<>();
+
   /** Applies from a partition's next term. */
   long failedGatewayLeaseMillis;
 
@@ -133,7 +136,7 @@ final class MemoryCluster {
   }
 
   Partition getOwner(int slot) {
-    return partitions.get(owners[slot / HALF]);
+    return partitions.get(owners[slot / HALF] ^ (swappedSlots.contains(slot) ? 1 : 0));
   }
 
   /** Starts a new term, which loses the partition's tasks, scans and volatile state. */

@@ -22,6 +22,7 @@ import io.tierflow.protocol.schema.UserTaskView;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -41,6 +42,10 @@ final class RecordListing {
   private final ListRecords query;
   private final int limit;
   private final Page.Builder page = Page.newBuilder();
+  private final BitSet skippedSlots = new BitSet();
+
+  /** A full slot or a marker discards the rest of a scan, so this is twice what the last used. */
+  private int maxSlotCount = MAX_SLOTS_PER_SCAN;
 
   RecordListing(SearchCall call) {
     this.call = call;
@@ -94,7 +99,7 @@ final class RecordListing {
         .forEach(child -> collectKeys(child, keys));
   }
 
-  /** Scans consecutive owned slots from {@code startKey} until the page is full. */
+  /** Scans owned slots from {@code startKey} until the page is full. */
   private void scanRecords(long startKey) {
     int firstSlot = Keys.getSlot(startKey);
     if (query.getInstanceKey() != 0 && call.tryRefuseMovedSlot()) {
@@ -102,15 +107,15 @@ final class RecordListing {
     }
     // A scan that continues within a slot has met a full slot or a marker, and reads it alone.
     boolean isWithinSlot = Keys.getCounter(startKey) != 0;
-    int endSlot = Math.min(Slots.COUNT, firstSlot + (isWithinSlot ? 1 : MAX_SLOTS_PER_SCAN));
+    List<Integer> slots = selectSlots(firstSlot, isWithinSlot ? firstSlot + 1 : Slots.COUNT);
     List<KeyRange> ranges = new ArrayList<>();
-    for (int slot = firstSlot; slot < endSlot && host.ownsSlot(slot); slot++) {
+    for (int slot : slots) {
       ByteString start = kind.createKey(Math.max(startKey, Keys.createKey(slot, 0)));
       ranges.add(new KeyRange(start, kind.startKey(slot).buildRange().end()));
     }
     if (ranges.isEmpty() || getRemainingCount() == 0) {
       page.setNextKey(startKey);
-      call.sendPage(page);
+      sendPage();
       return;
     }
     int pageSize =
@@ -120,8 +125,25 @@ final class RecordListing {
     if (isWithinSlot) {
       scanWithMarkers(startKey, ranges.getFirst(), pageSize);
     } else {
-      call.scanRanges(ranges, pageSize, results -> addResults(startKey, pageSize, results, false));
+      call.scanRanges(
+          ranges, pageSize, results -> addResults(startKey, slots, pageSize, results, false));
     }
+  }
+
+  private List<Integer> selectSlots(int firstSlot, int endSlot) {
+    List<Integer> slots = new ArrayList<>();
+    for (int slot = firstSlot; slot < endSlot && slots.size() < maxSlotCount; slot++) {
+      if (host.ownsSlot(slot)) {
+        slots.add(slot);
+      } else if (!query.getSkipsUnownedSlots()) {
+        break;
+      }
+    }
+    return slots;
+  }
+
+  private void sendPage() {
+    call.sendPage(page.setSkippedSlots(ByteString.copyFrom(skippedSlots.toByteArray())));
   }
 
   /** Reads all {@linkplain ListedRecords markers} of a slot in the same scan as its records. */
@@ -140,21 +162,36 @@ final class RecordListing {
                 .setKey(KeyBuilder.readLastLong(marker.key()))
                 .setIsUnsettled(ListedRecords.isStepMarker(kind, marker.key()));
           }
-          addResults(startKey, pageSize, List.of(results.getLast()), !markers.isEmpty());
+          addResults(
+              startKey,
+              List.of(Keys.getSlot(startKey)),
+              pageSize,
+              List.of(results.getLast()),
+              !markers.isEmpty());
         });
   }
 
   private void addResults(
-      long startKey, int pageSize, List<List<KeyValue>> results, boolean hasMarkers) {
+      long startKey,
+      List<Integer> slots,
+      int pageSize,
+      List<List<KeyValue>> results,
+      boolean hasMarkers) {
     int slot = Keys.getSlot(startKey);
-    for (List<KeyValue> entries : results) {
+    for (int slotIndex = 0; slotIndex < results.size(); slotIndex++) {
+      List<KeyValue> entries = results.get(slotIndex);
+      skippedSlots.set(slot, slots.get(slotIndex));
+      slot = slots.get(slotIndex);
+      if (Keys.getCounter(startKey) == 0) {
+        maxSlotCount = Math.min(MAX_SLOTS_PER_SCAN, 2 * (slotIndex + 1));
+      }
       if (!host.ownsSlot(slot)) {
         scanRecords(Math.max(startKey, Keys.createKey(slot, 0)));
         return;
       }
       // Only a marker has no value.
       if (!entries.isEmpty() && entries.getFirst().value().isEmpty()) {
-        scanRecords(Keys.createKey(slot, 1));
+        scanMarkedSlot(slot);
         return;
       }
       for (int index = 0; index < entries.size(); index++) {
@@ -167,9 +204,19 @@ final class RecordListing {
       slot++;
     }
     if (slot == Slots.COUNT || query.getInstanceKey() != 0) {
-      call.sendPage(page);
+      sendPage();
     } else {
       scanRecords(Keys.createKey(slot, 0));
+    }
+  }
+
+  /** Skipped slots may fill the list, which must then not wait for a marker in {@code slot}. */
+  private void scanMarkedSlot(int slot) {
+    if (skippedSlots.isEmpty()) {
+      scanRecords(Keys.createKey(slot, 1));
+    } else {
+      page.setNextKey(Keys.createKey(slot, 0));
+      sendPage();
     }
   }
 

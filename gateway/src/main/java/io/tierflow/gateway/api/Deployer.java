@@ -167,6 +167,7 @@ public final class Deployer {
       case REFUSED -> Result.createFailure(Outcome.FAILED_PRECONDITION, response.getErrorMessage());
       case NOT_FOUND -> Result.createFailure(Outcome.NOT_FOUND, response.getErrorMessage());
       case OVERLOADED -> Result.createFailure(Outcome.OVERLOADED, response.getErrorMessage());
+      case UNAVAILABLE -> Result.createFailure(Outcome.UNAVAILABLE, response.getErrorMessage());
       default ->
           Result.createFailure(
               Outcome.UNKNOWN,

@@ -3,19 +3,24 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
- * Lists incidents or user tasks across partitions.
+ * Lists incidents or user tasks across partitions. A scan covers all slots of its partition from a
+ * start key, so the number of calls does not depend on the number of slot ranges. The scan at the
+ * first gap may fill the page. Prefetches from other partitions share the size of one more page.
  *
  * <p>A scan can show records of ended elements, or a part of a large step, and then names hits to
  * confirm. A record that ends after the scan may have a replacement that the scan lacks. A scan is
@@ -23,6 +28,8 @@ import java.util.Set;
  * live or was known to have ended before it began. Otherwise it is repeated, until the timeout.
  */
 final class RecordListings {
+  private static final int MAX_PARALLEL_SCANS = 16;
+
   private final CoreContext context;
   private final RequestRouter router;
 
@@ -32,37 +39,135 @@ final class RecordListings {
   }
 
   void listRecords(Request request, long timeoutMillis, ResultCallback callback) {
-    new Listing(context.getNanos() + MILLISECONDS.toNanos(timeoutMillis), callback)
-        .scanPartition(request);
+    new Listing(request, context.getNanos() + MILLISECONDS.toNanos(timeoutMillis), callback)
+        .startScans();
   }
 
   private final class Listing {
+    private final Request request;
+    private final ListRecords query;
     private final long deadlineNanos;
     private final ResultCallback callback;
-    private final Page.Builder page = Page.newBuilder();
+    private final PageMerger merger;
+
+    /** The first slots of the scans in progress. */
+    private final BitSet pendingSlots = new BitSet();
+
+    /** Partitions with a scan that is in progress, has failed or has reached its limit. */
+    private final BitSet noPrefetchPartitionIds = new BitSet();
+
+    /** Grows with each answer, so a page that the first partition fills takes one call. */
+    private int maxPendingCount = 1;
+
+    private boolean isFinished;
+
+    Listing(Request request, long deadlineNanos, ResultCallback callback) {
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+      query = request.hasListIncidents() ? request.getListIncidents() : request.getListUserTasks();
+      merger = new PageMerger(query.getStartKey(), query.getLimit());
+    }
+
+    void startScans() {
+      int slot = Keys.getSlot(merger.getNextKey());
+      if (!pendingSlots.get(slot)) {
+        startScan(merger.getNextKey(), merger.getRemainingCount(), false);
+      }
+      int prefetchLimit = Math.ceilDiv(merger.getRemainingCount(), MAX_PARALLEL_SCANS) + 1;
+      int endSlot = query.getInstanceKey() == 0 ? merger.getEndSlot() : slot;
+      for (slot = merger.findUnscannedSlot(slot + 1);
+          slot < endSlot;
+          slot = merger.findUnscannedSlot(slot + 1)) {
+        if (!noPrefetchPartitionIds.get(router.getPartitionId(slot)) && !pendingSlots.get(slot)) {
+          if (pendingSlots.cardinality() >= maxPendingCount) {
+            return;
+          }
+          startScan(Keys.createKey(slot, 0), prefetchLimit, true);
+        }
+      }
+    }
+
+    /** The page may not need a prefetch, so its failure is ignored. */
+    private void startScan(long startKey, int limit, boolean isPrefetch) {
+      int slot = Keys.getSlot(startKey);
+      int partitionId = router.getPartitionId(slot);
+      pendingSlots.set(slot);
+      noPrefetchPartitionIds.set(partitionId);
+      ResultCallback scanCallback =
+          callback.deriveCallback(result -> {
+            if (isFinished) {
+              return;
+            }
+            pendingSlots.clear(slot);
+            if (result.isOk()) {
+              Page scan = result.response().getPage();
+              merger.addScan(startKey, scan, !isPrefetch);
+              maxPendingCount = Math.min(MAX_PARALLEL_SCANS, maxPendingCount + 1);
+              if (merger.findUnscannedSlot(slot) > slot
+                  && scan.getIncidentsCount() + scan.getUserTasksCount() < limit) {
+                noPrefetchPartitionIds.clear(partitionId);
+              }
+            }
+            if (merger.isComplete()) {
+              Response response = Response.newBuilder().setPage(merger.buildPage()).build();
+              finishListing(new CallResult(Outcome.OK, response));
+            } else if (result.isOk() || isPrefetch) {
+              startScans();
+            } else {
+              finishListing(result);
+            }
+          });
+      new Scan(createRequest(startKey, limit), deadlineNanos, () -> isFinished, scanCallback)
+          .scanPartition();
+    }
+
+    private Request createRequest(long startKey, int limit) {
+      Request.Builder scan = request.toBuilder();
+      (scan.hasListIncidents() ? scan.getListIncidentsBuilder() : scan.getListUserTasksBuilder())
+          .setStartKey(startKey)
+          .setLimit(limit)
+          .setSkipsUnownedSlots(query.getInstanceKey() == 0);
+      return Requests.addressToSlot(scan);
+    }
+
+    private void finishListing(CallResult result) {
+      isFinished = true;
+      callback.accept(result);
+    }
+  }
+
+  /** Repeats one request until its result is confirmed or no longer needed. */
+  private final class Scan {
+    private final Request request;
+    private final long deadlineNanos;
+    private final BooleanSupplier isObsolete;
+    private final ResultCallback callback;
 
     /** The records of the previous scan, and their instances, that have ended. */
     private Set<Long> endedKeys = Set.of();
 
-    Listing(long deadlineNanos, ResultCallback callback) {
+    Scan(Request request, long deadlineNanos, BooleanSupplier isObsolete, ResultCallback callback) {
+      this.request = request;
       this.deadlineNanos = deadlineNanos;
+      this.isObsolete = isObsolete;
       this.callback = callback;
     }
 
-    void scanPartition(Request request) {
+    void scanPartition() {
       router.submitCall(
-          Requests.addressToSlot(request.toBuilder()),
-          getRemainingMillis(),
+          request,
+          NANOSECONDS.toMillis(deadlineNanos - context.getNanos()),
           callback.deriveCallback(result -> {
-            if (result.isOk()) {
-              confirmScan(request, result.response().getPage());
-            } else {
+            if (!result.isOk()) {
               callback.accept(result);
+            } else if (!isObsolete.getAsBoolean()) {
+              confirmScan(result.response().getPage());
             }
           }));
     }
 
-    private void confirmScan(Request request, Page scan) {
+    private void confirmScan(Page scan) {
       Map<Long, Long> instanceKeyByRecordKey = mapRecordsToInstances(scan);
       Set<Long> knownEndedKeys = new HashSet<>();
       Set<Long> unconfirmedKeys = new HashSet<>();
@@ -94,31 +199,15 @@ final class RecordListings {
           refutedKeys -> {
             if (scan.getUnconfirmedHitsList().stream().noneMatch(ConfirmHit::getIsUnsettled)
                 && refutedKeys.stream().noneMatch(unconfirmedKeys::contains)) {
-              addScan(request, HitConfirmation.removeItems(scan, knownEndedKeys));
+              Page page = HitConfirmation.removeItems(scan, knownEndedKeys);
+              callback.accept(
+                  new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
             } else {
               knownEndedKeys.addAll(refutedKeys);
               endedKeys = knownEndedKeys;
-              scanPartition(request);
+              scanPartition();
             }
           });
-    }
-
-    private void addScan(Request request, Page part) {
-      page.clearNextKey().mergeFrom(part);
-      Request.Builder next = request.toBuilder();
-      ListRecords.Builder list =
-          next.hasListIncidents() ? next.getListIncidentsBuilder() : next.getListUserTasksBuilder();
-      list.setStartKey(part.getNextKey())
-          .setLimit(list.getLimit() - part.getIncidentsCount() - part.getUserTasksCount());
-      if (part.hasNextKey() && list.getLimit() > 0) {
-        scanPartition(next.build());
-      } else {
-        callback.accept(new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
-      }
-    }
-
-    private long getRemainingMillis() {
-      return NANOSECONDS.toMillis(deadlineNanos - context.getNanos());
     }
   }
 

@@ -67,6 +67,10 @@ final class RequestRouter {
     return calls.size() + largeCalls.getWaitingCount();
   }
 
+  int getPartitionId(int slot) {
+    return routingTable.getPartitionId(slot);
+  }
+
   @Nullable LeaderHint getLeader(int partitionId) {
     return routingTable.getLeader(partitionId);
   }

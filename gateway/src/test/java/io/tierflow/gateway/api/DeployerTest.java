@@ -19,13 +19,14 @@ import org.junit.jupiter.api.Test;
 /** The cache skips the design-time validators, so the compiler also sees malformed models. */
 class DeployerTest {
   private final List<Deployment> submitted = new ArrayList<>();
+  private final ControlResponse.Builder response = ControlResponse.newBuilder();
   private final Deployer deployer =
       new Deployer(
           ProcessCache.createTrusting(),
           Runnable::run,
           (request, _, callback) -> {
             submitted.add(request.getDeploy());
-            callback.accept(ControlResponse.getDefaultInstance());
+            callback.accept(response.build());
           });
 
   @Test
@@ -84,6 +85,14 @@ class DeployerTest {
     assertThat(deployDocuments(0, createProcess("p", 0)).call().outcome())
         .isEqualTo(Outcome.UNAVAILABLE);
     assertThat(submitted).isEmpty();
+  }
+
+  @Test
+  void reportsAnUnsentDeploymentAsRetryable() {
+    response.setStatus(ControlResponse.Status.UNAVAILABLE);
+
+    assertThat(deployDocuments(60_000, createProcess("p", 1)).call().outcome())
+        .isEqualTo(Outcome.UNAVAILABLE);
   }
 
   private void assertRefused(String reason, String... documentBodies) {
