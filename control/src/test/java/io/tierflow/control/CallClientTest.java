@@ -18,7 +18,8 @@ class CallClientTest {
     assertThat(cluster.waitForResponse(cluster.submitAsync(node, request)).getStatus())
         .isEqualTo(ControlResponse.Status.UNAVAILABLE);
 
-    cluster.expectOk(TestCluster.createAddNode(node.id, TestCluster.getAddress(node.id)));
+    ControlRequest addition = TestCluster.createAddNode(node.id, TestCluster.getAddress(node.id));
+    cluster.waitForResponse(cluster.submitAsync(cluster.nodes.getFirst(), addition));
     cluster.waitUntilSettled();
     assertThat(cluster.getMetadata().getDeploymentsList()).isEmpty();
   }

@@ -298,7 +298,7 @@ class HttpServerTest {
                 .setPage(
                     Page.newBuilder()
                         .addIncidents(IncidentView.getDefaultInstance())
-                        .addUserTasks(UserTaskView.getDefaultInstance()));
+                        .addUserTasks(UserTaskView.newBuilder().setUserTaskKey(1)));
     JsonNode page = parseBody(sendSearch("incidents", "{}"));
     fixture.execute(() -> fixture.cluster.jobs.createJob(0, "{}"));
     String poll =
