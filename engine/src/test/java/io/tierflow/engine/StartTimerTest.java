@@ -124,6 +124,51 @@ class StartTimerTest extends EngineFixture {
     assertThat(client.activateJobs("work")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1500, true, 1", "1500, false, 1", "500, true, 0"})
+  void replacedVersionFiresOnlyIfItWasDueAtTheDeployment(
+      long deploymentMillis, boolean isTimerQueued, int expectedCount) {
+    client.deployResource(createModel("timeCycle", "R/PT1S"));
+    cluster.pauseTasks();
+    cluster.nowMillis += deploymentMillis;
+    if (isTimerQueued) {
+      cluster.runFor(100);
+    }
+
+    client.deployResource(WITHOUT_TIMER);
+    cluster.runFor(2_000);
+    cluster.resumeTasks();
+    cluster.runFor(5_000);
+
+    assertThat(client.activateJobs("work")).hasSize(expectedCount);
+  }
+
+  @Test
+  void restoredVersionDoesNotRepeatAFiringThatWasOverdueAtItsReplacement() {
+    client.deployResource(createModel("timeCycle", "R1/PT1S"));
+    cluster.nowMillis += 1_500;
+    client.deployResource(WITHOUT_TIMER);
+    cluster.runFor(100);
+    assertThat(client.activateJobs("work")).hasSize(1);
+
+    deleteSecondVersion();
+    cluster.runFor(5_000);
+
+    assertThat(client.activateJobs("work")).isEmpty();
+  }
+
+  @Test
+  void deletedVersionDoesNotFireItsOverdueTimer() {
+    client.deployResource(WITHOUT_TIMER);
+    client.deployResource(createModel("timeCycle", "R/PT1S"));
+    cluster.nowMillis += 1_500;
+
+    deleteSecondVersion();
+    cluster.runFor(5_000);
+
+    assertThat(client.activateJobs("work")).isEmpty();
+  }
+
   private static String createModel(String kind, String value) {
     String start = createNode("startEvent", "start", createTimer(kind, value));
     return createProcess(PROCESS, connectItems(start, createTask("work")));

@@ -67,7 +67,10 @@ final class LatestVersions {
       transaction.delete(key);
       return;
     }
-    LatestDefinition.Builder latest = LatestDefinition.newBuilder().setDefinition(definition);
+    LatestDefinition.Builder latest =
+        LatestDefinition.newBuilder()
+            .setDefinition(definition)
+            .setInstalledAtMillis(transaction.getCalendarMillis());
     change
         .events()
         .eventIndexByTrigger()

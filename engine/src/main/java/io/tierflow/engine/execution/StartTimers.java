@@ -11,6 +11,7 @@ import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.StartTimersRecord;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Definition;
+import io.tierflow.engine.state.Definitions;
 import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Slots;
 import java.util.List;
@@ -46,17 +47,19 @@ public final class StartTimers {
     if ((latest == null ? 0 : latest.getKey()) == record.getDefinitionKey()) {
       return false;
     }
-    StartTimersRecord previous = record.build();
+    long firstKey = getFirstKey(record.build());
     if (latest != null
-        && latest.getKey() >= getFirstKey(previous)
-        && isSameModel(latest, previous.getDefinitionKey())) {
-      record.setFirstDefinitionKey(getFirstKey(previous)).setDefinitionKey(latest.getKey());
+        && latest.getKey() >= firstKey
+        && isSameModel(latest, record.getDefinitionKey())) {
+      record.setFirstDefinitionKey(firstKey).setDefinitionKey(latest.getKey());
       saveTimers();
       return false;
     }
     for (TimerRecord timer : record.getTimersList()) {
       execution.getDueTasks().cancelTimer(TimerEntries.createId(record.getOwnerKey(), timer));
     }
+    fireOverdueTimers();
+    StartTimersRecord previous = record.build();
     record.clear();
     if (latest == null) {
       execution.getTransaction().delete(storageKey);
@@ -77,6 +80,27 @@ public final class StartTimers {
     }
     saveTimers();
     return true;
+  }
+
+  /**
+   * Fires the timers of the replaced version that were due before the latest one was installed,
+   * unless their version is deleted. The record counts those firings, but none is scheduled again.
+   */
+  private void fireOverdueTimers() {
+    Definitions definitions = execution.getState().getDefinitions();
+    long installedAtMillis = definitions.readLatest(processId).getInstalledAtMillis();
+    long ageMillis = Math.max(0, execution.getCalendarMillis() - installedAtMillis);
+    Timers calculator = new Timers(execution.getTransaction());
+    for (int index = 0; index < record.getTimersCount(); index++) {
+      TimerRecord timer = record.getTimers(index);
+      long dueMillis = calculator.getWaitEndMillis(timer);
+      if (dueMillis <= execution.getTimeMillis() - ageMillis
+          && definitions.findUndeletedByKey(record.getDefinitionKey()) != null) {
+        record.setTimers(index, timer.toBuilder().setFiredCount(timer.getFiredCount() + 1));
+        execution.getSettlement().setTimerDueMillis(timer.getDueMillis());
+        startInstance(timer.getEventIndex(), dueMillis);
+      }
+    }
   }
 
   /** A file gets a new version when another file of its deployment has changed. */
@@ -131,7 +155,6 @@ public final class StartTimers {
     if (reconcileTimers()) {
       return;
     }
-    long definitionKey = record.getDefinitionKey();
     List<TimerRecord> timers = List.copyOf(record.getTimersList());
     record.clearTimers();
     boolean isPostponed = false;
@@ -149,10 +172,14 @@ public final class StartTimers {
       }
     }
     saveTimers();
-    if (isPostponed) {
-      return;
+    if (!isPostponed) {
+      startInstance(eventIndex, dueMillis);
     }
-    Definition definition = execution.getState().getDefinitions().getDefinition(definitionKey);
+  }
+
+  private void startInstance(int eventIndex, long dueMillis) {
+    Definition definition =
+        execution.getState().getDefinitions().getDefinition(record.getDefinitionKey());
     execution
         .getLifecycle()
         .startInstance(definition, eventIndex, "", ByteString.EMPTY)
