@@ -105,6 +105,8 @@ A claim ends when its call fails, is cancelled or finds nothing, or else after t
 Of two long polls without a job, the earlier one is refused if the other outlasts it by 500 ms.
 
 **Limit.** After a stall of 1.5 s, the stored result can lack the jobs that the stalled call held. They are available again when it continues.
+That breaks the promise that a poll which does not wait gets all existing jobs, so `PollClaimSimulationTest.repeatOmitsNoJobThatTheStalledFirstCallHolds` is an expected failure.
+Refusing every partial result beside another claim would fix it, and was not built: after a node's kill, a worker that keeps its key would get no job for a job timeout.
 
 **Tests.** `PollClaimTest`, `PollClaimSimulationTest`, `IdempotentPollClaimTest` and `scripts/history/stalled-poll-answers-no-jobs.py`.
 

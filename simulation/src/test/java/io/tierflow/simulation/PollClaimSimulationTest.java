@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.PollResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.StorePollResult;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
@@ -55,6 +56,26 @@ class PollClaimSimulationTest {
     assertThat(storeResult(first, 1, firstJobs)).hasSize(1).isEqualTo(firstJobs);
   }
 
+  @Test
+  @ExpectedFailure(message = "jobs in the result of both calls")
+  void repeatOmitsNoJobThatTheStalledFirstCallHolds() {
+    Machine first = scenario.getFollowers(1).getFirst();
+    Machine second = scenario.getFollowers(1).getLast();
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 0));
+    assertThat(tryClaimKey(first, 1)).isTrue();
+    List<LeasedJob> firstJobs = pollJobs(first, 2);
+    assertThat(firstJobs).hasSize(1);
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, 1));
+    scenario.scheduler.runFor(CLAIM_DURATION);
+
+    assertThat(tryClaimKey(second, 2)).isTrue();
+    sendResult(second, 2, pollJobs(second, 2));
+
+    assertThat(storeResult(first, 1, firstJobs))
+        .as("jobs in the result of both calls")
+        .containsAll(firstJobs);
+  }
+
   /** {@code fault} and the second call occur between the first call's poll and its commit. */
   private void verifyConcurrentPolls(Runnable fault) {
     Machine first = scenario.getFollowers(1).getFirst();
@@ -87,9 +108,13 @@ class PollClaimSimulationTest {
   }
 
   private List<LeasedJob> pollJobs(Machine machine) {
+    return pollJobs(machine, 1);
+  }
+
+  private List<LeasedJob> pollJobs(Machine machine, int maxJobCount) {
     List<List<LeasedJob>> answers = new ArrayList<>();
     StockWorkerModel.callGateway(
-        machine, gateway -> gateway.pollJobs(SELECTION, 1, -1, answers::add));
+        machine, gateway -> gateway.pollJobs(SELECTION, maxJobCount, -1, answers::add));
     return scenario.waitForResult(answers);
   }
 

@@ -14,6 +14,7 @@ import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
@@ -64,6 +65,25 @@ class ReclamationTest {
       scenario.runForMillis(SEVERAL_SCANS_MILLIS);
       resizeCluster(scenario, partitionCount);
     }
+    restartCluster(scenario);
+
+    correlateMessage(scenario, "event", "key");
+    waitForRemoval(scenario);
+  }
+
+  /** The empty page of a failed read must not count as the end of the scanned range. */
+  @Test
+  void instanceKeepsItsDefinitionIfTheScanMeetsDamage() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    long definitionKey = deployVersion(scenario, "child", MARKER);
+    createChildInSlot(scenario, Slots.COUNT - 1);
+    SimulatedKeyValueStore store = scenario.getLeader(1).getDisk().getState().getStores().get(1);
+    store.failSnapshotScans();
+    deleteVersion(scenario, definitionKey);
+
+    scenario.runForMillis(SEVERAL_SCANS_MILLIS);
+    assertThat(findCopies(scenario, MARKER)).anyMatch(copy -> copy.startsWith("group 1"));
+    assertThat(store.isDamaged()).isTrue();
     restartCluster(scenario);
 
     correlateMessage(scenario, "event", "key");

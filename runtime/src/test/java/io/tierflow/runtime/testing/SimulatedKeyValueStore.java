@@ -32,6 +32,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
   private boolean discarded;
   private Consumer<StoreDamage> damageListener = _ -> {};
   private boolean damaged;
+  private boolean areSnapshotsUnreadable;
   private int cachedInterval;
   private int createdSnapshotCount;
   private int openSnapshotCount;
@@ -136,6 +137,11 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     damageListener.accept(new StoreDamage("simulated damage", hasFailedRead));
   }
 
+  /** Makes each scan of a snapshot report damage and find nothing, as a corrupt block does. */
+  public void failSnapshotScans() {
+    areSnapshotsUnreadable = true;
+  }
+
   public boolean isDamaged() {
     return damaged;
   }
@@ -217,6 +223,10 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
 
     @Override
     Collection<KeyValue> getRange(ByteString start, ByteString end) {
+      if (areSnapshotsUnreadable) {
+        simulateDamage(true);
+        return List.of();
+      }
       return discarded ? List.of() : super.getRange(start, end);
     }
 

@@ -10,6 +10,9 @@ import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StoreDamage;
 import io.tierflow.storage.DamagedDiskException;
@@ -60,6 +63,25 @@ class StoreDamageTest {
     assertThat(store.get(createKey(0))).isNull();
     assertThat(damages).extracting(StoreDamage::hasFailedRead).endsWith(true);
     assertOnlyGroup1IsRebuilt();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 50_000})
+  void scanOfACorruptBlockReportsAFailedReadBeforeItReturns(int offset) throws IOException {
+    flipBit(table, offset);
+    storage = RocksStateStorage.open(directory, SETTINGS);
+    KeyValueStore store = storage.openStore(1);
+    store.setDamageListener(damages::add);
+    List<KeyRange> ranges =
+        List.of(new KeyRange(StorageKeys.getPrefix(0), StorageKeys.getPrefix(Slots.COUNT)));
+
+    try (KeyValueStore.Snapshot snapshot = store.createSnapshot()) {
+      for (var reader : List.of(store, snapshot)) {
+        damages.clear();
+        reader.scan(ranges, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        assertThat(damages).anyMatch(StoreDamage::hasFailedRead);
+      }
+    }
   }
 
   /** The offsets are in a data block and in the footer. */
