@@ -30,7 +30,7 @@ and 5 of 32 runs met a full disk.
 **The test's change.** It expected a creation to succeed at once after the space was free. The node measures its disk every 200 ms, and the documents promise "within seconds".
 The space now returns in one step, so 2 of 46 runs lost that race. The test allows 3 s, and also completes the new instance's job.
 
-**Result.** 70 of 70 runs passed, four at a time on a busy machine. In one of them the disk was still filled for a moment.
+**Result.** 70 of 70 runs passed, four at a time on a busy machine. In one of them the free space still fell below 2 MiB for a moment.
 
 **Open.** Slots that return to a partition before their earlier deletion was compacted still join files. If those exceed the free space, and the store's live records exceed half of it, their space stays used.
 `FullCompactionTest.reclaimsHalfOfJoinedFilesThatExceedTheFreeSpace` is the expected failure.
