@@ -10,6 +10,7 @@ import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +42,15 @@ final class InstanceQueries {
   private final RecordListings listings;
   private final SequencedMap<LargeQuery, EventLoop.Timer> timeoutByWaitingQuery =
       new LinkedHashMap<>();
-  private int runningCount;
+  private final List<LargeQuery> runningQueries = new ArrayList<>();
+  private final DeadlineTimer startTimer;
   private long lastNumber;
 
   InstanceQueries(CoreContext context, RequestRouter router, RecordListings listings) {
     this.listings = listings;
     this.context = context;
     this.router = router;
+    startTimer = new DeadlineTimer(context, this::startQueries);
   }
 
   void submitQuery(Request request, long timeoutMillis, ResultCallback callback) {
@@ -135,19 +138,35 @@ final class InstanceQueries {
     startQueries();
   }
 
+  private boolean hasLeader(LargeQuery query) {
+    return router.isServing(query.request().getSlot());
+  }
+
+  /**
+   * Queries without a leader must not block other partitions' queries. A running one does not count
+   * against the limit, and a waiting one awaits the leader as a small query.
+   */
   private void startQueries() {
-    while (runningCount < MAX_RUNNING_COUNT && !timeoutByWaitingQuery.isEmpty()) {
+    while (!timeoutByWaitingQuery.isEmpty()) {
+      if (runningQueries.stream().filter(this::hasLeader).count() >= MAX_RUNNING_COUNT) {
+        startTimer.runWithin(RequestRouter.TICK_NANOS);
+        return;
+      }
       Map.Entry<LargeQuery, EventLoop.Timer> first = timeoutByWaitingQuery.pollFirstEntry();
       LargeQuery query = first.getKey();
       first.getValue().cancel();
-      runningCount++;
+      if (!hasLeader(query)) {
+        readView(query.request(), query.deadlineNanos(), query.callback());
+        continue;
+      }
+      runningQueries.add(query);
       router.submitCall(
           query.request(),
           getRemainingMillis(query.deadlineNanos()),
           query
               .callback()
               .deriveCallback(result -> {
-                runningCount--;
+                runningQueries.remove(query);
                 startQueries();
                 query.callback().accept(result);
               }));

@@ -8,6 +8,9 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the large calls of a gateway a few at a time. Each occupies the event loops, connections
@@ -38,12 +41,24 @@ final class LargeCallQueue {
 
   private final CoreContext context;
   private final Starter starter;
+  private final IntFunction<@Nullable LargeCallQueue> findFallbackQueue;
+  private final Consumer<Boolean> refusalListener;
   private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
   private long waitingBytes;
   private long activeBytes;
   private long smallCallsEndNanos;
 
-  LargeCallQueue(CoreContext context, Starter starter) {
+  /**
+   * @param findFallbackQueue returns the queue that takes over a call to a slot, or null
+   * @param refusalListener learns whether this queue refuses further calls
+   */
+  LargeCallQueue(
+      CoreContext context,
+      Starter starter,
+      IntFunction<@Nullable LargeCallQueue> findFallbackQueue,
+      Consumer<Boolean> refusalListener) {
+    this.findFallbackQueue = findFallbackQueue;
+    this.refusalListener = refusalListener;
     this.context = context;
     this.starter = starter;
   }
@@ -82,8 +97,11 @@ final class LargeCallQueue {
       WaitingCall call = waitingCalls.remove();
       waitingBytes -= Requests.estimateHeapBytes(call.request);
       long timeoutMillis = NANOSECONDS.toMillis(call.deadlineNanos - context.getNanos());
+      LargeCallQueue fallback = findFallbackQueue.apply(call.request.getSlot());
       if (timeoutMillis <= 0 || call.callback.isCancelled()) {
         refuseCall(call.callback);
+      } else if (fallback != null) {
+        fallback.submitCall(call.request, timeoutMillis, call.callback);
       } else {
         ActiveCall active = new ActiveCall(Requests.estimateHeapBytes(call.request));
         ResultCallback callback = call.callback;
@@ -96,7 +114,7 @@ final class LargeCallQueue {
             }));
       }
     }
-    context.gates.setRefusingLargeCalls(waitingBytes >= MAX_WAITING_BYTES);
+    refusalListener.accept(waitingBytes >= MAX_WAITING_BYTES);
   }
 
   private void refuseCall(ResultCallback callback) {

@@ -46,6 +46,10 @@ final class RequestRouter {
 
   private final CallBudget pending = new CallBudget();
   private final LargeCallQueue largeCalls;
+
+  /** Large calls whose partition did not serve at their turn, so that they block no others. */
+  private final LargeCallQueue leaderlessLargeCalls;
+
   private final DeadlineTimer tickTimer;
   private final Consumer<Call> lateCallHandler = this::refuseLateCall;
 
@@ -59,12 +63,26 @@ final class RequestRouter {
     this.context = context;
     this.linkListener = linkListener;
     startNanos = context.getNanos();
-    largeCalls = new LargeCallQueue(context, this::admitCall);
+    largeCalls =
+        new LargeCallQueue(
+            context,
+            this::admitCall,
+            this::findFallbackQueue,
+            context.gates::setRefusingLargeCalls);
+    leaderlessLargeCalls = new LargeCallQueue(context, this::admitCall, _ -> null, _ -> {});
     tickTimer = new DeadlineTimer(context, this::checkTimeouts);
   }
 
   int getCallCount() {
-    return calls.size() + largeCalls.getWaitingCount();
+    return calls.size() + largeCalls.getWaitingCount() + leaderlessLargeCalls.getWaitingCount();
+  }
+
+  boolean isServing(int slot) {
+    return getChannelOfSlot(slot).link.isServing();
+  }
+
+  private @Nullable LargeCallQueue findFallbackQueue(int slot) {
+    return isServing(slot) ? null : leaderlessLargeCalls;
   }
 
   int getPartitionId(int slot) {
@@ -468,6 +486,7 @@ final class RequestRouter {
 
   void expireCalls() {
     largeCalls.refuseWaitingCalls();
+    leaderlessLargeCalls.refuseWaitingCalls();
     List.copyOf(calls.values()).forEach(this::expireCall);
   }
 
