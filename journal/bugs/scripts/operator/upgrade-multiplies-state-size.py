@@ -12,6 +12,7 @@ With --small-disk, which needs root, the data is on a tmpfs. At the upgrade, its
 import http.client
 import json
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -94,7 +95,7 @@ def measure_state_bytes(cluster: Cluster) -> int:
 
 
 def count_rewritten_partitions(cluster: Cluster) -> int:
-    return cluster.read_log(0).count("compression dictionaries")
+    return len(re.findall(r"deletes its \d+ compression dictionaries", cluster.read_log(0)))
 
 
 def check_upgrade(launcher: str, base_port: int, is_control: bool) -> bool:
