@@ -6,8 +6,10 @@
 
 **Cause.** `CallClient` sends nothing until a control leader has given it a challenge, but treated every timeout alike.
 
-**Fix.** A call that was never sent ends with `UNAVAILABLE`.
+**Fix.** A call that was never sent ends with `UNAVAILABLE`. That alone still held it until its deadline, when a client has no time left to try another node.
+`ClientServer` therefore applies the rule of all other calls, `RequestRouter.isJoinOverdue`: without a slot map 5 s after its start, a node refuses the call before it submits it.
 
-**Cost.** None. The call still waits for its timeout, because it succeeds if the node joins or the cluster forms meanwhile.
+**Cost.** If a cluster takes over 5 s to form, the client must repeat a deployment that would have waited for it. A deployment is still validated first.
+Like any other call, one that arrives in the first 5 s waits until the node joins or its deadline passes.
 
-**Test.** `CallClientTest` and `DeployerTest`.
+**Test.** `UnjoinedNodeTest`, `CallClientTest` and `DeployerTest`.

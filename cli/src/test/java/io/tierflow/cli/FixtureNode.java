@@ -97,6 +97,11 @@ final class FixtureNode implements AutoCloseable {
     return parseSuccess(requestInstance(instanceKey));
   }
 
+  JsonNode searchItems(String resource, String filter) throws Exception {
+    String body = "{\"filter\":%s}".formatted(filter);
+    return parseSuccess(sendRequest(createPost("/" + resource + "/search", body))).path("items");
+  }
+
   boolean hasEnded(long instanceKey) throws Exception {
     return requestInstance(instanceKey).statusCode() == 404;
   }

@@ -22,6 +22,7 @@ import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.gateway.core.InstancePlacement;
+import io.tierflow.gateway.core.RoutingFailures;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.grpc.MessageLimiter;
@@ -34,6 +35,7 @@ import io.tierflow.gateway.http.HttpServer;
 import io.tierflow.gateway.rest.RestApi;
 import io.tierflow.gateway.shedding.FrameListeners;
 import io.tierflow.protocol.DeploymentReader;
+import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.runtime.FileDescriptors;
 import io.tierflow.runtime.LoopContext;
 import java.io.IOException;
@@ -120,7 +122,8 @@ public final class ClientServer {
             new InstancePlacement(processCache, deployments),
             context.compilerPool(),
             responseBudget);
-    Deployer deployer = new Deployer(processCache, context.deploymentPool(), control::submit);
+    Deployer deployer =
+        new Deployer(processCache, context.deploymentPool(), createSubmitter(bridge, control));
     feed = new FeedService(bridge);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
@@ -191,6 +194,22 @@ public final class ClientServer {
               .formatted(listener, Throwables.getRootCause(e).getMessage()),
           e);
     }
+  }
+
+  private static Deployer.Submitter createSubmitter(CoreBridge bridge, ControlClient control) {
+    ControlResponse notJoined =
+        ControlResponse.newBuilder()
+            .setStatus(ControlResponse.Status.UNAVAILABLE)
+            .setErrorMessage(RoutingFailures.NOT_JOINED.response().getErrorMessage())
+            .build();
+    return (request, timeoutMillis, callback) ->
+        bridge.runOnCore(core -> {
+          if (core.isJoinOverdue()) {
+            callback.accept(notJoined);
+          } else {
+            control.submit(request, timeoutMillis, callback);
+          }
+        });
   }
 
   private static ConnectionLimiter createConnectionLimiter(

@@ -38,6 +38,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 /** A real server and core on loopback ports, in front of a fake cluster on the core's thread. */
 final class ServerFixture
     implements WallClock.Source, AutoCloseable, EventLoop, Network, ClusterHealth {
+  private final long startNanos = System.nanoTime();
   private final WallClock wallClock = new WallClock(this);
   final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(1);
   final FakeCluster cluster = new FakeCluster(4, System::currentTimeMillis, this::sendToGateway);
@@ -57,23 +58,33 @@ final class ServerFixture
   final ClientServer server;
   final ManagedChannel channel;
   volatile boolean isCutOff;
+  volatile long monotonicOffsetNanos;
 
   /** The node hears of no running engine, although it reaches other nodes. */
   volatile boolean hasNoEngine;
 
   private final Queue<Throwable> loopFailures = new ConcurrentLinkedQueue<>();
-  private final long startNanos = System.nanoTime();
 
   ServerFixture() throws Exception {
     this(ClientServerSettings.createPlaintext("127.0.0.1", 0, 0));
   }
 
   ServerFixture(ClientServerSettings settings) throws Exception {
+    this(settings, true);
+  }
+
+  ServerFixture(ClientServerSettings settings, boolean hasJoined) throws Exception {
     core.setClusterHealth(this);
-    execute(() -> core.onMetadata(cluster.getMetadata()));
+    if (hasJoined) {
+      joinCluster();
+    }
     server = startServer(settings);
     channel =
         ManagedChannelBuilder.forAddress("127.0.0.1", server.getGrpcPort()).usePlaintext().build();
+  }
+
+  void joinCluster() {
+    execute(() -> core.onMetadata(cluster.getMetadata()));
   }
 
   ClientServer startServer(ClientServerSettings settings) throws IOException {
@@ -179,7 +190,7 @@ final class ServerFixture
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime() - startNanos;
+    return System.nanoTime() - startNanos + monotonicOffsetNanos;
   }
 
   @Override

@@ -42,6 +42,13 @@ public final class Incidents {
     execution.getEvents().retryFailedEvents(element);
   }
 
+  /** Adds the root instance's key, which the view in a record of format 1 or 2 lacks. */
+  public static IncidentView describeIncident(IncidentRecord record) {
+    return record.getView().toBuilder()
+        .setRootInstanceKey(record.getInstance().getInstanceKey())
+        .build();
+  }
+
   void raiseIncident(Element element, ErrorType type, @Nullable String message) {
     // A job can fail while its element has the incident of a failed event.
     deleteIncident(element);

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Incidents;
 import io.tierflow.engine.execution.Lifecycle;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
@@ -89,7 +90,8 @@ final class InstanceQuery {
     long incidentKey = element.getDetails().getIncidentKey();
     if (incidentKey != 0) {
       view.addIncidents(
-          requireNonNull(execution.getIncidents().findIncident(incidentKey)).getView());
+          Incidents.describeIncident(
+              requireNonNull(execution.getIncidents().findIncident(incidentKey))));
     }
   }
 
@@ -120,7 +122,14 @@ final class InstanceQuery {
             && element.getDetails().getIncidentKey() != hit.getIncidentKey())) {
       throw Rejection.createNotFound("confirm", "element instance", hit.getKey());
     }
-    return Response.getDefaultInstance();
+    Response.Builder response = Response.newBuilder();
+    if (hit.getReadsAttributes()) {
+      response
+          .getInstanceBuilder()
+          .setRootInstanceKey(element.getInstance().getKey())
+          .addAllTags(element.getInstance().getAttributes().getTagsList());
+    }
+    return response.build();
   }
 
   /** Such an instance is a hit to confirm only if it becomes the holder after the search. */

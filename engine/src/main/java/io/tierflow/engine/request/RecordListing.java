@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.EngineHost;
 import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.Incidents;
 import io.tierflow.engine.execution.ListedRecords;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.Element;
@@ -222,7 +223,8 @@ final class RecordListing {
 
   private void addRecord(ByteString record, boolean needsConfirmation) {
     if (kind == RecordKind.INCIDENT) {
-      IncidentView incident = Records.parseRecord(IncidentRecord.parser(), record).getView();
+      IncidentView incident =
+          Incidents.describeIncident(Records.parseRecord(IncidentRecord.parser(), record));
       if (isSelected(incident.getInstanceKey())) {
         page.addIncidents(incident);
         addHit(needsConfirmation, incident.getElementInstanceKey(), incident.getIncidentKey());
@@ -232,6 +234,9 @@ final class RecordListing {
       if (isSelected(task.getInstanceKey())) {
         page.addUserTasks(task);
         addHit(needsConfirmation, task.getElementInstanceKey(), 0);
+        if (task.getRootInstanceKey() == 0) {
+          page.addUnconfirmedHitsBuilder().setKey(task.getUserTaskKey()).setReadsAttributes(true);
+        }
       }
     }
   }

@@ -46,7 +46,10 @@ final class RequestGate {
       case GET_INSTANCE -> findOwner(request.getGetInstance().getInstanceKey());
       case LIST_INCIDENTS -> findOwner(request.getListIncidents().getInstanceKey());
       case LIST_USER_TASKS -> findOwner(request.getListUserTasks().getInstanceKey());
-      case CONFIRM_HIT -> findOwner(request.getConfirmHit().getKey());
+      case CONFIRM_HIT ->
+          request.getConfirmHit().getReadsAttributes()
+              ? null
+              : findOwner(request.getConfirmHit().getKey());
       // A result shows only an instance that has ended, which waits for nothing.
       case AWAIT_RESULT,
           CREATE_INSTANCE,

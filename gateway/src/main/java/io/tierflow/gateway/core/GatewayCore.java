@@ -253,6 +253,11 @@ public final class GatewayCore {
     return jobs.hasServingSession();
   }
 
+  /** Returns whether calls are refused with {@link RoutingFailures#NOT_JOINED}. */
+  public boolean isJoinOverdue() {
+    return router.isJoinOverdue();
+  }
+
   public boolean isJobDeliveryStopped() {
     return jobs.isShutDown();
   }

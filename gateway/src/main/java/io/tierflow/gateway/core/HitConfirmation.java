@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +25,7 @@ final class HitConfirmation {
   private final RequestRouter router;
   private final long deadlineNanos;
   private final ResultCallback callback;
+  private final BiConsumer<ConfirmHit, Response> confirmationListener;
   private final Consumer<Set<Long>> completion;
   private final Iterator<ConfirmHit> remainingHits;
   private final Set<Long> refutedKeys = new HashSet<>();
@@ -36,17 +38,20 @@ final class HitConfirmation {
       long deadlineNanos,
       List<ConfirmHit> hits,
       ResultCallback callback,
+      BiConsumer<ConfirmHit, Response> confirmationListener,
       Consumer<Set<Long>> completion) {
     this.context = context;
     this.router = router;
     this.deadlineNanos = deadlineNanos;
     this.callback = callback;
+    this.confirmationListener = confirmationListener;
     this.completion = completion;
     remainingHits = hits.iterator();
   }
 
   /**
    * Passes the keys of the refuted hits to {@code completion}, or a failure to {@code callback}.
+   * Before that, {@code confirmationListener} gets each hit that holds, with its response.
    */
   static void confirmHits(
       CoreContext context,
@@ -54,8 +59,11 @@ final class HitConfirmation {
       long deadlineNanos,
       List<ConfirmHit> hits,
       ResultCallback callback,
+      BiConsumer<ConfirmHit, Response> confirmationListener,
       Consumer<Set<Long>> completion) {
-    new HitConfirmation(context, router, deadlineNanos, hits, callback, completion).continueCalls();
+    new HitConfirmation(
+            context, router, deadlineNanos, hits, callback, confirmationListener, completion)
+        .continueCalls();
   }
 
   static long getRecordKey(ConfirmHit hit) {
@@ -85,6 +93,7 @@ final class HitConfirmation {
           deadlineNanos,
           found.getUnconfirmedHitsList(),
           callback,
+          (_, _) -> {},
           refutedKeys -> {
             Page page = removeItems(found, refutedKeys);
             if (page.getHasMoreInstances() && !refutedKeys.isEmpty()) {
@@ -132,7 +141,9 @@ final class HitConfirmation {
     }
     if (result.outcome() == Outcome.NOT_FOUND) {
       refutedKeys.add(getRecordKey(hit));
-    } else if (!result.isOk()) {
+    } else if (result.isOk()) {
+      confirmationListener.accept(hit, result.response());
+    } else {
       hasFailed = true;
       callback.accept(result);
       return;

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.ConfirmHit;
+import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskView;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -147,6 +149,9 @@ final class RecordListings {
     /** The records of the previous scan, and their instances, that have ended. */
     private Set<Long> endedKeys = Set.of();
 
+    /** For tasks of formats 1 and 2. A repeated scan reads only those of its new tasks. */
+    private final Map<Long, InstanceView> attributesByTaskKey = new HashMap<>();
+
     Scan(Request request, long deadlineNanos, BooleanSupplier isObsolete, ResultCallback callback) {
       this.request = request;
       this.deadlineNanos = deadlineNanos;
@@ -182,6 +187,11 @@ final class RecordListings {
           knownEndedKeys.addAll(List.of(key, instanceKey));
         } else if (instanceKey != null && endedKeys.contains(key)) {
           knownEndedKeys.add(key);
+        } else if (hit.getReadsAttributes()) {
+          if (!attributesByTaskKey.containsKey(key)) {
+            unconfirmedKeys.add(key);
+            unconfirmed.addUnconfirmedHits(hit);
+          }
         } else if (instanceKey != null) {
           unconfirmedKeys.add(key);
           unconfirmed.addUnconfirmedHits(hit);
@@ -196,10 +206,11 @@ final class RecordListings {
           deadlineNanos,
           unconfirmed.getUnconfirmedHitsList(),
           callback,
+          this::recordAttributes,
           refutedKeys -> {
             if (scan.getUnconfirmedHitsList().stream().noneMatch(ConfirmHit::getIsUnsettled)
                 && refutedKeys.stream().noneMatch(unconfirmedKeys::contains)) {
-              Page page = HitConfirmation.removeItems(scan, knownEndedKeys);
+              Page page = addAttributes(HitConfirmation.removeItems(scan, knownEndedKeys));
               callback.accept(
                   new CallResult(Outcome.OK, Response.newBuilder().setPage(page).build()));
             } else {
@@ -208,6 +219,24 @@ final class RecordListings {
               scanPartition();
             }
           });
+    }
+
+    private void recordAttributes(ConfirmHit hit, Response response) {
+      if (hit.getReadsAttributes()) {
+        attributesByTaskKey.put(hit.getKey(), response.getInstance());
+      }
+    }
+
+    private Page addAttributes(Page scan) {
+      Page.Builder page = scan.toBuilder();
+      for (UserTaskView.Builder task : page.getUserTasksBuilderList()) {
+        InstanceView attributes = attributesByTaskKey.get(task.getUserTaskKey());
+        if (attributes != null) {
+          task.setRootInstanceKey(attributes.getRootInstanceKey())
+              .addAllTags(attributes.getTagsList());
+        }
+      }
+      return page.build();
     }
   }
 

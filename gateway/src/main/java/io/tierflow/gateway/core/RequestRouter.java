@@ -77,6 +77,12 @@ final class RequestRouter {
     return calls.size() + largeCalls.getWaitingCount() + leaderlessLargeCalls.getWaitingCount();
   }
 
+  /** A slot map assigns all slots, so slot 0 shows whether there is one. */
+  boolean isJoinOverdue() {
+    return getPartitionId(0) == RoutingTable.UNKNOWN_PARTITION
+        && context.getNanos() - startNanos > JOIN_TIMEOUT_NANOS;
+  }
+
   boolean isServing(int slot) {
     return getChannelOfSlot(slot).link.isServing();
   }
@@ -109,8 +115,7 @@ final class RequestRouter {
     if (call.sizeBytes < LargeCallQueue.MIN_CALL_BYTES) {
       largeCalls.recordSmallCall(call.submittedNanos);
     }
-    if (call.channel.partitionId == RoutingTable.UNKNOWN_PARTITION
-        && call.submittedNanos - startNanos > JOIN_TIMEOUT_NANOS) {
+    if (isJoinOverdue()) {
       context.unavailableCallCount++;
       context.deferCallback(() -> callback.accept(NOT_JOINED));
     } else if (call.channel.link.isUnreachable()) {

@@ -27,7 +27,7 @@ public final class RoutingFailures {
           "The outcome is unknown: the partition did not confirm the request in time, and may have"
               + " applied it. A retry is safe only if both calls have the same idempotency-key");
 
-  static final CallResult NOT_JOINED =
+  public static final CallResult NOT_JOINED =
       CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
 
   static final CallResult UNREACHABLE =

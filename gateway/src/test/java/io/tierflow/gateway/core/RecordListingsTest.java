@@ -64,6 +64,32 @@ class RecordListingsTest {
   }
 
   @Test
+  void readsTheAttributesOfEachOldTaskOnceAndReplacesATaskThatEndedMeanwhile() {
+    List<Long> readKeys = new ArrayList<>();
+    fixture.cluster.responder =
+        request -> {
+          if (request.hasListUserTasks()) {
+            Page.Builder page = scanCount++ == 0 ? createPage(2, 3) : createPage(3, 4);
+            page.getUnconfirmedHitsBuilderList().forEach(hit -> hit.setReadsAttributes(true));
+            return Response.newBuilder().setPage(page);
+          }
+          long key = request.getConfirmHit().getKey();
+          readKeys.add(key);
+          return key == 2
+              ? Response.newBuilder().setStatus(Response.Status.NOT_FOUND)
+              : Response.newBuilder().setInstance(InstanceView.newBuilder().addTags("tag" + key));
+        };
+
+    core.listRecords(LIST, 1_000, results::add);
+    fixture.runMillis(900);
+
+    assertThat(results.getFirst().response().getPage().getUserTasksList())
+        .map(task -> task.getUserTaskKey() + ":" + task.getTagsList())
+        .containsExactly("3:[tag3]", "4:[tag4]");
+    assertThat(readKeys).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
   void failsAsRetryableIfNoScanIsConfirmedInTime() {
     respondWithPages(index -> {
       endedKeys.add(2L + index);
