@@ -80,11 +80,17 @@ final class Leader implements RoleState, Leadership {
     return sessionStarted && log.getConfigurations().isLatestCommitted();
   }
 
-  /** A sole voter with an unreadable store starts no session, and has no successor yet. */
+  /**
+   * A leader with an unreadable store starts no session, and only a demoted replica may be intact.
+   * No change starts from a joint configuration of several voters: the successor completes it.
+   */
   private boolean mustPromoteSuccessor() {
     return log.getCommitIndex() >= firstIndex
         && log.getConfigurations().isLatestCommitted()
-        && replica.isIrreparableAmong(Configurations.getAllVoters(replica.getConfiguration()));
+        && replica.storeHealth == StoreHealth.UNREADABLE
+        && !transfer.isActive()
+        && (!Configurations.isJoint(replica.getConfiguration())
+            || Configurations.getAllVoters(replica.getConfiguration()).size() == 1);
   }
 
   private long computeRetainedIndex() {

@@ -280,6 +280,24 @@ class DamagedReplicaTest {
   }
 
   @Test
+  void twoVotersWithUnreadableStoresPromoteTheReplicaThatRepairsThem() {
+    TestCluster cluster = startWithLongLogs();
+    cluster.getNode(2).killProcess();
+    cluster.runForMillis(15_000);
+    assertThat(cluster.getNode(0).getStatus().voters()).hasSize(2);
+    cluster.nodes.subList(0, 2).forEach(node -> damageStore(node, true));
+    cluster.runForMillis(10_000);
+
+    cluster.getNode(2).start();
+
+    cluster.waitUntil(
+        "the stores are replaced",
+        () -> cluster.nodes.stream().noneMatch(DamagedReplicaTest::isDamaged));
+    cluster.waitForWrites();
+    cluster.verifyStores();
+  }
+
+  @Test
   void leaderWithAnUnreadableStoreHandsOverAsSoonAsItsSuccessorHasTheLog() {
     TestCluster cluster = startWithLongLogs();
     SimulatedNetwork.Filter filter =
