@@ -14,3 +14,5 @@ A quarter of the disk as the limit was rejected, since a small cluster on a larg
 A leader does not know its followers' free space, so a follower with a much smaller disk can still reach `min-free-disk`.
 
 **Test.** `DictionaryRemoverTest.rewritePausesWhileACopyOfTheStateWouldNotFit`.
+
+**Open.** An independent model tester of this fix showed the follower's case: `scripts/operator/upgrade-fills-follower-disk.py`. A fix needs each node's free space in the metadata, and was not tried.

@@ -120,7 +120,9 @@ final class StoreCompactor {
     compaction.inputs().forEach(busyFiles::remove);
     if (compaction.equals(runningStep)) {
       runningStep = null;
-      if (succeeded && compaction.outputLevel() == SortedRun.LAST_LEVEL) {
+      if (succeeded
+          && !compaction.conditional()
+          && compaction.outputLevel() == SortedRun.LAST_LEVEL) {
         tables.clearRangeDeletedBytes();
       }
       if (!succeeded) {
@@ -134,8 +136,15 @@ final class StoreCompactor {
   }
 
   private @Nullable Compaction selectStep(TableLayout layout, SpaceBudget budget) {
+    if (fullCompaction == null || runningStep != null) {
+      return null;
+    }
     // An export keeps the inputs on disk, so a step would free nothing and need space of its own.
-    if (fullCompaction == null || runningStep != null || tables.hasExport()) {
+    if (tables.hasExport()) {
+      // A paused pass must leave the newest runs to the merge policy, or flushes would stop.
+      if (fullCompaction.getSourceLevel() == 0) {
+        fullCompaction = null;
+      }
       return null;
     }
     runningStep = fullCompaction.selectStep(layout, budget);

@@ -113,6 +113,21 @@ class CompactionSpaceTest {
     assertThat(getFiles(store)).contains(oldestFiles.get(oldestFiles.size() / 2));
   }
 
+  @Test
+  void nearlyFullDiskMovesAllOfLevelZeroBeforeItRewritesTheOldestRun() {
+    fillStore();
+    List<TableFile> oldestFiles = getTables(store).getLayout().runs().getLast().files();
+    capacityBytes.set(0);
+    putRecords(store, range(RECORD_COUNT, 2 * RECORD_COUNT), 0, VALUE_BYTES);
+    store.flush();
+    deleteRecords(store, range(RECORD_COUNT, 2 * RECORD_COUNT));
+    store.flush();
+    long initialBytes = measureTableBytes(directory);
+    capacityBytes.set(initialBytes + 8 * MIB);
+    waitUntil("space is free", () -> measureTableBytes(directory) < initialBytes - 8 * MIB);
+    assertThat(getFiles(store)).contains(oldestFiles.get(oldestFiles.size() / 2));
+  }
+
   /** A slot move clears its range in the target before it writes there. */
   @Test
   void nearlyFullDiskReclaimsDeletionsInImportedSlots() {

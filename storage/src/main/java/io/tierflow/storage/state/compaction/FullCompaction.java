@@ -31,6 +31,9 @@ public final class FullCompaction {
   private boolean skippedFiles;
   private boolean conditionalMergeDue;
 
+  /** The files of level 0 that the pass began with, and that must leave it before it descends. */
+  private int pendingLevelZeroCount;
+
   /**
    * @param hasLiveRecords tells whether a file's key range has a record that is not deleted
    * @param previousPassIncomplete makes this pass first try one merge of all runs. That needs space
@@ -44,7 +47,7 @@ public final class FullCompaction {
   }
 
   public int getSourceLevel() {
-    return sourceLevel;
+    return !started || pendingLevelZeroCount > 0 ? 0 : sourceLevel;
   }
 
   public boolean hasSkippedFiles() {
@@ -60,29 +63,37 @@ public final class FullCompaction {
     }
     if (conditionalMergeDue && !started && layout.getSizeBytes() > budget.targetBytes()) {
       conditionalMergeDue = false;
-      sourceLevel = 0;
       return new Compaction(
           layout.getFiles(), LAST_LEVEL, maxFileBytes, budget.maxBytes() / 2, true);
     }
+    boolean isFirstMergeDue = !started || (pendingLevelZeroCount > 0 && sourceLevel > 1);
     if (!started) {
       started = true;
-      Compaction merge = selectFirstMerge(layout, budget);
+      pendingLevelZeroCount = countRuns(layout, 0);
+    }
+    while (true) {
+      Compaction merge = isFirstMergeDue ? selectFirstMerge(layout, budget) : null;
       if (merge != null || finished) {
         return merge;
       }
-    }
-    while (true) {
       for (TableFile file : layout.getLevel(sourceLevel).files()) {
         Compaction step = isPending(file) ? selectRange(layout, file, budget) : null;
         if (step != null) {
           return step;
         }
       }
-      if (targetLevel == LAST_LEVEL) {
-        return null;
+      isFirstMergeDue = pendingLevelZeroCount > 0;
+      if (!isFirstMergeDue) {
+        if (targetLevel == LAST_LEVEL) {
+          return null;
+        }
+        beginLevel(layout, targetLevel);
       }
-      beginLevel(layout, targetLevel);
     }
+  }
+
+  private static int countRuns(TableLayout layout, int maxLevel) {
+    return (int) layout.runs().stream().filter(run -> run.level() <= maxLevel).count();
   }
 
   private void beginLevel(TableLayout layout, int level) {
@@ -102,10 +113,11 @@ public final class FullCompaction {
     List<SortedRun> runs = layout.runs();
     if (layout.getSizeBytes() <= budget.targetBytes()) {
       finished = true;
+      pendingLevelZeroCount = 0;
       return layout.createMerge(0, runs.size(), maxFileBytes);
     }
-    int levelZeroCount = (int) runs.stream().filter(run -> run.level() == 0).count();
-    int end = (int) runs.stream().filter(run -> run.level() <= 1).count();
+    int levelZeroCount = countRuns(layout, 0);
+    int end = countRuns(layout, 1);
     Compaction merge = null;
     for (int start = levelZeroCount - 1; start >= 0; start--) {
       Compaction candidate = layout.createMerge(start, end, maxFileBytes);
@@ -113,8 +125,13 @@ public final class FullCompaction {
         break;
       }
       merge = candidate;
+      pendingLevelZeroCount--;
     }
-    skippedFiles = merge == null && levelZeroCount > 0;
+    skippedFiles |= merge == null && levelZeroCount > 0;
+    // Only emptying level 1 can make the merge smaller.
+    if (merge == null && (end == levelZeroCount || sourceLevel == 1)) {
+      pendingLevelZeroCount = 0;
+    }
     if (merge != null) {
       beginLevel(layout, merge.outputLevel());
     } else if (levelZeroCount < runs.size()) {
