@@ -1,10 +1,15 @@
-# A simulated instance's path contradicts the order of its calls (open)
+# A timeout preceded a buffered message although its wait had not taken effect
 
 **Found by** `HeldEffectSimulationTest`, seed 8, on `703433d5`.
 
-**Symptom.** The final trace of one random state graph, which has timers of 34 ms, violates "every call sees the waits and deliveries of each step that was shown before".
+**Symptom.** A creation took 18 s, because its wait's key was in a delayed slot. Meanwhile searches found no waiting instance, and a message was buffered.
+The wait's timeout of 34 ms then won against that message. No order of the calls explains both.
 
-**Cause.** Unknown, and no fix was tried. The seed passes on `85e906aa` and fails on `770e5b62`. Those changes may only have shifted the run's timing;
-the new order of buffered messages and overdue timers is the first suspect.
+**Cause.** [A buffered message follows the timers that were due before its publication](message-overtakes-overdue-deadline.md). That rule also took the timeout that began with the unregistered wait.
+For every other call, that step happens when it takes effect, and the message is already buffered then.
 
-**Test.** `HeldEffectSimulationTest.passesSeed8`, an expected failure with the same workload and checks.
+**Fix.** A duration on the element that owns an undrained subscription does not precede its messages, as in 0.2.0. Dates, and the timers of enclosing elements, still do: they are deadlines that no delay moves.
+
+**Wrong guess.** That the checker was too strict, because the guarantees allowed this order. That sentence had come with the rule; the checker was older.
+
+**Test.** `TimerOrderTest.bufferedMessagePrecedesTheTimeoutOfAWaitThatHasNotTakenEffect`, and seed 8 with its original workload. Seeds 1 to 200 pass.

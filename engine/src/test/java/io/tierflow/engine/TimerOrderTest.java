@@ -238,6 +238,29 @@ class TimerOrderTest extends EngineFixture {
     assertThat(cluster.responses).containsKey(callId);
   }
 
+  /** No call can see the wait before it is registered, so its timeout has not begun for any. */
+  @Test
+  void bufferedMessagePrecedesTheTimeoutOfAWaitThatHasNotTakenEffect() {
+    long instanceKey =
+        deployAndStart(
+            "{'key':'remote'}",
+            connectItems(
+                START,
+                createCatch("delay", createTimer("timeDuration", "PT10S")),
+                createNode("receiveTask", "wait messageRef='scan'"),
+                createTask("received")),
+            connectItems(
+                createBoundary("timeout", "wait", true, createTimer("timeDuration", "PT1S")),
+                createTask("late")));
+    cluster.minDelayMillis = 3_000;
+    cluster.runFor(12_000);
+
+    client.publishMessage("scan", "remote", MessageClient.HOUR_MILLIS, "{}");
+    cluster.runFor(30_000);
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("received");
+  }
+
   @Test
   void earliestOfThePastDatesWins() {
     long key =

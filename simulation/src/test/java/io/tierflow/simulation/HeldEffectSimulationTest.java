@@ -9,7 +9,6 @@ import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
@@ -42,14 +41,7 @@ class HeldEffectSimulationTest {
 
   @Test
   void passesSeeds() {
-    runSeeds(HeldEffectSimulationTest::runSeed, "1-7,9-16");
-  }
-
-  /** See journal/bugs/state-graph-seed-fails.md. */
-  @Test
-  @ExpectedFailure(message = "every call sees the waits and deliveries")
-  void passesSeed8() {
-    runSeed(8);
+    runSeeds(HeldEffectSimulationTest::runSeed);
   }
 
   @Test
@@ -225,14 +217,9 @@ class HeldEffectSimulationTest {
 
   /** Reads the system properties simulation.seeds and simulation.threads. */
   private static void runSeeds(LongFunction<RandomSimulation.Summary> runSeed) {
-    runSeeds(runSeed, "1-16");
-  }
-
-  private static void runSeeds(
-      LongFunction<RandomSimulation.Summary> runSeed, String defaultSeeds) {
     new SeedRunner(runSeed)
         .runSeeds(
-            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", defaultSeeds)),
+            SeedRunner.parseSeeds(System.getProperty("simulation.seeds", "1-16")),
             Integer.getInteger("simulation.threads", Runtime.getRuntime().availableProcessors()));
   }
 

@@ -257,7 +257,7 @@ public final class Subscriptions {
   private boolean tryFireEarlierTimer(
       Instance instance, Subscription subscription, long publishMillis) {
     TimerEntries entries = new TimerEntries(execution, instance);
-    if (publishMillis <= 0 || entries.findTimerBefore(publishMillis) == null) {
+    if (publishMillis <= 0 || entries.findTimerBefore(publishMillis, subscription) == null) {
       return false;
     }
     long sameKeyCount =
@@ -271,7 +271,7 @@ public final class Subscriptions {
     HeldInputs inputs = execution.getServices().holds().getInputs();
     TimerId timer =
         entries.findTimerBefore(
-            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())));
+            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())), subscription);
     if (timer == null || sameKeyCount < instance.getAttributes().getUndrainedSubscriptionCount()) {
       return false;
     }

@@ -8,6 +8,7 @@ import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.Subscription;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,8 @@ final class TimerEntries {
           .thenComparingInt(TimerId::getEventIndex);
 
   /** A timer whose time has come. */
-  private record DueTimer(TimerId id, long readyMillis, long dateMillis, long waitEndMillis) {
+  private record DueTimer(
+      TimerId id, long readyMillis, long dateMillis, long waitEndMillis, boolean isDuration) {
     /** Past dates become ready together, with the input that began their waits. */
     static final Comparator<DueTimer> ORDER =
         Comparator.comparingLong(DueTimer::readyMillis)
@@ -132,7 +134,7 @@ final class TimerEntries {
         timers.stream()
             .filter(timer -> timer.id().equals(entry))
             .findFirst()
-            .orElse(new DueTimer(entry, dueMillis, dueMillis, dueMillis));
+            .orElse(new DueTimer(entry, dueMillis, dueMillis, dueMillis, false));
     DueTimer first = timers.stream().min(DueTimer.ORDER).orElse(own);
     if (DueTimer.ORDER.compare(first, own) >= 0) {
       return false;
@@ -141,12 +143,18 @@ final class TimerEntries {
     return true;
   }
 
-  /** Returns the first timer that was due before {@code millis}, unless there are too many. */
-  @Nullable TimerId findTimerBefore(long millis) {
+  /**
+   * Returns the first timer that precedes a message of {@code subscription} published at {@code
+   * millis}, unless there are too many. A duration that began with an undrained subscription does
+   * not: other calls see that step only after its buffered messages.
+   */
+  @Nullable TimerId findTimerBefore(long millis, Subscription subscription) {
     if (!instance.tryLoadDueElements()) {
       return null;
     }
+    long newOwnerKey = subscription.isDrained() ? 0 : subscription.getElementKey();
     return listDueTimers().stream()
+        .filter(timer -> !timer.isDuration() || timer.id().getOwnerKey() != newOwnerKey)
         .filter(timer -> timer.waitEndMillis() < millis)
         .min(DueTimer.ORDER)
         .map(DueTimer::id)
@@ -195,7 +203,8 @@ final class TimerEntries {
                   createId(owner.getKey(), timer),
                   dueMillis - (delayMillis == 0 ? timer.getDeferredMillis() : delayMillis),
                   dueMillis - Math.max(timer.getOverdueMillis(), timer.getInheritedDelayMillis()),
-                  new Timers(execution.getTransaction()).getWaitEndMillis(timer)));
+                  new Timers(execution.getTransaction()).getWaitEndMillis(timer),
+                  timer.getWaitMillis() > 0 && !timer.getHasDates()));
         }
       }
     }
