@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
@@ -58,6 +59,34 @@ class ListedRecordTest extends EngineFixture {
     assertThat(cluster.responses).doesNotContainKey(callId);
     client.sendAndExpectOk(completion.setIsRetry(true));
     assertThat(getElementIds(listUserTasks(key))).containsExactly("second");
+  }
+
+  /** NOT_FOUND would remove a task of format 1 or 2 from a list that lacks the next task. */
+  @Test
+  void readsTheAttributesOfACompletedTaskUntilTheStepHasTakenEffect() {
+    client.deployResource(
+        Models.createProcess(
+            PROCESS, connectItems(START, createNode("userTask", "task", USER_TASK), RECEIVE)));
+    Request.Builder creation = client.createInstanceRequest(PROCESS, "k", "{'key':'remote'}");
+    creation.getCreateInstanceBuilder().addTags("urgent");
+
+    assertAttributesOutlastCompletion(client.sendAndExpectOk(creation).getKey(), List.of("urgent"));
+  }
+
+  @Test
+  void readsTheAttributesOfAnEndedInstanceUntilItsSuccessorHasSettled() {
+    client.deployResource(
+        Models.createProcess(
+            PROCESS,
+            connectItems(
+                createNode("startEvent", "start", createMessage("order")),
+                RECEIVE,
+                createNode("userTask", "task", USER_TASK))));
+    client.publishMessage("order", "k", 0, "{'key':'k'}");
+    client.publishMessage("scan", "k", 0, "");
+    client.publishMessage("order", "k", TestClient.TTL_MILLIS, "{'key':'remote'}");
+
+    assertAttributesOutlastCompletion(client.findInstances("k").getFirst(), List.of());
   }
 
   @Test
@@ -152,6 +181,27 @@ class ListedRecordTest extends EngineFixture {
     assertThat(listUserTasks(key).getUserTasksList())
         .hasSize(taskCount)
         .allMatch(task -> task.getRootInstanceKey() == key);
+  }
+
+  /** Completes the only task of {@code instanceKey}, with a step that waits for another slot. */
+  private void assertAttributesOutlastCompletion(long instanceKey, List<String> expectedTags) {
+    long taskKey = listUserTasks(instanceKey).getUserTasks(0).getUserTaskKey();
+    ConfirmHit hit = ConfirmHit.newBuilder().setKey(taskKey).setReadsAttributes(true).build();
+    Request.Builder completion = client.startRequestForKey(taskKey);
+    completion.getCompleteUserTaskBuilder().setUserTaskKey(taskKey);
+    cluster.lossProbability = 1;
+    client.submitHeldRequest(completion);
+    restartPartitions();
+
+    assertThat(getElementIds(listUserTasks(instanceKey))).containsExactly("task");
+    InstanceView attributes = client.sendAndExpectOk(createConfirmation(hit)).getInstance();
+    assertThat(attributes.getRootInstanceKey()).isEqualTo(instanceKey);
+    assertThat(attributes.getTagsList()).isEqualTo(expectedTags);
+
+    cluster.lossProbability = 0;
+    client.sendAndExpectOk(completion.setIsRetry(true));
+    assertThat(listUserTasks(instanceKey).getUserTasksList()).isEmpty();
+    assertThat(client.sendRequest(createConfirmation(hit)).getStatus()).isEqualTo(Status.NOT_FOUND);
   }
 
   private Page listUserTasks(long instanceKey) {

@@ -115,6 +115,9 @@ final class InstanceQuery {
   }
 
   Response confirmHit(ConfirmHit hit) throws Rejection {
+    if (hit.getReadsAttributes()) {
+      return readAttributes(hit.getKey());
+    }
     Element element = execution.getState().findLiveElement(hit.getKey());
     if (element == null
         || (hit.hasCorrelationKey() && !hasCorrelationKey(element, hit))
@@ -122,13 +125,23 @@ final class InstanceQuery {
             && element.getDetails().getIncidentKey() != hit.getIncidentKey())) {
       throw Rejection.createNotFound("confirm", "element instance", hit.getKey());
     }
-    Response.Builder response = Response.newBuilder();
-    if (hit.getReadsAttributes()) {
-      response
-          .getInstanceBuilder()
-          .setRootInstanceKey(element.getInstance().getKey())
-          .addAllTags(element.getInstance().getAttributes().getTagsList());
+    return Response.getDefaultInstance();
+  }
+
+  /**
+   * The instance may be unsettled, so the response must not depend on whether the task is live.
+   * {@code taskKey} resolves until the step that ends the task is settled.
+   */
+  private Response readAttributes(long taskKey) throws Rejection {
+    Instance instance = execution.getState().findInstanceOfKey(taskKey);
+    if (instance == null) {
+      throw Rejection.createNotFound("confirm", "element instance", taskKey);
     }
+    Response.Builder response = Response.newBuilder();
+    response
+        .getInstanceBuilder()
+        .setRootInstanceKey(instance.getKey())
+        .addAllTags(instance.getAttributes().getTagsList());
     return response.build();
   }
 
