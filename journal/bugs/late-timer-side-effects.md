@@ -1,10 +1,45 @@
-# Three side effects of the rules for late timers (open)
+# Three side effects of the rules for late timers
 
-**Found by** an independent model tester of those rules.
+**Found by** an independent model tester of those rules. The fourth fault below was found by reading, during their repair.
 
-- Each overdue timer before another slot's buffered message waits for a resend: `scripts/history/overdue-timers-stall-buffered-message.py`. Forty took 20 s.
-- A past date behind a punctual timer counts as late, so the barrier postpones signals by 500 ms: `scripts/history/past-dates-postpone-signals.py`.
-- With several keys, `TimerSteps.recordMessage` can move a wait's start backwards. In a test of the engine, an expired start message then started a successor.
+## A wait behind two branches took an expired message
 
-**Attempt.** Repeating the delivery after each timer, repeating the barrier's round, and counting a successor from its predecessor's latest message each passed a test of its own.
-The engine's whole suite did not finish with them, so they are not included, and neither are their tests. The rules stay, because without them deadlines and messages were lost.
+**Cause.** A timer's step takes the buffered messages of different keys in any order, and each one sets the step's time. After the older one, a join, a sub-process or the instance ended at that older time.
+
+**Fix.** `TokenTimes` records the latest message within each element, and the latest arrival at each join. The tokens behind them carry that time as a lower bound of their waits. A successor counts from the root's latest message.
+
+**Rejected.** One maximum per instance would make a branch that follows only the older message miss what expired between the two.
+
+**Limits.** Only a timer's step records these times. A token loses its bound at a boundary timer or an event-based gateway's timer that is due at once, and an inclusive join ignores a branch that ended elsewhere.
+
+**Cost.** Three optional fields of an element's details.
+
+**Test.** `LateTimerTest`, the cases that call `publishInReverseDeliveryOrder`. It was shown only in the engine's test cluster.
+
+## Each overdue timer before another slot's buffered message took 0.5 s
+
+**Symptom.** Forty took 20 s in [the script](scripts/history/overdue-timers-stall-buffered-message.py), and take under 3 s now.
+
+**Cause.** After the timer, the instance accepted no message. The channel ignores such an answer, and waited for its resend timeout.
+
+**Fix.** The instance returns the delivery, and the channel sends a new one at once.
+
+**Rejected.** Repeating the command locally: each resend would add another chain of repeats, and an old command makes the following waits count as later.
+
+**Test.** `LateTimerTest.overdueTimersBeforeABufferedMessageWaitForNoResend`.
+
+## A past date behind a punctual timer postponed signals by 500 ms
+
+**Cause.** Such a date counts as late by a few milliseconds, and postponed signals got one round of the barrier per 500 ms.
+
+**Fix.** In its first 500 ms, a postponed signal gets a round on each tick. The median in [the script](scripts/history/past-dates-postpone-signals.py) fell from 411 to 123 ms.
+
+**Test.** `SignalAfterTimerTest.pastDatesBehindPunctualTimersPostponeSignalsBriefly`.
+
+## A duplicate answer released a postponed signal early
+
+**Cause.** All rounds of a postponed signal had its key as their id. A second copy of an earlier answer therefore counted, with a timer's earlier and shorter delay. More frequent rounds would have made that likelier.
+
+**Fix.** Each further round gets a new key.
+
+**Test.** `SignalAfterTimerTest.duplicateAnswerOfAnEarlierRoundReleasesNoPostponedSignal`.

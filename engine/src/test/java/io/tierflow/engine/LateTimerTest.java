@@ -26,6 +26,13 @@ class LateTimerTest extends EngineFixture {
   private static final String WAIT = createCatch("wait", createMessage("scan"));
   private static final String RECEIVED = createTask("received");
   private static final String LATE = createTask("late");
+  private static final String LAST_WAIT = createCatch("last", createMessage("stop"));
+  private static final String TWO_KEYS = "{'key':'k','otherKey':'remote'}";
+  private static final String REMOTE_WAIT =
+      createNode(
+          "receiveTask",
+          "remoteWait messageRef='stop'",
+          Models.createExtensions(Models.createMappings("input key=otherKey")));
 
   private final long startMillis = cluster.nowMillis;
 
@@ -248,16 +255,128 @@ class LateTimerTest extends EngineFixture {
     assertThat(client.getActiveElementIds(instanceKey)).containsExactly("received");
   }
 
-  private long startWaitsForTwoKeys(String deadlineOwnerId) {
-    String remoteWait =
+  @ParameterizedTest
+  @CsvSource({"20000, 0", "20001, 1"})
+  void successorStartsAtTheLatestMessageOfItsPredecessor(long ttlMillis, int instanceCount) {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(createNode("startEvent", "start", createMessage("order")), DELAY, WAIT),
+            connectItems("delay", REMOTE_WAIT)));
+    client.publishMessage("order", "k", 0, TWO_KEYS);
+    client.publishMessage("order", "k", ttlMillis, TWO_KEYS);
+    publishInReverseDeliveryOrder();
+
+    assertThat(client.findInstances("k")).hasSize(instanceCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "parallelGateway, 20000, last",
+    "parallelGateway, 20001, received",
+    "inclusiveGateway, 20000, last",
+    "inclusiveGateway, 20001, received"
+  })
+  void waitBehindAJoinBeginsAtItsLatestToken(String joinType, long ttlMillis, String expectedId) {
+    long instanceKey =
+        deployAndStart(
+            TWO_KEYS,
+            connectItems(START, DELAY, WAIT, createNode(joinType, "join"), LAST_WAIT, RECEIVED),
+            connectItems("delay", REMOTE_WAIT, "join"));
+    client.publishMessage("stop", "k", ttlMillis, "{}");
+    publishInReverseDeliveryOrder();
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
+    client.cancelInstance(instanceKey);
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, last", "20001, received"})
+  void waitBehindASubProcessBeginsAtItsLatestMessage(long ttlMillis, String expectedId) {
+    String window =
         createNode(
-            "receiveTask",
-            "remoteWait messageRef='stop'",
-            Models.createExtensions(Models.createMappings("input key=otherKey")));
+            "subProcess",
+            "window",
+            connectItems(createNode("startEvent", "windowStart"), DELAY, WAIT),
+            connectItems("delay", REMOTE_WAIT));
+    String pastDate = createCatch("pastDate", createDate(1_000));
+    long instanceKey =
+        deployAndStart(TWO_KEYS, connectItems(START, window, pastDate, LAST_WAIT, RECEIVED));
+    client.publishMessage("stop", "k", ttlMillis, "{}");
+    publishInReverseDeliveryOrder();
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 0", "20001, 1"})
+  void calledProcessBehindAJoinBeginsAtItsLatestToken(long ttlMillis, int jobCount) {
+    client.deployResource(createProcess("child", connectItems(START, LAST_WAIT, RECEIVED)));
+    String call =
+        createNode(
+            "callActivity",
+            "call",
+            Models.createExtensions("<zeebe:calledElement processId='child'/>"));
+    deployAndStart(
+        TWO_KEYS,
+        connectItems(START, DELAY, WAIT, createNode("parallelGateway", "join"), call),
+        connectItems("delay", REMOTE_WAIT, "join"));
+    client.publishMessage("stop", "k", ttlMillis, "{}");
+    publishInReverseDeliveryOrder();
+
+    assertThat(client.activateJobs("received")).hasSize(jobCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12000, last", "12001, received"})
+  void waitBesideAJoinBeginsAtItsOwnMessage(long ttlMillis, String expectedId) {
+    long instanceKey =
+        deployAndStart(
+            TWO_KEYS,
+            connectItems(START, DELAY, WAIT, createNode("parallelGateway", "join")),
+            connectItems("delay", REMOTE_WAIT, "join"),
+            connectItems("remoteWait", createNode("task", "detour"), LAST_WAIT, RECEIVED));
+    client.publishMessage("stop", "k", ttlMillis, "{}");
+    publishInReverseDeliveryOrder();
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k", "remote"})
+  void overdueTimersBeforeABufferedMessageWaitForNoResend(String key) {
+    StringBuilder reminders = new StringBuilder(createTask("remind"));
+    for (int index = 0; index < 40; index++) {
+      String date = createDate(11_000 + index);
+      reminders.append(
+          connectItems(createBoundary("reminder" + index, "wait", false, date), "remind"));
+    }
+    long instanceKey =
+        deployAndStart(
+            formatKey(key),
+            connectItems(
+                START, DELAY, createNode("receiveTask", "wait messageRef='scan'"), RECEIVED),
+            reminders.toString());
+    publishAt(15_000, "scan", key);
+    runOutage();
+
+    assertThat(client.activateJobs("received")).hasSize(1);
+    assertThat(client.getActiveElementIds(instanceKey)).filteredOn("remind"::equals).hasSize(40);
+  }
+
+  /** The instance takes the later message first, because that is in its own slot. */
+  private void publishInReverseDeliveryOrder() {
+    publishAt(12_000, "stop", "remote");
+    publishAt(20_000, "scan", "k");
+    runOutage();
+  }
+
+  private long startWaitsForTwoKeys(String deadlineOwnerId) {
     return deployAndStart(
-        "{'key':'k','otherKey':'remote'}",
+        TWO_KEYS,
         connectItems(START, DELAY, createNode("receiveTask", "wait messageRef='scan'")),
-        connectItems("delay", remoteWait, RECEIVED),
+        connectItems("delay", REMOTE_WAIT, RECEIVED),
         connectItems(createBoundary("deadline", deadlineOwnerId, true, createDate(12_000)), LATE));
   }
 

@@ -117,6 +117,44 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
+  void pastDatesBehindPunctualTimersPostponeSignalsBriefly() {
+    String pastDate = createCatch("date", createTimer("timeDate", "2020-01-01T00:00:00Z"));
+    String delay = createCatch("delay", createTimer("timeDuration", "PT0.51S"));
+    client.deployResource(createProcess(PROCESS, connectItems(START, delay, pastDate, WAIT)));
+    long callId = submitBroadcast();
+    long sentAtMillis = cluster.nowMillis;
+    for (int tick = 0; tick < 500; tick++) {
+      client.createInstance(PROCESS, "k" + tick, "{}");
+      cluster.advanceTime(MemoryCluster.TICK_MILLIS);
+      assertThat(cluster.nowMillis - sentAtMillis).as("latency of a broadcast").isLessThan(300);
+      if (cluster.responses.containsKey(callId)) {
+        sentAtMillis = cluster.nowMillis;
+        callId = submitBroadcast();
+      }
+    }
+  }
+
+  @Test
+  void duplicateAnswerOfAnEarlierRoundReleasesNoPostponedSignal() {
+    client.deployResource(
+        createProcess(
+            PROCESS,
+            connectItems(START, DELAY, createCatch("receive", createMessage("scan")), WAIT)));
+    client.createInstance(PROCESS, "k", "{'key':'remote'}");
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("remote"));
+    cluster.runFor(10_600);
+    cluster.duplicationProbability = 1;
+    cluster.maxDelayMillis = 200;
+
+    long callId = submitBroadcast();
+    cluster.runFor(8_000);
+
+    assertThat(cluster.responses).doesNotContainKey(callId);
+    cluster.blockedSlots.clear();
+    client.waitForResponse(callId);
+  }
+
+  @Test
   void signalWaitsForALongRunningStepThatCallsItsProcess() {
     client.deployResource(createProcess("inner", connectItems(START, WAIT, RECEIVED)));
     client.deployResource(createProcess("outer", connectItems(START, createCall("inner"))));

@@ -44,7 +44,10 @@ public final class SignalBarrier {
   /** By source, in arrival order. Those up to the key {@link #roundId} are in the current round. */
   private final SequencedMap<Object, DelayedSignal> signals = new LinkedHashMap<>();
 
-  /** By source. They join {@link #signals} again once per resend interval. */
+  /**
+   * By source. They join {@link #signals} again on the next tick while one of them has waited for
+   * less than a resend interval, and otherwise once per interval.
+   */
   private final Map<Object, DelayedSignal> postponedSignals = new LinkedHashMap<>();
 
   /** When the first round began of each signal that has been postponed. */
@@ -158,6 +161,8 @@ public final class SignalBarrier {
     }
     if (host.getMonotonicMillis() >= resendAtMillis) {
       sendQueries();
+      // The host may have dropped the task that generates a round's id.
+      startRoundIfIdle();
     }
   }
 
@@ -212,6 +217,10 @@ public final class SignalBarrier {
       postponedSignals.put(signal.source(), signal);
       firstRoundMillisBySource.put(signal.source(), arrivalMillis);
       postponedBytes += signal.sizeBytes();
+      if (roundStartMillis - arrivalMillis < RESEND_INTERVAL_MILLIS) {
+        // A late timer usually finishes within a few ticks.
+        resumeAtMillis = roundStartMillis;
+      }
     }
   }
 
@@ -225,13 +234,39 @@ public final class SignalBarrier {
 
   /** A round's id is sent only after all its signals arrived, and no later round reuses it. */
   private void startRoundIfIdle() {
-    if (roundId == NO_ROUND && !signals.isEmpty()) {
-      roundId = signals.lastEntry().getValue().key();
-      roundStartMillis = host.getMonotonicMillis();
-      overdueMillisByName.clear();
-      uncoveredSlots.set(0, Slots.COUNT);
-      sendQueries();
+    if (roundId != NO_ROUND || signals.isEmpty()) {
+      return;
     }
+    DelayedSignal last = signals.lastEntry().getValue();
+    if (!firstRoundMillisBySource.containsKey(last.source())) {
+      startRound(last.key());
+      return;
+    }
+    // A postponed signal's key may be the id of an earlier round, whose answers can arrive twice.
+    resendAtMillis = host.getMonotonicMillis() + RESEND_INTERVAL_MILLIS;
+    host.submitTask(
+        Keys.getSlot(last.key()),
+        transaction -> {
+          long key = transaction.generateKey();
+          transaction.runAfterSuccess(() -> startRoundWithNewKey(last.source(), key));
+        });
+  }
+
+  /** If {@code source} is no longer the last signal, whatever changed that starts the round. */
+  private void startRoundWithNewKey(NamedSource source, long key) {
+    if (roundId == NO_ROUND && !signals.isEmpty() && signals.lastEntry().getKey().equals(source)) {
+      DelayedSignal last = signals.lastEntry().getValue();
+      signals.put(source, new DelayedSignal(source, key, last.sizeBytes(), last.task()));
+      startRound(key);
+    }
+  }
+
+  private void startRound(long id) {
+    roundId = id;
+    roundStartMillis = host.getMonotonicMillis();
+    overdueMillisByName.clear();
+    uncoveredSlots.set(0, Slots.COUNT);
+    sendQueries();
   }
 
   /**

@@ -42,6 +42,9 @@ public final class Interpreter {
 
   private final Removals removals;
 
+  /** The element whose step is running. */
+  private @Nullable Element stepElement;
+
   Interpreter(Execution execution) {
     this.execution = execution;
     this.removals = new Removals(execution);
@@ -80,6 +83,7 @@ public final class Interpreter {
 
   public Element activateElement(Element scope, FlowNode node) {
     Element element = scope.addChild(node);
+    TokenTimes.inheritBound(stepElement, element);
     resumeAgenda(scope.getInstance()).countActivation(scope, node);
     scheduleElement(element);
     return element;
@@ -168,7 +172,7 @@ public final class Interpreter {
   public void takeFlows(Element source, List<SequenceFlow> flows) {
     for (SequenceFlow flow : flows) {
       execution.getState().getBudget().chargeStep();
-      if (Joins.acceptToken(source.getParent(), flow)) {
+      if (Joins.acceptToken(source, flow)) {
         activateElement(source.getParent(), flow.getTarget());
       }
     }
@@ -283,6 +287,7 @@ public final class Interpreter {
       return;
     }
     Behavior behavior = getBehavior(element);
+    stepElement = element;
     try {
       execution.getStepGuard().beginStep(execution, element);
       switch (element.getState()) {
@@ -293,6 +298,7 @@ public final class Interpreter {
     } catch (StepFailure failure) {
       execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
     }
+    stepElement = null;
     execution.getStepGuard().endStep();
   }
 

@@ -63,6 +63,7 @@ public final class Lifecycle {
   void endInstance(Element root, boolean isCompleted) {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
+      TokenTimes.recordEnd(root);
       execution.getSuccessions().releaseLock(instance, root.getDefinition().getProcessId());
     }
     execution.getServices().requestRecords().moveCompletions(execution, instance);

@@ -124,6 +124,9 @@ final class SubscriptionCommands {
       returnDelivery(address, subscription, selectionKey);
     } else if (execution.getInterpreter().hasDeferredSteps(instance)) {
       repeatDelivery();
+    } else if (listUnapplied(subscription).size() == command.getDelivery().getMessagesCount()) {
+      // A timer or deferred steps came first. Accepting nothing would cost a resend timeout.
+      returnDelivery(address, subscription, selectionKey);
     } else {
       answerAccepted(subscription);
     }

@@ -81,14 +81,14 @@ public final class Subscriptions {
     assignSubscription(
         owner,
         event,
-        subscription == null ? createSubscription(process, name, correlationKey) : subscription);
+        subscription == null ? createSubscription(owner, name, correlationKey) : subscription);
   }
 
-  private Subscription createSubscription(Element process, String name, String correlationKey) {
+  private Subscription createSubscription(Element owner, String name, String correlationKey) {
     Subscription subscription =
         new Subscription(execution.getTransaction().generateKey(), name, correlationKey);
-    process.getInstance().addSubscription(subscription);
-    registerSubscription(process, subscription);
+    owner.getInstance().addSubscription(subscription);
+    registerSubscription(owner, subscription);
     return subscription;
   }
 
@@ -234,7 +234,7 @@ public final class Subscriptions {
     boolean isLive = owner.isLive();
     if (isLive) {
       subscription.setLastAppliedMessageKey(message.getKey());
-      TimerSteps.recordMessage(execution, instance, startMillis);
+      TimerSteps.recordMessage(execution, owner, startMillis);
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
       execution.getEvents().receiveMessage(owner, event, message.getVariables());
@@ -327,11 +327,12 @@ public final class Subscriptions {
     return null;
   }
 
-  private void registerSubscription(Element process, Subscription subscription) {
+  private void registerSubscription(Element owner, Subscription subscription) {
+    Element process = owner.getProcess();
     SubscriptionAddress address = createAddress(process, subscription);
     OpenSubscription open =
         OpenSubscription.newBuilder()
-            .setWaitStartMillis(getWaitStartMillis(process.getInstance(), subscription))
+            .setWaitStartMillis(getWaitStartMillis(owner, subscription))
             .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
             .build();
     SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
@@ -356,7 +357,8 @@ public final class Subscriptions {
    * and one that a timer causes began when that timer was due. A wait for a signal matches by log
    * position alone, so its time is later than any expiry.
    */
-  private long getWaitStartMillis(Instance instance, Subscription subscription) {
+  private long getWaitStartMillis(Element owner, Subscription subscription) {
+    Instance instance = owner.getInstance();
     long nowMillis = execution.getTimeMillis();
     if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
       return Long.MAX_VALUE;
@@ -366,7 +368,9 @@ public final class Subscriptions {
     if (startMillis == 0) {
       startMillis = Agenda.getStartMillis(instance);
     }
-    return startMillis == 0 ? nowMillis : Math.min(nowMillis, startMillis);
+    return startMillis == 0
+        ? nowMillis
+        : Math.min(nowMillis, Math.max(startMillis, TokenTimes.getMinStartMillis(owner)));
   }
 
   private boolean isLocal(Subscription subscription) {

@@ -80,9 +80,11 @@ final class TimerSteps {
   }
 
   /** Notes a message whose waits begin at {@code startMillis}, if it continues a timer's step. */
-  static void recordMessage(Execution execution, Instance instance, long startMillis) {
+  static void recordMessage(Execution execution, Element owner, long startMillis) {
+    Instance instance = owner.getInstance();
     if (instance.getAttributes().getTimerWaitStartMillis() != 0) {
       instance.getAttributes().setTimerWaitStartMillis(startMillis);
+      TokenTimes.recordMessage(owner, startMillis);
     }
     if (instance.getAttributes().getTimerStepDueMillis() != 0) {
       Set<String> names = listSignalNames(execution, instance);
