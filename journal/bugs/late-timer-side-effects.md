@@ -6,15 +6,19 @@
 
 **Cause.** A timer's step takes the buffered messages of different keys in any order, and each one sets the step's time. After the older one, a join, a sub-process or the instance ended at that older time.
 
-**Fix.** `TokenTimes` records the latest message within each element, and the latest arrival at each join. The tokens behind them carry that time as a lower bound of their waits. A successor counts from the root's latest message.
+The same happened without a timer, if a delivery from another slot was delayed while a job ended the other branch.
+
+**Fix.** `TokenTimes` records the latest arrival at each join, and the latest end of a branch in each scope. The tokens behind them carry that time as a lower bound of their waits.
+The successor behind a timer's step counts from the latest message of that step.
 
 **Rejected.** One maximum per instance would make a branch that follows only the older message miss what expired between the two.
 
-**Limits.** Only a timer's step records these times. A token loses its bound at a boundary timer or an event-based gateway's timer that is due at once, and an inclusive join ignores a branch that ended elsewhere.
+**Limits.** These come from reading. An inclusive join ignores a branch that ended elsewhere, and of several tokens on one incoming flow only the first counts.
+A token loses its bound at a boundary timer, or an event-based gateway's timer, that is due at once. The path behind an interrupting message counts from that message, also if the interrupted scope has taken a later input.
 
-**Cost.** Three optional fields of an element's details.
+**Cost.** Three optional fields of an element's details: 13 bytes per waiting join, and 8 per running sub-process or loop in which a branch has ended.
 
-**Test.** `LateTimerTest`, the cases that call `publishInReverseDeliveryOrder`. It was shown only in the engine's test cluster.
+**Test.** `DelayedDeliveryTest`, and the cases of `LateTimerTest` that call `publishInReverseDeliveryOrder`.
 
 ## Each overdue timer before another slot's buffered message took 0.5 s
 

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -246,6 +247,27 @@ class LateTimerTest extends EngineFixture {
   }
 
   @Test
+  @ExpectedFailure(message = "jobs after the deadline")
+  void timerPrecedesALaterMessageInALargeInstance() {
+    requireDefaultBudget();
+    deployAndStart(
+        "{'key':'k','items':" + IntStream.range(0, 300).boxed().toList() + "}",
+        connectItems(START, createSubProcess("window", DELAY, WAIT), RECEIVED),
+        connectItems(createBoundary("deadline", "window", true, createDate(12_000)), LATE),
+        connectItems(
+            "start",
+            createNode(
+                "serviceTask",
+                "each",
+                Models.createExtensions(Models.createJobType("each")),
+                Models.createLoop(false, "", ""))));
+    publishAt(15_000, "scan", "k");
+    runOutage();
+
+    assertThat(client.activateJobs("late")).as("jobs after the deadline").hasSize(1);
+  }
+
+  @Test
   void lateMessageFiresNoTimerBeforeTheEarlyMessageOfAnotherKey() {
     long instanceKey = startWaitsForTwoKeys("remoteWait");
     publishAt(0, "stop", "remote");
@@ -363,6 +385,24 @@ class LateTimerTest extends EngineFixture {
 
     assertThat(client.activateJobs("received")).hasSize(1);
     assertThat(client.getActiveElementIds(instanceKey)).filteredOn("remind"::equals).hasSize(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k", "remote"})
+  void messageThatExpiresDuringTheOutageFollowsAnEarlierTimer(String key) {
+    long instanceKey =
+        deployAndStart(
+            formatKey(key),
+            connectItems(START, createSubProcess("window", DELAY, WAIT), RECEIVED),
+            connectItems(createBoundary("reminder", "window", false, createDate(12_000)), LATE));
+    cluster.nowMillis += 15_000;
+    client.publishMessage("scan", key, 1_000, "{}");
+    cluster.minDelayMillis = 700;
+    runOutage();
+    cluster.runFor(10_000);
+
+    assertThat(client.getActiveElementIds(instanceKey))
+        .containsExactlyInAnyOrder("late", "received");
   }
 
   /** The instance takes the later message first, because that is in its own slot. */

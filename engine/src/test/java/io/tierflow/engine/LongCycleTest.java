@@ -368,6 +368,31 @@ class LongCycleTest extends EngineFixture {
     assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
   }
 
+  @Test
+  @ExpectedFailure(message = "answered calls")
+  void broadcastIsNotAnsweredDuringAFiniteCycleOfManySeconds() {
+    deployAndStart(
+        formatVariables("k", 1_000_000),
+        connectItems(START, createCatch("begin", Models.SIGNAL), "cycle"),
+        WAIT_AFTER_CYCLE);
+    long callId = client.submitHeldRequest(client.createBroadcastRequest("alert", "{}"));
+
+    cluster.runFor(DEADLINE_MILLIS);
+
+    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+  }
+
+  @Test
+  @ExpectedFailure(message = "answered calls")
+  void cancellationIsNotAnsweredDuringASuccessorsFiniteCycleOfManySeconds() {
+    long key = startWithBufferedSuccessor(1_000_000);
+    long callId = client.submitHeldRequest(createCancelRequest(key));
+
+    cluster.runFor(DEADLINE_MILLIS);
+
+    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+  }
+
   private long startWithBufferedSuccessor(int successorLimit) {
     deployModel(connectItems(MESSAGE_START, "cycle"), WAIT_AFTER_CYCLE);
     client.publishMessage("order", "k", 0, formatVariables("k", 1));

@@ -144,6 +144,19 @@ class MessageAfterTimerTest extends EngineFixture {
   }
 
   @Test
+  @ExpectedFailure(message = "elements after 17 zero durations")
+  void seventeenZeroDurationsPassOnTheDueTime() {
+    long key = startZeroDurations(17);
+    client.publishMessage("scan", "k", 10_001, "{}");
+    cluster.nowMillis += 60_000;
+    cluster.runFor(2_000);
+
+    assertThat(client.getActiveElementIds(key))
+        .as("elements after 17 zero durations")
+        .containsExactly("received");
+  }
+
+  @Test
   void publicationWithoutTtlAwaitsAZeroDurationBehindAnOverdueTimer() {
     long key = startZeroDurations(2);
     cluster.pauseTasks();

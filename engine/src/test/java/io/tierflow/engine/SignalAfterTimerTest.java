@@ -276,6 +276,45 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
+  @ExpectedFailure(message = "jobs after the broadcast")
+  void signalWaitsForALongRunningStepThatCallsAComputedProcessId() {
+    client.deployResource(createProcess("child", connectItems(START, WAIT, RECEIVED)));
+    deployAndStart(
+        "{'childId':'child','items':" + formatRange(200_000) + "}",
+        connectItems(START, DELAY, STEPS, createCall("=childId")));
+    beginTimerStep("none");
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    cluster.resumeTasks();
+
+    assertThat(client.activateJobs("received")).as("jobs after the broadcast").hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(message = "elements after the broadcast")
+  void signalWithAComputedNameWaitsForASecondOverdueTimer() {
+    String zero = createTimer("timeDuration", "PT0S");
+    String path =
+        connectItems(
+            START,
+            DELAY,
+            createCatch("second", zero),
+            createCatch("third", zero),
+            createCatch("fourth", zero),
+            WAIT,
+            RECEIVED);
+    client.deployResource(
+        createProcess(PROCESS, path).replace("name='alert'", "name='=signalName'"));
+    long key = client.createInstance(PROCESS, "k", "{'signalName':'alert'}");
+    cluster.nowMillis += 20_000;
+    client.waitForResponse(submitBroadcast());
+    cluster.runFor(1_000);
+
+    assertThat(client.getActiveElementIds(key))
+        .as("elements after the broadcast")
+        .containsExactly("received");
+  }
+
+  @Test
   void signalDoesNotWaitForTheStepsOfAProcessWithoutASignalEvent() {
     deployAndStart(
         "{'items':" + formatRange(2_000) + "}", connectItems(START, DELAY, STEPS, RECEIVED));

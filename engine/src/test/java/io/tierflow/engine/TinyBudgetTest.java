@@ -47,6 +47,9 @@ class TinyBudgetTest {
   class LateTimer extends LateTimerTest {}
 
   @Nested
+  class DelayedDelivery extends DelayedDeliveryTest {}
+
+  @Nested
   class LoopResult extends LoopResultTest {}
 
   @Nested

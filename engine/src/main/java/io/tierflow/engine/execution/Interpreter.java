@@ -83,7 +83,7 @@ public final class Interpreter {
 
   public Element activateElement(Element scope, FlowNode node) {
     Element element = scope.addChild(node);
-    TokenTimes.inheritBound(stepElement, element);
+    TokenTimes.inheritBound(execution, stepElement, element);
     resumeAgenda(scope.getInstance()).countActivation(scope, node);
     scheduleElement(element);
     return element;
@@ -172,7 +172,7 @@ public final class Interpreter {
   public void takeFlows(Element source, List<SequenceFlow> flows) {
     for (SequenceFlow flow : flows) {
       execution.getState().getBudget().chargeStep();
-      if (Joins.acceptToken(source, flow)) {
+      if (Joins.acceptToken(execution, source, flow)) {
         activateElement(source.getParent(), flow.getTarget());
       }
     }
@@ -357,6 +357,7 @@ public final class Interpreter {
       getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
       behavior.leaveElement(execution, element);
       Compensations.recordCompletion(element);
+      TokenTimes.recordCompletion(execution, element);
     }
     endElement(element, true);
   }

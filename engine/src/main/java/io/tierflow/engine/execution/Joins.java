@@ -20,7 +20,7 @@ public final class Joins {
   private Joins() {}
 
   /** Returns whether the flow's target is to be activated now; otherwise the token waits. */
-  static boolean acceptToken(Element source, SequenceFlow flow) {
+  static boolean acceptToken(Execution execution, Element source, SequenceFlow flow) {
     FlowNode target = flow.getTarget();
     boolean isJoin = target instanceof ParallelGateway || target instanceof InclusiveGateway;
     if (!isJoin || target.getIncoming().size() == 1) {
@@ -29,7 +29,7 @@ public final class Joins {
     Element scope = source.getParent();
     chargeTokenSearch(scope, target);
     if (!hasToken(scope, flow)) {
-      TokenTimes.recordArrival(source, target);
+      TokenTimes.recordArrival(execution, source, target);
     }
     addTokens(scope, flow, 1);
     if (!target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {

@@ -358,19 +358,25 @@ public final class Subscriptions {
    * position alone, so its time is later than any expiry.
    */
   private long getWaitStartMillis(Element owner, Subscription subscription) {
-    Instance instance = owner.getInstance();
-    long nowMillis = execution.getTimeMillis();
     if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
       return Long.MAX_VALUE;
     }
+    long nowMillis = execution.getTimeMillis();
+    long startMillis = getStepStartMillis(owner.getInstance());
+    return startMillis == nowMillis
+        ? nowMillis
+        : Math.clamp(TokenTimes.getMinStartMillis(owner), startMillis, nowMillis);
+  }
+
+  /** Returns the time from which the running step of {@code instance} counts. */
+  long getStepStartMillis(Instance instance) {
+    long nowMillis = execution.getTimeMillis();
     long startMillis =
         matchTimeMillis == 0 ? instance.getAttributes().getTimerWaitStartMillis() : matchTimeMillis;
     if (startMillis == 0) {
       startMillis = Agenda.getStartMillis(instance);
     }
-    return startMillis == 0
-        ? nowMillis
-        : Math.min(nowMillis, Math.max(startMillis, TokenTimes.getMinStartMillis(owner)));
+    return startMillis == 0 ? nowMillis : Math.min(nowMillis, startMillis);
   }
 
   private boolean isLocal(Subscription subscription) {

@@ -2,25 +2,24 @@ package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.engine.schema.ElementDetails;
 import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.ElementState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lower bounds for the start of the waits in a timer's step. Such a step takes the buffered
- * messages of different keys in any order, so its time goes back for a branch whose message is
- * older. A token that follows several branches must not: it counts from the latest of them.
+ * Lower bounds for the start of waits. A delayed step counts from its timer or message, which can
+ * precede an earlier step of another branch. A token that follows several branches, behind a join
+ * or a scope, counts from the latest of them.
  */
 final class TokenTimes {
   private TokenTimes() {}
 
-  /** Notes that {@code owner} and its ancestors were active at {@code matchMillis}. */
+  /** Notes a message of a timer's step, which can precede a termination by an older message. */
   static void recordMessage(Element owner, long matchMillis) {
     for (Element scope = owner; ; scope = scope.getParent()) {
-      if (scope.getDetails().getLatestMessageMillis() < matchMillis) {
-        scope.editDetails().setLatestMessageMillis(matchMillis);
-      }
+      raiseEndBound(scope, matchMillis);
       if (scope.isRoot()) {
         return;
       }
@@ -28,37 +27,37 @@ final class TokenTimes {
   }
 
   /** Notes a token of {@code source} that the next activation of {@code join} consumes. */
-  static void recordArrival(Element source, FlowNode join) {
-    long stepMillis = getStepMillis(source);
-    if (stepMillis != 0) {
-      long arrivalMillis = Math.max(stepMillis, getTokenMillis(source));
-      Element scope = source.getParent();
-      long previousMillis = scope.getDetails().getJoinArrivalMillisOrDefault(join.getIndex(), 0);
-      scope
-          .editDetails()
-          .putJoinArrivalMillis(join.getIndex(), Math.max(previousMillis, arrivalMillis));
+  static void recordArrival(Execution execution, Element source, FlowNode join) {
+    ElementDetails.Builder scope = source.getParent().editDetails();
+    long arrivalMillis = Math.max(getStepMillis(execution, source), getTokenMillis(source));
+    long previousMillis = scope.getJoinArrivalMillisOrDefault(join.getIndex(), 0);
+    scope.putJoinArrivalMillis(join.getIndex(), Math.max(previousMillis, arrivalMillis));
+  }
+
+  /** Notes the end of a branch in {@code element}'s parent. No token follows the root. */
+  static void recordCompletion(Execution execution, Element element) {
+    if (element.getNode().getOutgoing().isEmpty() && !element.getParent().isRoot()) {
+      raiseEndBound(
+          element.getParent(),
+          Math.max(getStepMillis(execution, element), getTokenMillis(element)));
     }
   }
 
   /** Bounds the start of the new {@code element}, which a step of {@code source} has activated. */
-  static void inheritBound(@Nullable Element source, Element element) {
+  static void inheritBound(Execution execution, @Nullable Element source, Element element) {
     Element scope = element.getParent();
     int index = element.getNode().getIndex();
     long minMillis = scope.getDetails().getJoinArrivalMillisOrDefault(index, 0);
     if (minMillis != 0) {
       scope.editDetails().removeJoinArrivalMillis(index);
     }
-    long stepMillis = getStepMillis(element);
-    if (stepMillis == 0) {
-      return;
-    }
     if (source != null) {
       minMillis = Math.max(minMillis, getTokenMillis(source));
     }
     if (scope.getNode() instanceof MultiInstanceBody body && body.getLoop().sequential()) {
-      minMillis = Math.max(minMillis, scope.getDetails().getLatestMessageMillis());
+      minMillis = Math.max(minMillis, scope.getDetails().getMinEndMillis());
     }
-    if (minMillis > stepMillis) {
+    if (minMillis != 0 && minMillis > getStepMillis(execution, element)) {
       element.editDetails().setMinStartMillis(minMillis);
     }
   }
@@ -74,21 +73,25 @@ final class TokenTimes {
     InstanceAttributes.Builder attributes = root.getInstance().getAttributes();
     if (attributes.getTimerWaitStartMillis() != 0) {
       attributes.setTimerWaitStartMillis(
-          Math.max(
-              attributes.getTimerWaitStartMillis(), root.getDetails().getLatestMessageMillis()));
+          Math.max(attributes.getTimerWaitStartMillis(), root.getDetails().getMinEndMillis()));
     }
   }
 
-  /** The messages within a scope precede only its end, and not the other branches in it. */
+  /** The end bound of a scope does not apply to the other branches in it. */
   private static long getTokenMillis(Element element) {
     long minMillis = element.getDetails().getMinStartMillis();
     return element.getState() == ElementState.LEAVING
-        ? Math.max(minMillis, element.getDetails().getLatestMessageMillis())
+        ? Math.max(minMillis, element.getDetails().getMinEndMillis())
         : minMillis;
   }
 
-  /** Returns 0 outside a timer's step. */
-  private static long getStepMillis(Element element) {
-    return element.getInstance().getAttributes().getTimerWaitStartMillis();
+  private static void raiseEndBound(Element element, long millis) {
+    if (element.getDetails().getMinEndMillis() < millis) {
+      element.editDetails().setMinEndMillis(millis);
+    }
+  }
+
+  private static long getStepMillis(Execution execution, Element element) {
+    return execution.getSubscriptions().getStepStartMillis(element.getInstance());
   }
 }
