@@ -4,6 +4,8 @@
 
 ## A wait behind two branches took an expired message
 
+**Symptom.** In [the script](scripts/history/wait-behind-join-takes-expired-message.py), 14 of 29 instances took it after a node's pause, and none does now.
+
 **Cause.** A timer's step takes the buffered messages of different keys in any order, and each one sets the step's time. After the older one, a join, a sub-process or the instance ended at that older time.
 
 The same happened without a timer, if a delivery from another slot was delayed while a job ended the other branch.
