@@ -19,6 +19,9 @@ import java.util.Map;
 final class MetadataChecker {
   private final Map<Long, Metadata> metadataByIndex = new HashMap<>();
 
+  /** The groups that some published version has recorded as retired. */
+  private final BitSet retiredIds = new BitSet();
+
   void checkVersion(Metadata previous, Metadata next) {
     Metadata first = metadataByIndex.putIfAbsent(next.getIndex(), next);
     assertThat(first == null || first.equals(next)).as("one version per index").isTrue();
@@ -32,6 +35,12 @@ final class MetadataChecker {
       assertThat(DroppedGroups.findIds(previous).stream())
           .as("dropped groups")
           .allMatch(droppedIds::get);
+      assertThat(droppedIds.stream())
+          .as("only retired groups are dropped")
+          .allMatch(retiredIds::get);
+      next.getGroupsList().stream()
+          .filter(Group::getRetired)
+          .forEach(group -> retiredIds.set(group.getGroupId()));
       previous.getGroupsList().stream()
           .filter(group -> !droppedIds.get(group.getGroupId()))
           .forEach(
@@ -41,6 +50,7 @@ final class MetadataChecker {
   }
 
   private static void checkGroup(Group before, Group after) {
+    assertThat(after).as("record of group %d", before.getGroupId()).isNotNull();
     assertThat(after.getLeaderTerm())
         .as("leader term")
         .isGreaterThanOrEqualTo(before.getLeaderTerm());

@@ -127,4 +127,26 @@ class MetadataCopyTest {
             checker.checkVersion(genesis, genesis.toBuilder().setIndex(4).removeSlotMap(1).build()))
         .hasMessageContaining("slot map end");
   }
+
+  @Test
+  void checkerRejectsADroppedGroupThatWasNotRetired() {
+    Metadata.Builder grown =
+        Genesis.createMetadata(List.of(Member.newBuilder().setDiskId(1).build()), 1, 1).toBuilder();
+    grown.addGroupsBuilder().setGroupId(2).setRetired(true);
+    grown.addGroupsBuilder().setGroupId(3);
+    grown.addGroupsBuilder().setGroupId(4);
+    Metadata previous = grown.setIndex(2).build();
+    MetadataChecker checker = new MetadataChecker();
+    checker.checkVersion(Metadata.getDefaultInstance(), previous);
+    checker.checkVersion(previous, previous.toBuilder().setIndex(3).removeGroups(2).build());
+
+    assertThatThrownBy(() ->
+            checker.checkVersion(
+                previous, previous.toBuilder().setIndex(4).removeGroups(3).build()))
+        .hasMessageContaining("only retired groups are dropped");
+    assertThatThrownBy(() ->
+            checker.checkVersion(
+                previous, previous.toBuilder().setIndex(5).removeGroups(4).build()))
+        .hasMessageContaining("record of group 4");
+  }
 }

@@ -2,10 +2,13 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +83,37 @@ class DiskEvidenceTest {
 
     nodeB.getNode().continueWithout(nodeA.getNodeId());
     assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "refusal of the disk that has caught up")
+  void confirmDiskAcceptsACopyThatCrashesDirectlyAfterItsCatchUp() {
+    nodeB.stop(Termination.KILL);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    nodeB.start();
+    scenario.runForMillis(5_000);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    nodeB.stop(Termination.KILL);
+    nodeB.getDisk().restoreFrom(backup);
+    nodeB.start();
+    for (int elapsedMillis = 0; !hasCaughtUp(nodeB); elapsedMillis++) {
+      assertThat(elapsedMillis).as("duration of the catch-up").isLessThan(10_000);
+      scenario.runForMillis(1);
+    }
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    Stream.of(nodeB, nodeC).forEach(Machine::start);
+    scenario.runForMillis(2_000);
+
+    assertThat(scenario.waitForResult(nodeB.getNode().confirmDisk()).getErrorMessage())
+        .as("refusal of the disk that has caught up")
+        .isEmpty();
+  }
+
+  private static boolean hasCaughtUp(Machine machine) {
+    List<ReplicaStatus> replicas = machine.getNode().getReplicas();
+    return replicas.size() == 2
+        && replicas.stream()
+            .allMatch(replica -> replica.admitted() && replica.catchUp().caughtUp());
   }
 
   @Test

@@ -443,6 +443,27 @@ class RecoveryCommandTest {
   }
 
   @Test
+  @ExpectedFailure(message = "write after the restart")
+  void groupServesAfterACrashThatFollowsADiskStall() {
+    nodeC.getNode().process().setDiskStalled(true);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.runForMillis(3_000);
+    nodeB.stop(Termination.KILL);
+    // The transport connects no new process to a node that cannot store its identity.
+    scenario.network.addFilter((from, to, _) ->
+        List.of(from, to).containsAll(List.of(nodeB.getNodeId(), nodeC.getNodeId()))
+            ? SimulatedNetwork.Filter.DROP
+            : SimulatedNetwork.Filter.PASS);
+    scenario.disableRelays();
+    nodeB.start();
+    scenario.runForMillis(30_000);
+
+    assertThat(scenario.callGateway(nodeA, Commands.setVariable(registerKey, "value", 2)).outcome())
+        .as("write after the restart")
+        .isEqualTo(Outcome.OK);
+  }
+
+  @Test
   @ExpectedFailure(message = "leader of the partition")
   void demotedReplicaRestoresTheQuorum() {
     nodeC.stop(Termination.KILL);

@@ -298,6 +298,67 @@ class DamagedReplicaTest {
   }
 
   @Test
+  @ExpectedFailure(message = "writes after the return of the intact replica")
+  void intactReplicaRepairsVotersWhoseReadsFailDuringItsDemotion() {
+    TestCluster cluster = startWithLongLogs();
+    cluster.getNode(2).killProcess();
+    ReplicaLog log = cluster.getNode(0).host.getReplicas().getFirst().getLog();
+    cluster.waitUntil(
+        "the joint configuration commits",
+        () -> log.getCommittedConfiguration().getOutgoingVotersCount() > 0);
+    cluster.nodes.subList(0, 2).forEach(node -> damageStore(node, true));
+    cluster.runForMillis(10_000);
+
+    cluster.getNode(2).start();
+
+    assertWritesResume(cluster, "writes after the return of the intact replica");
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes without the lost voter")
+  void demotedReplicaRepairsAnUnreadableSurvivor() {
+    TestCluster cluster = startWithLongLogs();
+    cluster.getNode(2).killProcess();
+    cluster.runForMillis(15_000);
+    assertThat(cluster.getNode(0).getStatus().voters()).hasSize(2);
+    cluster.getNode(1).killProcess();
+    damageStore(cluster.getNode(0), true);
+    cluster.getNode(2).start();
+    cluster.runForMillis(5_000);
+
+    for (TestNode node : List.of(cluster.getNode(0), cluster.getNode(2))) {
+      node.executeTask(() -> node.host.continueWithout(1, Set.of()));
+    }
+
+    assertWritesResume(cluster, "writes without the lost voter");
+  }
+
+  @Test
+  @ExpectedFailure(message = "writes beyond the log's retention")
+  void commitsContinueDuringARepairThatOutlastsTheLog() {
+    TestCluster cluster = startWithLongLogs();
+    cluster.getNode(2).killProcess();
+    cluster.dropMessages(RaftMessage::hasSnapshotChunk);
+    damageStore(cluster.getNode(1), false);
+    exceedBacklogBytes(cluster);
+    cluster.setLoadEnabled(true);
+    cluster.waitForWrites();
+
+    cluster.getNode(1).logStorage.setRetainedEntryCount(1);
+    cluster.runForMillis(1_000);
+
+    assertWritesResume(cluster, "writes beyond the log's retention");
+  }
+
+  private static void assertWritesResume(TestCluster cluster, String description) {
+    long acknowledgedCount = cluster.getGroup().getAcknowledgedCount();
+    cluster.runForMillis(60_000);
+    assertThat(cluster.getGroup().getAcknowledgedCount())
+        .as(description)
+        .isGreaterThan(acknowledgedCount);
+  }
+
+  @Test
   void leaderWithAnUnreadableStoreHandsOverAsSoonAsItsSuccessorHasTheLog() {
     TestCluster cluster = startWithLongLogs();
     SimulatedNetwork.Filter filter =

@@ -73,15 +73,48 @@ class ElectionTest {
 
   @Test
   void lowTermFollowerReconnectsAsLeaderCrashes() {
+    // Node 2 answers the stop query before its isolation, so the handover awaits no demotion.
+    SimulatedNetwork.Filter filter =
+        (from, to, envelope) ->
+            (from == 2 || to == 2)
+                    && !envelope.getRaft().hasStopQuery()
+                    && !envelope.getRaft().hasStopNotice()
+                ? SimulatedNetwork.Filter.DROP
+                : SimulatedNetwork.Filter.PASS;
+    cluster.network.addFilter(filter);
+    leader.executeTask(() -> leader.host.handOverLeadership(() -> {}));
+    cluster.runForMillis(cluster.settings.heartbeatIntervalMillis());
+    cluster.network.isolateNodes(List.of(2));
+    cluster.network.removeFilter(filter);
+    crashFormerLeaderAndReconnectFollower();
+    cluster.waitForWrites();
+  }
+
+  @Test
+  void lowTermFollowerReconnectsAsDegradedLeaderCrashes() {
     cluster.network.isolateNodes(List.of(2));
     leader.executeTask(() -> leader.host.setHealth(NodeHealth.DEGRADED));
+    crashFormerLeaderAndReconnectFollower();
+    cluster.waitForWrites();
+  }
+
+  @Test
+  void handoverBesideAnIsolatedVoterFollowsItsDemotion() {
+    cluster.network.isolateNodes(List.of(2));
+    leader.executeTask(() -> leader.host.handOverLeadership(() -> {}));
+    crashFormerLeaderAndReconnectFollower();
+    assertThat(cluster.getNode(1).getStatus().voters()).hasSize(2);
+    leader.start();
+    cluster.verifyStores();
+  }
+
+  private void crashFormerLeaderAndReconnectFollower() {
     cluster.waitUntil("node 1 leads", () -> cluster.findLeader() == cluster.getNode(1));
     cluster.waitForWrites();
     leader.killProcess();
     cluster.runForMillis(2_000);
     assertThat(cluster.getNode(2).getStatus().term()).isEqualTo(term);
     cluster.network.healLinks();
-    cluster.waitForWrites();
   }
 
   @ParameterizedTest

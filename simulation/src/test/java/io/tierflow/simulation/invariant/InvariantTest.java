@@ -78,6 +78,26 @@ class InvariantTest {
   }
 
   @Test
+  void rejectsADroppedGroupThatWasLiveOrThatReturns() {
+    RunningNode node = startCluster().findLeader(0);
+    Metadata.Builder metadata = createMetadata(2, 1).toBuilder();
+    metadata.addGroupsBuilder().setGroupId(1).setRetired(true);
+    metadata.addGroupsBuilder().setGroupId(2);
+    metadata.addGroupsBuilder().setGroupId(3);
+    LeaderRecordInvariant invariant = new LeaderRecordInvariant();
+    invariant.onMetadataChanged(node, metadata.build());
+    invariant.onMetadataChanged(node, metadata.setIndex(3).removeGroups(1).build());
+
+    metadata.setIndex(4).addGroups(1, Group.newBuilder().setGroupId(1));
+    assertViolates(
+        "the record never goes back", () -> invariant.onMetadataChanged(node, metadata.build()));
+    metadata.setIndex(5).removeGroups(2);
+    assertViolates(
+        "only retired groups are dropped",
+        () -> invariant.onMetadataChanged(node, metadata.build()));
+  }
+
+  @Test
   void acceptsASecondClusterOnlyBeforeAnotherNodeHasJoined() {
     List<RunningNode> nodes = startCluster().getRunningNodes();
     Metadata first = createMetadata(1, 1);

@@ -1,9 +1,11 @@
 package io.tierflow.simulation.invariant;
 
+import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.simulation.cluster.ClusterObserver;
 import io.tierflow.simulation.cluster.RunningNode;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -61,6 +63,8 @@ public final class LeaderRecordInvariant implements ClusterObserver {
         () -> older.getClusterId() + " and " + newer.getClusterId());
     Map<Integer, Group> olderGroups = new HashMap<>();
     older.getGroupsList().forEach(group -> olderGroups.put(group.getGroupId(), group));
+    DroppedGroups.findIds(older).stream()
+        .forEach(groupId -> olderGroups.put(groupId, DroppedGroups.createRecord(groupId)));
     for (Group group : newer.getGroupsList()) {
       Group before = olderGroups.getOrDefault(group.getGroupId(), Group.getDefaultInstance());
       Violation.require(
@@ -70,6 +74,23 @@ public final class LeaderRecordInvariant implements ClusterObserver {
                   && before.getCommitted().getEpoch() <= group.getCommitted().getEpoch()),
           "the record never goes back",
           () -> before + " became " + group);
+      olderGroups.remove(group.getGroupId());
     }
+    BitSet droppedIds = DroppedGroups.findIds(newer);
+    for (Group group : olderGroups.values()) {
+      Violation.require(
+          droppedIds.get(group.getGroupId())
+              && (group.getRetired() || mayRetireNext(older, group.getGroupId())),
+          "only retired groups are dropped",
+          () -> group + " is absent at index " + newer.getIndex());
+    }
+  }
+
+  /** The observer can miss the version between a retirement and the resize that drops it. */
+  private static boolean mayRetireNext(Metadata metadata, int groupId) {
+    return metadata.getResize().getLeavingPartitionIdsList().contains(groupId)
+        || (metadata.hasResize()
+            && metadata.getSlotMapList().stream()
+                .noneMatch(owner -> owner.getPartitionId() == groupId));
   }
 }

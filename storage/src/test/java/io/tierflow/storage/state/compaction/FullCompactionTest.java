@@ -3,6 +3,7 @@ package io.tierflow.storage.state.compaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,32 @@ class FullCompactionTest {
 
     assertThat(pass.selectStep(layout, new SpaceBudget(200, 400))).isNull();
     assertThat(pass.hasSkippedFiles()).isTrue();
+  }
+
+  /** The live half exceeds the budget too, so one merge of all runs cannot replace the steps. */
+  @Test
+  @ExpectedFailure(message = "step for the joined files")
+  void reclaimsHalfOfJoinedFilesThatExceedTheFreeSpace() {
+    SortedRun separateRun =
+        new SortedRun(
+            6,
+            IntStream.range(0, 10)
+                .mapToObj(index -> createFile(FILE_BYTES, 10 * index, 10 * index + 9, 0))
+                .toList());
+    assertThat(selectStepForDeletedHalf(separateRun)).as("step for separate files").isNotNull();
+
+    assertThat(selectStepForDeletedHalf(JOINED_RUN)).as("step for the joined files").isNotNull();
+  }
+
+  private static Compaction selectStepForDeletedHalf(SortedRun oldestRun) {
+    SortedRun deletions =
+        new SortedRun(
+            5,
+            IntStream.range(0, 10)
+                .mapToObj(index -> createFile(5, 10 * index, 10 * index + 9, 5))
+                .toList());
+    return new FullCompaction(FILE_BYTES, _ -> true, false)
+        .selectStep(new TableLayout(List.of(deletions, oldestRun)), new SpaceBudget(200, 400));
   }
 
   private static TableFile createFile(
