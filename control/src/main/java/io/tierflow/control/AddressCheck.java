@@ -97,7 +97,8 @@ final class AddressCheck {
     if (recorded == null) {
       return "";
     }
-    // An unchanged setting may name the former address of a member that has since moved.
+    // A setting may name the former address of a member that has since moved. An unchanged one is
+    // not compared, because the record may lack that address.
     if (!isMembersSettingAccepted
         && recorded.getDiskId() == localMember.getDiskId()
         && recorded.getMembersChecksum() != 0
@@ -106,7 +107,8 @@ final class AddressCheck {
         String configured = configuredAddresses.get(member.getNodeId());
         if (member.getNodeId() != nodeId
             && configured != null
-            && !configured.equals(member.getClusterAddress())) {
+            && !configured.equals(member.getClusterAddress())
+            && !member.getFormerClusterAddressesList().contains(configured)) {
           conflictingAddresses.put(member.getNodeId(), configured);
         }
       }

@@ -113,6 +113,33 @@ class RejoinTest {
   }
 
   @Test
+  void changedMembersMayNameAFormerAddressOfAMovedMember() {
+    TestCluster cluster = startCluster(3);
+    addNodes(cluster, 1);
+    Map<Integer, String> members = Map.of(0, "node0:1", 1, "node1:1", 2, "node2:1", 3, "node3:1");
+    TestNode movedNode = cluster.nodes.get(1);
+    for (String address : List.of("first:1", "second:1")) {
+      stopNode(cluster, movedNode);
+      cluster.expectOk(createMove(1, address));
+      restartNode(movedNode, address, members);
+      cluster.runSeconds(5);
+      cluster.waitUntilSettled();
+    }
+
+    TestNode node = cluster.nodes.get(2);
+    node.killProcess();
+    restartNode(node, "node2:1", members);
+    cluster.runSeconds(15);
+
+    assertThat(cluster.isSettled()).isTrue();
+    assertThat(findMember(cluster, 1).getClusterAddress()).isEqualTo("second:1");
+    node.killProcess();
+    restartNode(node, "node2:1", Map.of(0, "node1:1", 2, "node2:1"));
+    assertThatThrownBy(() -> cluster.runSeconds(15))
+        .hasMessageContaining("'members' was changed to contain {0=node1:1}");
+  }
+
+  @Test
   void onlyMemberChangesItsAddressWithoutAMove() {
     TestCluster cluster = startCluster(1);
     cluster.nodes.getFirst().killProcess();
