@@ -12,7 +12,7 @@ The scripts are `scripts/core/damaged-stores-exhaust-heap.py`, `damaged-survivor
 **Rejected.** A check when the command arrives misses damage between the command and the election.
 A check for any damage would end the only recovery of a readable store whose partner is lost: the demoted replica catches up from the log, and then repairs it.
 
-**Cost.** A repaired replica reads the entries after its snapshot from disk. A group whose survivor is unreadable has no recovery without the other voter.
+**Cost.** A repaired replica reads the entries after its snapshot from disk. A group whose survivor is unreadable has no recovery without the other voter; `DamagedReplicaTest.demotedReplicaRepairsAnUnreadableSurvivor` is expected to fail.
 
 A survivor whose store was damaged but readable [could still exit](unreadable-leader.md).
 

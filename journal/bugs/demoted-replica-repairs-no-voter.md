@@ -13,6 +13,7 @@ no transfer in progress, and a quorum of the new voters that has caught up. The 
 
 **Cost.** None in formats or messages.
 
-**Limits.** The log must still reach the demoted replica. A leader with an unreadable store completes no joint configuration, so by the code the group still waits if both reads fail in the middle of the demotion. That case has no test.
+**Limits.** The log must still reach the demoted replica. A leader with an unreadable store completes no joint configuration, so the group still waits if both reads fail in the middle of the demotion.
+`DamagedReplicaTest.intactReplicaRepairsVotersWhoseReadsFailDuringItsDemotion` is the expected failure. A fix changes the rules of membership, and was not tried.
 
 **Test.** `DamagedReplicaTest.twoVotersWithUnreadableStoresPromoteTheReplicaThatRepairsThem`; `scripts/operator/demoted-replica-repairs-no-voter.py`.

@@ -18,6 +18,7 @@ The read-only check compares each store's applied index with its log's base inde
 
 In that case the start still deletes the unlisted tables, and the tester's script, which counts only deleted files, reports the bug. It did so once on a busy machine.
 Flipping the last and the second last record forced the case: one table was deleted each time, and all 1,200 instances were intact.
+The script's own record, the fourth from the end, is covered in some runs, depending on when the log was last trimmed. In one of four further runs the start deleted two tables, and all instances were intact.
 
 ## Cost
 

@@ -7,4 +7,5 @@
 - **Rejected.** A fixed delay would slow every planned stop by over an election timeout.
 - **Cost.** A planned stop begins its handover one round trip later, and at least 2 ms. A voter that fails after its answer is a failure during the restart.
 - **Test.** `RecoveryCommandTest.plannedRestartDirectlyAfterASilentFailureNeedsNoOperator`.
-  `ElectionTest.lowTermFollowerReconnectsAsLeaderCrashes` relied on the bug: it used a planned stop to change the leader directly after a cut, without a demotion. It now degrades the leader instead, with the same assertions.
+  `ElectionTest.lowTermFollowerReconnectsAsLeaderCrashes` relied on the bug: it used a planned stop to change the leader directly after a cut, without a demotion. Its voter now answers the query and is then isolated, with the same assertions.
+  `handoverBesideAnIsolatedVoterFollowsItsDemotion` has the earlier order, in which the group now needs the stopped node to return.

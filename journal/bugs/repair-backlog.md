@@ -9,4 +9,4 @@
 - **Rejected.** A larger limit per group ignores the disk's size, and one disk can damage all groups. No limit could fill the space that the snapshot needs.
   With [two damaged stores](two-faulty-replicas.md) no repair runs, and the usual limit stays.
 - **Cost.** The follower's log can grow to those limits, and commits wait beyond them. The cluster protocol has one more flag.
-- **Test.** `DamagedReplicaTest.commitsThatNeedADamagedFollowerContinueUpToTheLimitOfItsLog` and `damagedFollowerThatNoCommitNeedsKeepsTheUsualBacklog`.
+- **Test.** `DamagedReplicaTest.commitsThatNeedADamagedFollowerContinueUpToTheLimitOfItsLog` and `damagedFollowerThatNoCommitNeedsKeepsTheUsualBacklog`. `commitsContinueDuringARepairThatOutlastsTheLog` is expected to fail.

@@ -46,6 +46,7 @@ That errs on the safe side, and the refusal names `--accept-data-loss`, which th
 **Fix.** A disk that has caught up adds the recorded process to its own list. A resumed replica marks its hard state, behind its entries in the log. `status` names a restored disk until its mark is durable.
 
 **Limit.** A crash can fall between the last entry and the mark, which follows within about 200 ms if the control group answers. The refusal is then right: only the absent node knows whether that entry was the last.
+`DiskEvidenceTest.confirmDiskAcceptsACopyThatCrashesDirectlyAfterItsCatchUp` is the expected failure.
 
 **Test.** `RecoveryCommandTest.confirmDiskAcceptsACopyWhoseCatchUpWasNotRecorded`, `DiskEvidenceTest.confirmDiskAcceptsAResumedReplicaThatHadCaughtUp` and `statusNamesARestoredDiskUntilItsCatchUpIsStored`.
 The simulated operator passes `--accept-data-loss` for a disk that was rolled back and still counts as outdated; all checks for lost data apply.

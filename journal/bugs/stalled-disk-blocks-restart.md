@@ -6,4 +6,4 @@
 - **Fix.** A follower reports a stalled log or store, and the leader counts that as silence: for the demotion, the promotion and the wait of a planned stop.
 - **Rejected.** Answering before the write: that is the loss which the write prevents.
 - **Cost.** A stall of 9 s leaves two voters until it ends. A crash of B before that still stops the group, as beside a dead node. So does a restart if C has had nothing to write since the stall began.
-- **Test.** `DemotionTest.voterWithAStalledDiskIsDemotedUntilItWritesAgain`; the script `core/stalled-disk-blocks-restarted-peer.py`.
+- **Test.** `DemotionTest.voterWithAStalledDiskIsDemotedUntilItWritesAgain`; the script `core/stalled-disk-blocks-restarted-peer.py`. `RecoveryCommandTest.groupServesAfterACrashThatFollowsADiskStall` is expected to fail.

@@ -40,7 +40,7 @@ but 0.1.0 already indexed those by their placement key. The first search by the 
 | The quota does not count the start events of 0.1.0's resources | Counting needs the control group to compile them. Only the limit is looser. Not attempted |
 
 An independent model tester of operators' tools found the third and fourth, which affect 0.2.0's state too.
-`StoredMailboxTest` has expected failures for the second to the fourth, on a state that release 0.1.0 wrote, and `DeploymentRegistryTest` has one for the last. The joint configuration has no test.
+`StoredMailboxTest` has expected failures for the second to the fourth, on a state that release 0.1.0 wrote, and `DeploymentRegistryTest` has one for the last.
 
 ## On real processes
 
