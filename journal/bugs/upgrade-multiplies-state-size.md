@@ -7,12 +7,24 @@ On a disk with 80% of the state to spare, the node then refused creations. The c
 
 **Cause.** That figure came from `shipment`, whose variables gain little from a dictionary. And `DictionaryRemover` stopped only at the free space at which clients are refused too.
 
-**Fix.** It pauses while the leader's free space is below the partition's state plus twice `min-free-disk`, or while any replica's disk is nearly full. The upgrade steps give both figures.
+**Fix.** It pauses while the free space is below the partition's state plus twice `min-free-disk`, or while any replica's disk is nearly full. The upgrade steps give both figures.
 A quarter of the disk as the limit was rejected, since a small cluster on a large, shared disk would never finish.
 
 **Cost.** The growth itself remains, as the price of [deleting the dictionaries](dictionary-keeps-variables.md). On a small disk they stay.
-A leader does not know its followers' free space, so a follower with a much smaller disk can still reach `min-free-disk`.
 
 **Test.** `DictionaryRemoverTest.rewritePausesWhileACopyOfTheStateWouldNotFit`.
 
-**Open.** An independent model tester of this fix showed the follower's case: `scripts/operator/upgrade-fills-follower-disk.py`. A fix needs each node's free space in the metadata, and was not tried.
+## A follower's disk
+
+**Found by** an independent model tester of that fix: `scripts/operator/upgrade-fills-follower-disk.py`.
+
+**Symptom.** The rewrite took a follower with less space than its leader to `min-free-disk`, and the idle cluster refused creations.
+
+**Cause.** The leader knew only whether a follower's disk was already nearly full.
+
+**Fix.** Each node adds its space for rewrites to the announcement that it sends every 750 ms, and the leader takes the least among the partition's replicas.
+An unreachable node counts as having none, since it would store the rewritten records on its return. The earlier guess that the metadata must change was wrong.
+
+**Cost.** One more field in `NodeStatus`. The dictionaries stay while a replica's node is down.
+
+**Test.** `DictionaryRemovalTest`, in the simulation.

@@ -32,7 +32,9 @@ public final class ClusterHealthTracker implements ClusterHealth {
   private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
   private final Map<Integer, Long> announcedNanosByPartition = new HashMap<>();
   private final Map<Integer, Boolean> isDiskNearlyFullByNode = new HashMap<>();
+  private final Map<Integer, Long> rewriteDiskBytesByNode = new HashMap<>();
   private boolean isDiskNearlyFull;
+  private long rewriteDiskBytes;
   private long nextAnnouncementNanos;
   private volatile long lastEngineNanos;
 
@@ -56,7 +58,8 @@ public final class ClusterHealthTracker implements ClusterHealth {
         NodeStatus.newBuilder()
             .setQueryId(ANNOUNCEMENT_QUERY_ID)
             .setNodeId(context.nodeId())
-            .setDiskNearlyFull(isDiskNearlyFull);
+            .setDiskNearlyFull(isDiskNearlyFull)
+            .setRewriteDiskBytes(rewriteDiskBytes);
     StatusCollector.addStatuses(status, List.of(), engines);
     Envelope envelope = Envelope.newBuilder().setNodeStatus(status).build();
     metadata
@@ -98,7 +101,19 @@ public final class ClusterHealthTracker implements ClusterHealth {
         && (announcedNanosByNode.isEmpty() || isNodeReachable(member.getNodeId()));
   }
 
+  void setRewriteDiskBytes(long byteCount) {
+    rewriteDiskBytes = byteCount;
+  }
+
+  /** Returns the announced space for optional rewrites of each reachable node. */
+  Map<Integer, Long> getRewriteDiskBytesByNode() {
+    return rewriteDiskBytesByNode.entrySet().stream()
+        .filter(entry -> isNodeReachable(entry.getKey()))
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
   void onAnnouncement(NodeStatus status) {
+    rewriteDiskBytesByNode.put(status.getNodeId(), status.getRewriteDiskBytes());
     isDiskNearlyFullByNode.put(status.getNodeId(), status.getDiskNearlyFull());
     announcedNanosByNode.put(status.getNodeId(), context.loop().getMonotonicNanos());
     status.getEnginesList().forEach(engine -> recordEngine(engine.getPartitionId()));

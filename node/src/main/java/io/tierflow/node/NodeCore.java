@@ -184,7 +184,12 @@ public final class NodeCore implements Network.Listener {
   }
 
   void setRewriteDiskBytes(long byteCount) {
-    replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setRewriteDiskBytes(byteCount));
+    clusterHealth.setRewriteDiskBytes(byteCount);
+    Map<Integer, Long> peerBytesByNode = clusterHealth.getRewriteDiskBytesByNode();
+    replicaLoops.runOnPartitionLoops(loop -> {
+      loop.getPartitions().setRewriteDiskBytes(byteCount);
+      loop.getPartitions().setPeerRewriteDiskBytes(peerBytesByNode);
+    });
   }
 
   public HealthMonitor getHealthMonitor() {

@@ -46,14 +46,12 @@ final class DictionaryRemover {
 
   /** A rewritten record is larger, so the pass pauses while a copy of the state would not fit. */
   void onTick(long stateBytes) {
-    boolean hasSpace =
-        state.environment.rewriteDiskBytes >= stateBytes
-            && !state.environment.hasNearlyFullDisk(state.getPartitionId());
-    if (!hasSpace && !dictionaryKeys.isEmpty() && nextStep != null) {
+    if (!dictionaryKeys.isEmpty() && nextStep != null && !hasDiskSpace(stateBytes)) {
       if (!hasLoggedPause) {
         hasLoggedPause = true;
         LOG.warn(
-            "Partition {} keeps its compression dictionaries until more disk space is free",
+            "Partition {} keeps its compression dictionaries until the nodes of all its replicas"
+                + " are reachable and have disk space for a copy of its state",
             state.getPartitionId());
       }
       return;
@@ -63,6 +61,11 @@ final class DictionaryRemover {
       nextStep = null;
       step.run();
     }
+  }
+
+  private boolean hasDiskSpace(long stateBytes) {
+    return state.environment.getRewriteDiskBytes(state.getPartitionId()) >= stateBytes
+        && !state.environment.hasNearlyFullDisk(state.getPartitionId());
   }
 
   private void findDictionaries() {

@@ -12,6 +12,7 @@ import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -44,6 +45,7 @@ final class PartitionEnvironment {
   Metadata metadata = Metadata.getDefaultInstance();
   boolean diskNearlyFull;
   long rewriteDiskBytes = Long.MAX_VALUE;
+  Map<Integer, Long> peerRewriteDiskBytesByNode = Map.of();
 
   /** The uncompressed size of all proposed entries that are not yet applied. */
   long unappliedBytes;
@@ -91,6 +93,19 @@ final class PartitionEnvironment {
   /** A follower stores all that its leader accepts, so its disk counts as much as the leader's. */
   boolean hasNearlyFullDisk(int partitionId) {
     return diskNearlyFull || partitionsWithFullReplica.get(partitionId);
+  }
+
+  /**
+   * Returns the least space for optional rewrites among the nodes of the partition's replicas. An
+   * unreachable node has none, since it would store the rewritten records on its return.
+   */
+  long getRewriteDiskBytes(int partitionId) {
+    return metadata.getGroupsList().stream()
+        .filter(group -> group.getGroupId() == partitionId)
+        .flatMap(group -> group.getTarget().getReplicasList().stream())
+        .filter(replica -> replica.getNodeId() != context.nodeId())
+        .mapToLong(replica -> peerRewriteDiskBytesByNode.getOrDefault(replica.getNodeId(), -1L))
+        .reduce(rewriteDiskBytes, Math::min);
   }
 
   long getMonotonicMillis() {

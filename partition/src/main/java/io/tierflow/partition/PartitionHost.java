@@ -119,6 +119,11 @@ public final class PartitionHost {
     environment.rewriteDiskBytes = byteCount;
   }
 
+  /** Like {@link #setRewriteDiskBytes}, for each reachable node. */
+  public void setPeerRewriteDiskBytes(Map<Integer, Long> bytesByNode) {
+    environment.peerRewriteDiskBytesByNode = bytesByNode;
+  }
+
   /**
    * Has the effect of {@link #setDiskNearlyFull} on each partition with a replica on these nodes.
    */
