@@ -20,7 +20,7 @@ The sizes of the files over time, and RocksDB's log of each step, show two cause
 
 **The pass is slow.** In the script, creations were accepted after about 40 s, 217 MiB were free after 60 s, and 300 MiB after 110 s. Compaction ran throughout.
 
-- Once no level is free below level 1, each merge out of level 0 is followed by a rewrite of level 2, which holds all earlier ones. Moving 22 files thus read 3.2 GiB and took 68 s, and the deletions came last.
+- Once no level is free below level 1, each merge out of level 0 is followed by a rewrite of level 2, which holds all earlier ones. Moving 22 files thus read 3.3 GiB and took 78 s, and the deletions came last.
 - Above about twice `min-free-disk`, the rate falls from 96 to 24 MiB/s, which counts reads and writes.
 
 Keeping the high rate for the whole pass would take CPU from a node that serves again. Another order of steps would change the part that `FullDiskTest` showed to be fragile. Neither was tried.
