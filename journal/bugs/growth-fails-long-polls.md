@@ -7,7 +7,7 @@
 **Cause.** A long poll needs a confirmation of every partition that has had a term. A new partition counted from its first term, before it could have confirmed any demand.
 
 **Fix.** If only partitions that have never confirmed a demand are missing at its timeout, a long poll runs the final check of a short poll. It answers
-"no jobs" once an owner of every slot has confirmed that, so a partition without slots is not needed.
+"no jobs" once an owner of every slot has confirmed that, so a partition without slots is not needed. [Every long poll](long-poll-answers-no-jobs.md) now needs that evidence.
 
 Rejected: skipping partitions that own no slot in the gateway's routing table, which may be older than a move.
 First attempt: the final check for any missing partition. It delayed each refusal during an outage, and `JobDeliveryTest.aLongPollFailsIfOnePartitionHasNotServedIt` failed.

@@ -15,8 +15,8 @@ report outlives a subscription. A poll that has some jobs waits for the same evi
 A late answer's refusal follows the return of its jobs. A Node.js client's poll waits for up to 60 s, and is then refused like any other.
 
 Rejected: waiting for a failed gateway until its leases end. Polls would be refused for a whole job timeout after each kill. After 3 s without an
-answer, its jobs count as delivered, which is the documented fate of jobs on their way to a failed node. Also rejected: fresh evidence for each long poll, which
-costs a demand per partition and poll. A long poll is refused if a partition has no serving leader at its end and confirmed nothing during it.
+answer, its jobs count as delivered, which is the documented fate of jobs on their way to a failed node. Also rejected, [wrongly](long-poll-answers-no-jobs.md):
+fresh evidence for each long poll, for its cost of a demand per partition and poll.
 
 **Cost.** A poll that does not wait and gets fewer jobs than it asked for takes about two more quorum rounds. For up to 3 s after a node's failure, one that finds no job is refused.
 

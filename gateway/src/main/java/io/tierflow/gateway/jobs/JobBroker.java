@@ -212,6 +212,12 @@ public final class JobBroker {
     return nextSequence;
   }
 
+  /** Every demand lists all subscriptions, so one check serves the long polls of all of them. */
+  void startBacklogCheck() {
+    long sequence = requestSync();
+    subscriptions.values().forEach(subscription -> subscription.startBacklogCheck(sequence));
+  }
+
   /** Sends all partitions the next demand, even if their credit has not changed. */
   void requestDemands() {
     sessions.values().forEach(session -> session.requestUpdate(false));

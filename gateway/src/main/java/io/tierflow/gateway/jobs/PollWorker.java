@@ -15,15 +15,24 @@ final class PollWorker extends Worker {
   /** Half of a smaller poll leaves no room for a stream's job and the one that is just ending. */
   private static final int MIN_SHARED_JOBS = 3;
 
+  /**
+   * A long poll asks for evidence after half of its duration, or after this long. That is below the
+   * refresh interval of {@link JobSession}, so that the demand replaces a refresh.
+   */
+  private static final long MAX_CHECK_DELAY_MILLIS = 4_000;
+
   final PollRequest request;
+
+  /** The first demand after the call. */
+  final long openedSequence;
 
   /** The first demand whose confirmation shows the backlog that this poll must see. */
   long requiredSequence;
 
   private final JobHost host;
-  private final long openedSequence;
   private EventLoop.Timer timer;
   private boolean isInFinalCheck;
+  private boolean hasSeenEmptyBacklog;
 
   /** A job was leased for this poll, but returned because its lease had expired on arrival. */
   private boolean hasMissedJob;
@@ -32,20 +41,36 @@ final class PollWorker extends Worker {
     super(subscription, receiver, false);
     this.host = host;
     this.request = request;
-    requiredSequence = subscription.firstSequence;
     openedSequence = subscription.broker.getNextSequence();
-    isInFinalCheck = request.isImmediate();
-    timer =
-        request.isShort() && !request.isImmediate()
-            ? scheduleTask(request.timeoutMillis(), this::startFinalCheck)
-            : scheduleTask(request.getMaxDurationMillis(), this::handleTimeout);
+    requiredSequence = request.isShort() ? openedSequence : subscription.firstSequence;
+    if (request.isImmediate()) {
+      timer = scheduleTask(request.getMaxDurationMillis(), this::answerPoll);
+    } else if (request.isShort()) {
+      timer = scheduleTask(request.timeoutMillis(), this::startFinalCheck);
+    } else {
+      long timeoutNanos = host.getNanos() + MILLISECONDS.toNanos(request.getMaxDurationMillis());
+      timer =
+          scheduleTask(
+              Math.min(request.getMaxDurationMillis() / 2, MAX_CHECK_DELAY_MILLIS),
+              () -> requestEvidence(timeoutNanos));
+    }
   }
 
-  /** A long poll that ends just as a partition starts needs the evidence of a short poll. */
+  /** Most long polls get a job before this, or share the check that another one has started. */
+  private void requestEvidence(long timeoutNanos) {
+    timer = host.scheduleTask(Math.max(0, timeoutNanos - host.getNanos()), this::handleTimeout);
+    if (!subscription.isInBacklogCheck(this)) {
+      subscription.broker.startBacklogCheck();
+    }
+  }
+
+  /** A long poll waits for outstanding evidence, unless a partition is known to be unavailable. */
   private void handleTimeout() {
-    if (!isInFinalCheck
+    JobBroker broker = subscription.broker;
+    if (!canAnswerLongPollEmpty()
         && subscription.heldJobs.isEmpty()
-        && subscription.broker.awaitsOnlyNewPartitions(subscription, openedSequence)) {
+        && (broker.hasServedPoll(subscription, openedSequence)
+            || broker.awaitsOnlyNewPartitions(subscription, openedSequence))) {
       startFinalCheck();
     } else {
       answerPoll();
@@ -56,7 +81,25 @@ final class PollWorker extends Worker {
     timer =
         scheduleTask(request.getFinalCheckEndMillis() - request.timeoutMillis(), this::answerPoll);
     isInFinalCheck = true;
-    subscription.addShortPoll(this);
+    if (request.isShort()) {
+      subscription.addShortPoll(this);
+    }
+  }
+
+  /** Call when every slot has confirmed an empty backlog since this long poll was opened. */
+  void recordEmptyBacklog() {
+    hasSeenEmptyBacklog = true;
+    if (isInFinalCheck) {
+      answerPoll();
+    }
+  }
+
+  /** A poll without free capacity needs no evidence: its worker's stream gets the jobs instead. */
+  private boolean canAnswerLongPollEmpty() {
+    JobBroker broker = subscription.broker;
+    return broker.hasServedPoll(subscription, openedSequence)
+        ? hasSeenEmptyBacklog || getFreeCapacity() == 0
+        : hasSeenEmptyBacklog && broker.awaitsOnlyNewPartitions(subscription, openedSequence);
   }
 
   private EventLoop.Timer scheduleTask(long delayMillis, Runnable task) {
@@ -156,16 +199,15 @@ final class PollWorker extends Worker {
 
   /** An empty answer claims that no job exists, so a poll without evidence of that is refused. */
   private void finishWithoutJobs() {
-    JobBroker broker = subscription.broker;
     boolean hasEvidence =
-        isInFinalCheck
+        request.isShort()
             ? subscription.isBacklogEmpty(requiredSequence)
-            : broker.hasServedPoll(subscription, openedSequence);
+            : canAnswerLongPollEmpty();
     if (hasEvidence && !hasMissedJob) {
       finishPoll(List.of());
       return;
     }
-    if (!request.isShort()) {
+    if (!request.isShort() && !subscription.broker.hasServedPoll(subscription, openedSequence)) {
       // Another node may reach the leaders that this one does not.
       relocate();
     }

@@ -50,6 +50,12 @@ final class Subscription {
   /** Polls that end as soon as no backlog is left, oldest first. */
   private final SequencedSet<PollWorker> shortPolls = new LinkedHashSet<>();
 
+  /** Long polls since whose opening not every slot has confirmed an empty backlog, oldest first. */
+  private final SequencedSet<PollWorker> unconfirmedPolls = new LinkedHashSet<>();
+
+  /** The demand of the last {@link #startBacklogCheck}. */
+  private long checkSequence;
+
   private WorkerMix localMix = WorkerMix.getDefaultInstance();
 
   /** Includes the workers of other gateways. */
@@ -96,7 +102,7 @@ final class Subscription {
         .setIssueLimit(credit.issueLimit)
         .setFreeWorkerCount(pool.getWorkerCount())
         .setMix(localMix)
-        .setHasShortPoll(!shortPolls.isEmpty())
+        .setHasShortPoll(!shortPolls.isEmpty() || isBacklogCheckRunning())
         .setMaxPayloadBytes(maxPayloadBytes)
         .build();
   }
@@ -146,8 +152,24 @@ final class Subscription {
     if (poll.request.isImmediate()) {
       stopAwaitingPolls(Long.MAX_VALUE);
       addShortPoll(poll);
+    } else if (!poll.request.isShort()) {
+      unconfirmedPolls.add(poll);
     }
     addWorker(poll);
+  }
+
+  /** From the demand {@code sequence} on, asks for the evidence that the open long polls lack. */
+  void startBacklogCheck(long sequence) {
+    checkSequence = sequence;
+  }
+
+  /** Returns whether the evidence for the long poll {@code poll} has been requested. */
+  boolean isInBacklogCheck(PollWorker poll) {
+    return poll.openedSequence <= checkSequence;
+  }
+
+  private boolean isBacklogCheckRunning() {
+    return !unconfirmedPolls.isEmpty() && isInBacklogCheck(unconfirmedPolls.getFirst());
   }
 
   void addShortPoll(PollWorker poll) {
@@ -168,6 +190,7 @@ final class Subscription {
     workers.remove(worker);
     if (worker instanceof PollWorker poll) {
       polling.changeActivity(poll, -1);
+      unconfirmedPolls.remove(poll);
       setMaxPayloadBytes(PayloadLimits.UNLIMITED);
       if (shortPolls.remove(poll) && shortPolls.isEmpty()) {
         broker.requestDemands();
@@ -291,6 +314,9 @@ final class Subscription {
     heldJobs.returnAllJobs();
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
+    }
+    while (isBacklogCheckRunning() && isBacklogEmpty(unconfirmedPolls.getFirst().openedSequence)) {
+      unconfirmedPolls.removeFirst().recordEmptyBacklog();
     }
   }
 

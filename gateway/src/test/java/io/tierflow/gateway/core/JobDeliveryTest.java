@@ -157,15 +157,18 @@ class JobDeliveryTest {
   }
 
   @Test
-  void renewingAnIdleLongPollSendsNoDemand() {
+  void anIdleLongPollSendsOneDemandForItsEvidenceAndNoneForItsRenewal() {
     startCluster(1, 16);
     pollWithPauses();
-    fixture.runMillis(500);
-    fixture.cluster.demandCount = 0;
+    fixture.runMillis(550);
 
-    fixture.runMillis(4_000);
-
-    assertThat(fixture.cluster.demandCount).isZero();
+    for (int round = 0; round < 4; round++) {
+      fixture.cluster.demandCount = 0;
+      fixture.runMillis(1_000);
+      assertThat(fixture.cluster.demandCount).as("demands around the renewal").isZero();
+      fixture.runMillis(100);
+      assertThat(fixture.cluster.demandCount).as("demands at half the timeout").isEqualTo(16);
+    }
   }
 
   /** The stock worker pauses for 100 ms after an empty poll. */
