@@ -11,6 +11,10 @@ Starting such calls at once was rejected, because all of them would reach a new 
 
 **Cost.** Up to 48 MiB more of waiting calls during an outage, and twice the rate of large calls just after it. Each recovering partition can have two more large queries in flight.
 
-**Limit.** Partitions without a leader share the second queue, so a long outage of one can delay or refuse the large calls that meet another's election.
+**Second fix.** Partitions without a leader share the second queue. A large call that met a short election therefore waited behind all calls of a stopped partition, for up to 8 s.
+In that queue, the calls whose partition serves again now go first, so they wait for at most one turn of 500 ms. A model found this by reading the code; it was shown with a fake cluster, not on real processes.
+
+**Limit.** While 48 MiB wait for a stopped partition, a large call that meets another's election is refused with `RESOURCE_EXHAUSTED`. A test expects that failure.
+A queue per partition would need a memory limit that does not grow with their number, and was not built.
 
 **Test.** `LargeCallIsolationTest`.

@@ -6,10 +6,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.EventLoop;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,21 +43,25 @@ final class LargeCallQueue {
   private final CoreContext context;
   private final Starter starter;
   private final IntFunction<@Nullable LargeCallQueue> findFallbackQueue;
+  private final IntPredicate isPreferredSlot;
   private final Consumer<Boolean> refusalListener;
-  private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
+  private final List<WaitingCall> waitingCalls = new ArrayList<>();
   private long waitingBytes;
   private long activeBytes;
   private long smallCallsEndNanos;
 
   /**
    * @param findFallbackQueue returns the queue that takes over a call to a slot, or null
+   * @param isPreferredSlot whether the calls to a slot pass the other waiting calls
    * @param refusalListener learns whether this queue refuses further calls
    */
   LargeCallQueue(
       CoreContext context,
       Starter starter,
       IntFunction<@Nullable LargeCallQueue> findFallbackQueue,
+      IntPredicate isPreferredSlot,
       Consumer<Boolean> refusalListener) {
+    this.isPreferredSlot = isPreferredSlot;
     this.findFallbackQueue = findFallbackQueue;
     this.refusalListener = refusalListener;
     this.context = context;
@@ -90,11 +95,14 @@ final class LargeCallQueue {
   }
 
   private void startCalls() {
-    while (!waitingCalls.isEmpty()
-        && (activeBytes == 0
-            || activeBytes + Requests.estimateHeapBytes(waitingCalls.element().request)
-                <= MAX_ACTIVE_BYTES)) {
-      WaitingCall call = waitingCalls.remove();
+    while (!waitingCalls.isEmpty()) {
+      int index = findNextCallIndex();
+      WaitingCall call = waitingCalls.get(index);
+      if (activeBytes > 0
+          && activeBytes + Requests.estimateHeapBytes(call.request) > MAX_ACTIVE_BYTES) {
+        break;
+      }
+      waitingCalls.remove(index);
       waitingBytes -= Requests.estimateHeapBytes(call.request);
       long timeoutMillis = NANOSECONDS.toMillis(call.deadlineNanos - context.getNanos());
       LargeCallQueue fallback = findFallbackQueue.apply(call.request.getSlot());
@@ -115,6 +123,15 @@ final class LargeCallQueue {
       }
     }
     refusalListener.accept(waitingBytes >= MAX_WAITING_BYTES);
+  }
+
+  private int findNextCallIndex() {
+    for (int index = 0; index < waitingCalls.size(); index++) {
+      if (isPreferredSlot.test(waitingCalls.get(index).request.getSlot())) {
+        return index;
+      }
+    }
+    return 0;
   }
 
   private void refuseCall(ResultCallback callback) {

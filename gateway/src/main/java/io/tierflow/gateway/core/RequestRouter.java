@@ -68,8 +68,10 @@ final class RequestRouter {
             context,
             this::admitCall,
             this::findFallbackQueue,
+            _ -> true,
             context.gates::setRefusingLargeCalls);
-    leaderlessLargeCalls = new LargeCallQueue(context, this::admitCall, _ -> null, _ -> {});
+    leaderlessLargeCalls =
+        new LargeCallQueue(context, this::admitCall, _ -> null, this::isServing, _ -> {});
     tickTimer = new DeadlineTimer(context, this::checkTimeouts);
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,46 @@ class LargeCallIsolationTest {
 
     assertThat(excess).hasSizeGreaterThan(20).containsOnly(Outcome.OVERLOADED);
     assertRecovery(held);
+  }
+
+  @Test
+  void largeCallThatMetAnElectionPassesThoseOfAStoppedPartition() {
+    Request.Builder call = CoreFixture.createPublication(0, "m").toBuilder();
+    call.getPublishMessageBuilder().setVariables(ByteString.copyFrom(new byte[3 << 20]));
+    fixture.cluster.deposeLeader(STOPPED_PARTITION);
+    List<Outcome> held = submitRequests(call, STOPPED_PARTITION, 10);
+    fixture.runMillis(600);
+
+    List<Outcome> outcomes = submitRequestsDuringElection(call);
+
+    assertThat(outcomes).as("outcomes after the election").hasSize(3).containsOnly(Outcome.OK);
+    assertRecovery(held);
+  }
+
+  @Test
+  @ExpectedFailure(message = "outcomes after the election")
+  void largeCallThatMeetsAnElectionIsNotRefusedForThoseOfAStoppedPartition() {
+    Request.Builder call = CoreFixture.createPublication(0, "m").toBuilder();
+    call.getPublishMessageBuilder().setVariables(ByteString.copyFrom(new byte[3 << 20]));
+    fixture.cluster.deposeLeader(STOPPED_PARTITION);
+    submitRequests(call, STOPPED_PARTITION, 10);
+    fixture.runMillis(600);
+    submitRequests(call, STOPPED_PARTITION, 30);
+
+    List<Outcome> outcomes = submitRequestsDuringElection(call);
+
+    assertThat(outcomes).as("outcomes after the election").hasSize(3).containsOnly(Outcome.OK);
+  }
+
+  private List<Outcome> submitRequestsDuringElection(Request.Builder call) {
+    fixture.cluster.deposeLeader(HEALTHY_PARTITION);
+    submitRequests(CoreFixture.createPublication(0, "small").toBuilder(), HEALTHY_PARTITION, 1);
+    fixture.runMillis(50);
+    List<Outcome> outcomes = submitRequests(call, HEALTHY_PARTITION, 3);
+    fixture.runMillis(50);
+    core.onLeaderHint(fixture.cluster.electLeader(HEALTHY_PARTITION));
+    fixture.runMillis(600);
+    return outcomes;
   }
 
   @Test
