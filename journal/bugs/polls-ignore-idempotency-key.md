@@ -104,11 +104,24 @@ A claim ends when its call fails, is cancelled or finds nothing, or else after t
 **Cost.** A second commit per poll with a key. After a node's failure, the repeat of its open poll is refused instead of empty, until it gets a job or the claim expires.
 Of two long polls without a job, the earlier one is refused if the other outlasts it by 500 ms.
 
-**Limit.** After a stall of 1.5 s, the stored result can lack the jobs that the stalled call held. They are available again when it continues.
-That breaks the promise that a poll which does not wait gets all existing jobs, so `PollClaimSimulationTest.repeatOmitsNoJobThatTheStalledFirstCallHolds` is an expected failure.
-Refusing every partial result beside another claim would fix it, and was not built: after a node's kill, a worker that keeps its key would get no job for a job timeout.
-
 **Tests.** `PollClaimTest`, `PollClaimSimulationTest`, `IdempotentPollClaimTest` and `scripts/history/stalled-poll-answers-no-jobs.py`.
+
+## Concurrent polls omitted jobs across a stall
+
+**Found by** a model, as the limit of the stored claims.
+
+**Symptom.** After a stall of 1.5 s, the stored result of a poll that does not wait lacked the jobs that the stalled call held. With a pause of 6 s, 135 of 400 results had only the newer of two jobs.
+
+**Cause.** Only an empty result needed a sole claimant. A result with room for more jobs also says that no further job exists.
+
+**Fix.** Such a result needs a sole claimant too. A rejected call returns its jobs, then releases its claim, and fails with `UNAVAILABLE`.
+The release invalidates the other call's evidence, so both can fail, and the retry gets all jobs.
+
+**Option that lost.** Accepting the stalled call's result after the repeat has released its claim. The partition cannot tell whether that call polled before or after the repeat.
+
+**Cost.** If a node is killed during such a poll, repeats with its key fail until they are full or the claim expires, after the job timeout plus 11 s. A new key is not affected.
+
+**Tests.** `PollClaimTest`, `PollClaimSimulationTest.repeatOmitsNoJobThatTheStalledFirstCallHolds`, `IdempotentPollClaimTest` and `scripts/history/stalled-poll-omits-jobs.py`.
 
 ## The repeat of a long poll got the stored result late
 

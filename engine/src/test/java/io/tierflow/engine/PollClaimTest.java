@@ -71,6 +71,29 @@ class PollClaimTest extends EngineFixture {
   }
 
   @Test
+  void callsThatSplitTheJobsStoreNeitherPart() {
+    claimKeyTwice();
+
+    assertThat(storeExhaustiveResult(2)).isEqualTo(Status.ALREADY_EXISTS);
+    sendCommand(2, StorePollResult.newBuilder().setReleaseClaim(true));
+    assertThat(storeExhaustiveResult(1)).isEqualTo(Status.ALREADY_EXISTS);
+    sendCommand(1, StorePollResult.newBuilder().setReleaseClaim(true));
+
+    claimKey(3);
+    assertThat(storeExhaustiveResult(3)).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void callWithRejectedJobsKeepsItsClaimAndCannotStoreThemLater() {
+    claimKeyTwice();
+
+    assertThat(storeExhaustiveResult(1)).isEqualTo(Status.ALREADY_EXISTS);
+
+    assertThat(storeEmptyResult(2)).isEqualTo(Status.ALREADY_EXISTS);
+    assertThat(storeExhaustiveResult(1)).isEqualTo(Status.ALREADY_EXISTS);
+  }
+
+  @Test
   void claimOfAKilledNodeExpires() {
     claimKey(1);
 
@@ -97,6 +120,12 @@ class PollClaimTest extends EngineFixture {
 
   private Status storeEmptyResult(long claimantId) {
     return storeResult(claimantId, PollResult.getDefaultInstance()).getStatus();
+  }
+
+  private Status storeExhaustiveResult(long claimantId) {
+    StorePollResult.Builder command =
+        StorePollResult.newBuilder().setResult(ONE_JOB).setImpliesEmptyBacklog(true);
+    return sendCommand(claimantId, command).getStatus();
   }
 
   private Response storeResult(long claimantId, PollResult result) {

@@ -3,17 +3,23 @@ package io.tierflow.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.testing.FakeCluster;
+import io.tierflow.gateway.testing.FakeJobs;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.StorePollResult;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class IdempotentPollClaimTest {
@@ -53,6 +59,36 @@ class IdempotentPollClaimTest {
 
     assertThat(response.get().statusCode()).isEqualTo(503);
     fixture.waitUntil(claimantIds::isEmpty);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 2, 503", "-1, 1, 200", "100, 2, 200", "1000, 2, 200"})
+  void onlyAPollThatPromisesAllJobsAndHasRoomReturnsThemBesideAnotherClaim(
+      long requestTimeoutMillis, int maxJobs, int expectedStatus) throws Exception {
+    FakeJobs jobs = fixture.cluster.jobs;
+    Queue<Integer> returnCountsAtRelease = new ConcurrentLinkedQueue<>();
+    fixture.cluster.responder =
+        request -> {
+          StorePollResult command = request.getStorePollResult();
+          if (command.hasReleaseClaim()) {
+            returnCountsAtRelease.add(jobs.returnedLeaseIds.size());
+          }
+          return command.hasResult() && !command.getImpliesEmptyBacklog()
+              ? Response.newBuilder().setPollResult(command.getResult())
+              : rejectEveryResult(request);
+        };
+    fixture.callOnLoop(() -> jobs.createJob(0, "{}"));
+    HttpRequest poll =
+        IdempotentPollExpiryTest.createPoll(
+            fixture.server.getHttpPort(), "poll", TIMEOUT_MILLIS, requestTimeoutMillis, maxJobs);
+
+    HttpResponse<String> response = http.send(poll, HttpResponse.BodyHandlers.ofString());
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    if (expectedStatus == 503) {
+      fixture.waitUntil(() -> !returnCountsAtRelease.isEmpty());
+      assertThat(returnCountsAtRelease).containsOnly(1);
+    }
   }
 
   private Future<HttpResponse<String>> startPoll() throws Exception {

@@ -77,9 +77,14 @@ class IdempotentPollExpiryTest {
 
   static HttpRequest createPoll(
       int port, String key, long jobTimeoutMillis, long requestTimeoutMillis) {
+    return createPoll(port, key, jobTimeoutMillis, requestTimeoutMillis, 1);
+  }
+
+  static HttpRequest createPoll(
+      int port, String key, long jobTimeoutMillis, long requestTimeoutMillis, int maxJobs) {
     String body =
-        "{\"type\": \"%s\", \"maxJobsToActivate\": 1, \"timeout\": %d, \"requestTimeout\": %d}"
-            .formatted(FakeJobs.TYPE, jobTimeoutMillis, requestTimeoutMillis);
+        "{\"type\": \"%s\", \"maxJobsToActivate\": %d, \"timeout\": %d, \"requestTimeout\": %d}"
+            .formatted(FakeJobs.TYPE, maxJobs, jobTimeoutMillis, requestTimeoutMillis);
     return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v2/jobs/activation"))
         .header("Content-Type", "application/json")
         .header("idempotency-key", key)

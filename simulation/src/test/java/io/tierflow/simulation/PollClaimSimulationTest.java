@@ -11,7 +11,6 @@ import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.PollResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.StorePollResult;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
@@ -52,12 +51,12 @@ class PollClaimSimulationTest {
 
     assertThat(tryClaimKey(second, 2)).isTrue();
 
-    assertThat(sendResult(second, 2, pollJobs(second)).outcome()).isEqualTo(Outcome.ALREADY_EXISTS);
+    assertThat(sendResult(second, 2, pollJobs(second), true).outcome())
+        .isEqualTo(Outcome.ALREADY_EXISTS);
     assertThat(storeResult(first, 1, firstJobs)).hasSize(1).isEqualTo(firstJobs);
   }
 
   @Test
-  @ExpectedFailure(message = "jobs in the result of both calls")
   void repeatOmitsNoJobThatTheStalledFirstCallHolds() {
     Machine first = scenario.getFollowers(1).getFirst();
     Machine second = scenario.getFollowers(1).getLast();
@@ -69,11 +68,25 @@ class PollClaimSimulationTest {
     scenario.scheduler.runFor(CLAIM_DURATION);
 
     assertThat(tryClaimKey(second, 2)).isTrue();
-    sendResult(second, 2, pollJobs(second, 2));
+    List<LeasedJob> secondJobs = pollJobs(second, 2);
 
-    assertThat(storeResult(first, 1, firstJobs))
-        .as("jobs in the result of both calls")
-        .containsAll(firstJobs);
+    assertRejectionAndRelease(second, 2, secondJobs);
+    assertRejectionAndRelease(first, 1, firstJobs);
+    assertThat(tryClaimKey(second, 3)).isTrue();
+    CallResult retry = sendResult(second, 3, pollJobs(second, 3), true);
+    assertThat(retry.response().getPollResult().getJobsList()).hasSize(2);
+  }
+
+  private void assertRejectionAndRelease(Machine machine, long claimantId, List<LeasedJob> jobs) {
+    assertThat(sendResult(machine, claimantId, jobs, true).outcome())
+        .as("outcome of a result with %d of 2 jobs", jobs.size())
+        .isEqualTo(Outcome.ALREADY_EXISTS);
+    List<Boolean> returns = new ArrayList<>();
+    StockWorkerModel.callGateway(
+        machine, gateway -> gateway.returnJobs(jobs, () -> returns.add(true)));
+    scenario.waitForResult(returns);
+    sendCommand(
+        machine, StorePollResult.newBuilder().setClaimantId(claimantId).setReleaseClaim(true));
   }
 
   /** {@code fault} and the second call occur between the first call's poll and its commit. */
@@ -120,15 +133,20 @@ class PollClaimSimulationTest {
 
   /** Returns the jobs of the first result that was stored for the key. */
   private List<LeasedJob> storeResult(Machine machine, long claimantId, List<LeasedJob> jobs) {
-    CallResult result = sendResult(machine, claimantId, jobs);
+    CallResult result = sendResult(machine, claimantId, jobs, jobs.isEmpty());
     assertThat(result.outcome()).isEqualTo(Outcome.OK);
     return result.response().getPollResult().getJobsList();
   }
 
-  private CallResult sendResult(Machine machine, long claimantId, List<LeasedJob> jobs) {
+  private CallResult sendResult(
+      Machine machine, long claimantId, List<LeasedJob> jobs, boolean hasRoom) {
     PollResult.Builder result = PollResult.newBuilder().addAllJobs(jobs);
     return sendCommand(
-        machine, StorePollResult.newBuilder().setClaimantId(claimantId).setResult(result));
+        machine,
+        StorePollResult.newBuilder()
+            .setClaimantId(claimantId)
+            .setResult(result)
+            .setImpliesEmptyBacklog(hasRoom));
   }
 
   private CallResult sendCommand(Machine machine, StorePollResult.Builder command) {

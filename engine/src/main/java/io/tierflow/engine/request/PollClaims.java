@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes one {@link StorePollResult}. Until a key has a result, its request record lists the
  * calls that may hold leases. Those jobs are hidden from the other calls, and would be returned if
- * another result were stored. So only a key's sole claimant may store an empty result.
+ * another result were stored. So only a key's sole claimant may store a result which says that no
+ * further job exists.
  */
 final class PollClaims {
   /**
@@ -94,14 +95,20 @@ final class PollClaims {
   }
 
   private Response storeResult() {
-    if (command.getResult().getJobsCount() > 0
+    boolean hasJobs = command.getResult().getJobsCount() > 0;
+    if ((hasJobs && !command.getImpliesEmptyBacklog())
         || (ownClaim != null && !ownClaim.getMayHaveMissedJobs() && otherClaims.isEmpty())) {
       Response response = Response.newBuilder().setPollResult(command.getResult()).build();
       records.putResponse(execution, request, response);
       return response;
     }
     if (ownClaim != null) {
-      storeClaims(otherClaims);
+      List<PollClaim> claims = new ArrayList<>(otherClaims);
+      if (hasJobs) {
+        // The call now returns its jobs, so a late copy of this command must not store them.
+        claims.add(ownClaim.toBuilder().setMayHaveMissedJobs(true).build());
+      }
+      storeClaims(claims);
     }
     return CONFLICT;
   }

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * with the key gets the first stored result. A lease that may be in that result is never returned.
  *
  * <p>The call has a stored claim on the key while it may hold leases, so that no other call stores
- * an empty result meanwhile. Confined to the call's I/O thread.
+ * a result which denies those jobs. Confined to the call's I/O thread.
  */
 final class IdempotentPoll implements JobListener {
   /** Not {@code UNAVAILABLE}, which would promise that no result was stored for the key. */
@@ -63,6 +63,7 @@ final class IdempotentPoll implements JobListener {
 
   private final long claimantId = ThreadLocalRandom.current().nextLong();
   private final PollClaim claim;
+  private final PollRequest poll;
   private final ClientApi api;
   private final String jobType;
   private final CallOptions options;
@@ -82,6 +83,7 @@ final class IdempotentPoll implements JobListener {
             .setIsShort(poll.isShort())
             .build();
     jobType = selection.jobType();
+    this.poll = poll;
     this.api = api;
     this.options = options;
     this.client = client;
@@ -163,12 +165,13 @@ final class IdempotentPoll implements JobListener {
     state = State.STORING;
     PollResult ownResult = PollResult.newBuilder().addAllJobs(jobs).build();
     submitCommand(
-        StorePollResult.newBuilder().setResult(ownResult),
+        StorePollResult.newBuilder()
+            .setResult(ownResult)
+            .setImpliesEmptyBacklog(poll.isImmediate() && jobs.size() < poll.maxJobs()),
         options,
         result -> {
           if (result.outcome() == Outcome.ALREADY_EXISTS) {
-            api.getReplyQueue()
-                .scheduleOnIoThread(LOOKUP_INTERVAL_MILLIS, () -> answerAfterConflict(worker));
+            worker.returnJobsAndRun(jobs, () -> handleConflict(worker, !jobs.isEmpty()));
             return;
           }
           if (result.isOk() && !result.response().getPollResult().equals(ownResult)) {
@@ -193,6 +196,15 @@ final class IdempotentPoll implements JobListener {
             writeStoredJobs(result, worker);
           }
         });
+  }
+
+  /** The partition has ended the claim of an empty result itself. */
+  private void handleConflict(WorkerCall worker, boolean hasReturnedJobs) {
+    if (hasReturnedJobs) {
+      releaseClaim();
+    }
+    api.getReplyQueue()
+        .scheduleOnIoThread(LOOKUP_INTERVAL_MILLIS, () -> answerAfterConflict(worker));
   }
 
   /** Of concurrent calls that all end without a job, the last one stores the result. */

@@ -21,7 +21,7 @@ public record PollRequest(
     this(maxJobs, timeoutMillis, deadlineMillis, FINAL_CHECK_MILLIS);
   }
 
-  boolean isImmediate() {
+  public boolean isImmediate() {
     return timeoutMillis < 0;
   }
 
