@@ -150,11 +150,14 @@ final class MetadataFiles {
 
   private <T extends Message> @Nullable T readFile(String name, Parser<T> parser) {
     ByteBuffer buffer;
+    boolean isReadable;
     try (FileStore.File file = files.openFile(name)) {
       buffer = ByteBuffer.allocate((int) Math.min(file.getSize(), Limits.MAX_ENVELOPE_BYTES));
-      file.read(0, buffer);
+      isReadable = file.tryRead(0, buffer);
     }
-    if (buffer.capacity() < HEADER_BYTES || buffer.getInt(0) != computeChecksum(buffer)) {
+    if (!isReadable
+        || buffer.capacity() < HEADER_BYTES
+        || buffer.getInt(0) != computeChecksum(buffer)) {
       LOG.warn("The metadata file '{}' is damaged; fetching it from the cluster", name);
       return null;
     }

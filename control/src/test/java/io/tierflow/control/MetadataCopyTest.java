@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class MetadataCopyTest {
   private static final ByteString LARGE_CONTENT = ByteString.copyFrom(new byte[700_000]);
@@ -52,14 +51,18 @@ class MetadataCopyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void fetchesADeploymentAgainThatIsDamagedWhileTheNodeRuns(int nodeCount) {
+  @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+  void fetchesADeploymentAgainThatIsDamagedWhileTheNodeRuns(int nodeCount, boolean isReadable) {
     TestCluster cluster = TestCluster.startCluster(2, nodeCount, 2);
     cluster.expectOk(TestCluster.createDeploy("a", LARGE_CONTENT));
     cluster.runSeconds(1);
     TestNode node = cluster.nodes.getFirst();
     DeploymentReader reader = node.control.getDeploymentReader();
-    node.files.flipBit(MetadataFiles.getDeploymentFile(1), 20, 3);
+    if (isReadable) {
+      node.files.flipBit(MetadataFiles.getDeploymentFile(1), 20, 3);
+    } else {
+      node.files.makeUnreadable(MetadataFiles.getDeploymentFile(1));
+    }
     assertThat(reader.readDeployment(1)).isNull();
 
     cluster.runSeconds(5);

@@ -41,6 +41,9 @@ public interface FileStore {
     /** Fills {@code target}, or reads up to the end of the file. */
     void read(long offset, ByteBuffer target);
 
+    /** Like {@link #read}, but returns false if the device fails the read, as on a bad sector. */
+    boolean tryRead(long offset, ByteBuffer target);
+
     /** Writes all remaining bytes of {@code source}. */
     void write(long offset, ByteBuffer source);
 

@@ -217,6 +217,17 @@ public final class DiskFileStore implements FileStore {
       runIo("read", path, () -> transferBytes(offset, target, this::readWithRetry));
     }
 
+    @Override
+    public boolean tryRead(long offset, ByteBuffer target) {
+      try {
+        read(offset, target);
+        return true;
+      } catch (DamagedDiskException e) {
+        LOG.warn("{}", e.getMessage());
+        return false;
+      }
+    }
+
     /** A read of an open file fails only if the device does. Linux reports a bad sector as EIO. */
     private int readWithRetry(ByteBuffer target, long offset) throws IOException {
       for (int attempt = 1; ; attempt++) {

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -25,6 +27,7 @@ public final class SimulatedFileStore implements FileStore {
   private final TreeMap<String, FileContents> files = new TreeMap<>();
   private final TreeMap<String, FileContents> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, FileContents>>> unsyncedOperations = new ArrayList<>();
+  private final Set<String> unreadableNames = new HashSet<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private long operationsUntilCrash = Long.MAX_VALUE;
   private boolean syncFailing;
@@ -98,6 +101,11 @@ public final class SimulatedFileStore implements FileStore {
 
   public void flipBit(String name, int offset, int bitIndex) {
     getContents(name).flipBit(offset, bitIndex);
+  }
+
+  /** Fails each read of the file until it is truncated to 0 bytes. */
+  public void makeUnreadable(String name) {
+    unreadableNames.add(name);
   }
 
   /** Flips one bit of a random file, outside its trailing zeros. Returns where, or null. */
@@ -247,7 +255,15 @@ public final class SimulatedFileStore implements FileStore {
 
     @Override
     public void read(long offset, ByteBuffer target) {
+      if (!tryRead(offset, target)) {
+        throw createIoException("Input/output error: " + name);
+      }
+    }
+
+    @Override
+    public boolean tryRead(long offset, ByteBuffer target) {
       getOpenContents().read(offset, target);
+      return !unreadableNames.contains(name);
     }
 
     @Override
@@ -264,6 +280,9 @@ public final class SimulatedFileStore implements FileStore {
     public void truncate(long size) {
       beginOperation();
       getOpenContents().truncate(size);
+      if (size == 0) {
+        unreadableNames.remove(name);
+      }
     }
 
     @Override
