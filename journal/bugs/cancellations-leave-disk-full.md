@@ -22,8 +22,10 @@ The sizes of the files over time, and RocksDB's log of each step, show two cause
 
 - Once no level is free below level 1, each merge out of level 0 is followed by a rewrite of level 2, which holds all earlier ones. Moving 22 files thus read 3.3 GiB and took 78 s, and the deletions came last.
 - Above about twice `min-free-disk`, the rate falls from 96 to 24 MiB/s, which counts reads and writes.
+- Deletions that arrive during a pass wait for the next. With three nodes of 300 MiB and `min-free-disk: 16MiB`, two stayed nearly full for over 40 s after all instances were cancelled.
+  One of them was seen to rewrite its whole store meanwhile, in 260 steps that freed nothing. Restarting a pass for new deletions could keep it from ever reaching the oldest run.
 
-Keeping the high rate for the whole pass would take CPU from a node that serves again. Another order of steps would change the part that `FullDiskTest` showed to be fragile. Neither was tried.
+Keeping the high rate for the whole pass would take CPU from a node that serves again. Another order of steps would change the part that `FullDiskTest` showed to be fragile. None of these was tried.
 `StoreCompactorTest.passReadsEachRecordAtMostOncePerLevel` is the expected failure.
 
 **No further pass starts.** Three nodes with 300 MiB each, one partition and variables of 13 KB were filled, and all 24,000 instances cancelled.
