@@ -14,6 +14,11 @@ Whether a message is live could not serve as that position, because it moves bac
 An independent model tester of client histories then found the same for a message whose answer waits for the instances that it started. Its TTL now starts again when the last
 has settled. Holding the channel's position for it was rejected: later messages, which are answered already, would outlive their TTLs.
 
-**Cost.** One put per page whose messages were held for 500 ms or returned.
+A later tester showed with [a script](scripts/history/unanswered-start-message-expires.py) that such a message still counted as expired before that answer. A wait that began then skipped it for its whole process, and a repeat with the empty key started a second instance.
+The channel now names these messages, which count as held. An id also lasts while its message has a pending start.
 
-**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl` and `ttlOfAStartMessageCountsFromItsAnswer`.
+**Limit.** The channel names at most 64, which only the empty key can exceed. A wait for that key can miss a further one.
+
+**Cost.** One put per page whose messages were held for 500 ms or returned. A start message with a TTL changes its channel's record once more, unless its instance settles in the same transaction.
+
+**Test.** `MessageStorePropertyTest`, `MessageStoreTest.manyReturnsDoNotShortenAnEarlierTtl` and `ttlOfAStartMessageCountsFromItsAnswer`, and `StartMessageTest`, in which `eachOfManyUnansweredMessagesReachesALaterWait` is expected to fail.

@@ -3,6 +3,7 @@ package io.tierflow.engine.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.state.BufferedMessage;
@@ -20,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  * answer waits for them. An instance that settles in the starting transaction costs no record.
  */
 public final class PendingStarts {
+  /** Bounds a channel's record. Only the empty key, which has no start lock, can have more. */
+  private static final int MAX_UNANSWERED_COUNT = 64;
+
   private final Execution execution;
   private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
 
-  private final Map<Long, Long> unansweredPositionByKey = new HashMap<>(0);
+  private final Map<Long, BufferedMessage> unansweredMessagesByKey = new HashMap<>(0);
 
   /** Until this transaction writes a record, the message that it published has none. */
   private boolean hasWrittenRecord;
@@ -43,7 +47,7 @@ public final class PendingStarts {
   /** Notes that the TTL of {@code message} must not start before its instances have settled. */
   void recordUnanswered(BufferedMessage message) {
     if (message.getTimeToLiveMillis() > 0) {
-      unansweredPositionByKey.put(message.getKey(), message.getPosition());
+      unansweredMessagesByKey.put(message.getKey(), message);
     }
   }
 
@@ -56,9 +60,15 @@ public final class PendingStarts {
     PendingStartRecord stored = findRecord(messageKey);
     PendingStartRecord.Builder record =
         stored == null ? PendingStartRecord.newBuilder().setChannel(channel) : stored.toBuilder();
-    Long position = unansweredPositionByKey.get(messageKey);
-    if (position != null) {
-      record.setUnansweredPosition(position);
+    BufferedMessage message = unansweredMessagesByKey.get(messageKey);
+    if (message != null) {
+      record.setUnansweredPosition(message.getPosition());
+      ChannelAttributes.Builder attributes =
+          execution.getState().getChannel(channel).getAttributes();
+      if (!channel.getName().equals(Channel.SIGNAL_NAME)
+          && attributes.getUnansweredStartsCount() < MAX_UNANSWERED_COUNT) {
+        attributes.putUnansweredStarts(message.getPosition(), message.getPublishTimeMillis());
+      }
     }
     putRecord(messageKey, record.setInstanceCount(record.getInstanceCount() + 1));
   }
@@ -75,6 +85,7 @@ public final class PendingStarts {
     if (stored.hasUnansweredPosition()) {
       long position = stored.getUnansweredPosition();
       LiveMessages.startTimeToLive(execution, channel.getLog(), position, position + 1);
+      channel.getAttributes().removeUnansweredStarts(position);
     }
     HeldAnswers answers = execution.getServices().holds().getAnswers();
     execution

@@ -5,6 +5,7 @@ import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.state.BufferedMessage;
 import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.MessageLog;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +153,7 @@ final class Retention {
 
   /**
    * The partition's own bound applies as well, because the watermark may not yet reflect a delivery
-   * that has just become pending. A live message never expires.
+   * that has just become pending. A live or unanswered message never expires.
    */
   private long getPurgeLimitMillis(Channel channel) {
     if (channel.getAttributes().getMatchScheduled()
@@ -164,8 +165,14 @@ final class Retention {
         Math.min(
             services.outbox().getPurgeBoundMillis(), services.host().getPurgeWatermarkMillis());
     BufferedMessage firstLive = LiveMessages.findFirstLive(channel);
-    return Math.min(
-        firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis(),
-        execution.toSlotTime(boundMillis));
+    long heldMillis =
+        firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis();
+    if (channel.getAttributes().getUnansweredStartsCount() > 0) {
+      heldMillis =
+          Math.min(
+              heldMillis,
+              Collections.min(channel.getAttributes().getUnansweredStartsMap().values()));
+    }
+    return Math.min(heldMillis, execution.toSlotTime(boundMillis));
   }
 }

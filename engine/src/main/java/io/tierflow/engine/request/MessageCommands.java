@@ -127,10 +127,12 @@ final class MessageCommands {
         || (predecessor.getName().equals(command.getName()) && command.getTimeToLiveMillis() > 0);
   }
 
-  /** The TTL of a live message has not started. */
+  /** The TTL of a live message, or of one whose instances have not settled, has not started. */
   private boolean hasUnexpiredId(Channel channel, BufferedMessage message) {
     return message.getExpiryMillis() > execution.getTimeMillis()
-        || (message.getTimeToLiveMillis() > 0 && LiveMessages.isLive(channel, message.getKey()));
+        || (message.getTimeToLiveMillis() > 0
+            && (LiveMessages.isLive(channel, message.getKey())
+                || execution.getPendingStarts().isPending(message.getKey())));
   }
 
   /** Publishes the message and returns its key. */

@@ -265,6 +265,11 @@ public final class Channel {
         && attributes.getPendingSignalsCount() == 0;
   }
 
+  boolean hasUnansweredStartBefore(long position) {
+    return attributes.getUnansweredStartsCount() > 0
+        && attributes.getUnansweredStartsMap().keySet().stream().anyMatch(key -> key < position);
+  }
+
   /** Starts the key of a record that belongs to this channel. */
   KeyBuilder startKey(RecordKind kind) {
     return mailbox.startKey(kind).addString(name);

@@ -125,9 +125,10 @@ public final class MessageLog {
     return endPosition;
   }
 
-  /** Returns whether the publication of {@code message} is unanswered because it is still live. */
+  /** Returns whether {@code message} is unanswered because it is live or starts instances. */
   public boolean isHeld(BufferedMessage message) {
-    return hasHeldMessageBefore(message.getPosition() + 1);
+    return hasHeldMessageBefore(message.getPosition() + 1)
+        || channel.getAttributes().containsUnansweredStarts(message.getPosition());
   }
 
   /** Returns the earliest possible expiry. The TTL of a held message has not started. */
@@ -139,7 +140,8 @@ public final class MessageLog {
 
   /** Returns a time at which the messages before {@code position} have expired, if held or not. */
   public long getExpiryBoundMillis(long position) {
-    return hasHeldMessageBefore(position) ? Long.MAX_VALUE : getMaxExpiryMillis();
+    boolean isHeld = hasHeldMessageBefore(position) || channel.hasUnansweredStartBefore(position);
+    return isHeld ? Long.MAX_VALUE : getMaxExpiryMillis();
   }
 
   /** Returns a time at which every retained message that is not held has expired. */

@@ -1,0 +1,148 @@
+package io.tierflow.engine;
+
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createMessage;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createProcess;
+import static io.tierflow.engine.Models.createTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Start messages whose answer outlasts their TTL, or whose start event is absent for a while. */
+class StartMessageTest extends EngineFixture {
+  private static final long TTL_MILLIS = 4_000;
+
+  @ParameterizedTest
+  @CsvSource({"k, k", "k, remote", "'', k"})
+  void unansweredMessageReachesAWaitThatBeginsAfterItsTtl(String key, String placementKey) {
+    deployBlockedStart();
+    long callId = client.submitHeldRequest(createPublication(key, "id"));
+    cluster.runFor(TTL_MILLIS + 1_000);
+    long instanceKey = client.createInstance("invoice", placementKey, "{'key':'" + key + "'}");
+    cluster.blockedSlots.clear();
+    client.waitForResponse(callId);
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("received");
+    client.cancelInstance(instanceKey);
+    client.publishMessage("stop", "blocked", 0, "{}");
+    cluster.assertNoRecordRemains();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, received", "4100, wait"})
+  void answeredMessageExpiresAfterItsTtl(long delayMillis, String expectedId) {
+    deployBlockedStart();
+    long callId = client.submitHeldRequest(createPublication("k", "id"));
+    cluster.runFor(TTL_MILLIS + 1_000);
+    cluster.blockedSlots.clear();
+    client.waitForResponse(callId);
+    cluster.runFor(delayMillis);
+
+    long instanceKey = client.createInstance("invoice", "k", "{'key':'k'}");
+
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void idOfAnUnansweredMessageOutlastsItsTtl(int earlierCount) {
+    deployBlockedStart();
+    submitPublications(earlierCount);
+    client.submitHeldRequest(createPublication("", "id"));
+    cluster.runFor(TTL_MILLIS + 1_000);
+    long repeatId = client.submitHeldRequest(createPublication("", "id"));
+    cluster.blockedSlots.clear();
+
+    assertThat(client.waitForResponse(repeatId).getStatus())
+        .isEqualTo(Response.Status.ALREADY_EXISTS);
+  }
+
+  @Test
+  @ExpectedFailure(message = "instances that took a message")
+  void eachOfManyUnansweredMessagesReachesALaterWait() {
+    deployBlockedStart();
+    submitPublications(65);
+    cluster.runFor(TTL_MILLIS + 1_000);
+    for (int index = 0; index < 65; index++) {
+      client.createInstance("invoice", "k", "{'key':''}");
+    }
+
+    assertThat(client.activateJobs("received")).as("instances that took a message").hasSize(65);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messageWithoutTtlStartsItsOwnInstanceAfterTheStartEventReturns(boolean isCorrelation) {
+    restoreStartEventBehindBufferedMessage();
+    Request.Builder request = client.createPublishRequest("order", "k", 0, "{'number':3}");
+    request.getPublishMessageBuilder().setRequireCorrelation(isCorrelation);
+
+    client.sendAndExpectOk(request);
+
+    assertThat(getRunningNumber()).isEqualTo("3");
+  }
+
+  @Test
+  void messageWithATtlFollowsTheBufferedOneAfterTheStartEventReturns() {
+    restoreStartEventBehindBufferedMessage();
+    client.publishMessage("order", "k", MessageClient.HOUR_MILLIS, "{'number':3}");
+    assertThat(getRunningNumber()).isEqualTo("2");
+
+    client.completeJob("work", "{}");
+
+    assertThat(getRunningNumber()).isEqualTo("3");
+  }
+
+  private String getRunningNumber() {
+    return client.getVariables(client.findInstances("k").getFirst()).get("number");
+  }
+
+  private void restoreStartEventBehindBufferedMessage() {
+    deployStartEvent("order");
+    client.publishMessage("order", "k", 0, "{'number':1}");
+    client.publishMessage("order", "k", MessageClient.HOUR_MILLIS, "{'number':2}");
+    deployStartEvent("stop");
+    client.completeJob("work", "{}");
+    deployStartEvent("order");
+  }
+
+  private void deployStartEvent(String messageName) {
+    String start = createNode("startEvent", "start", createMessage(messageName));
+    client.deployResource(createProcess(PROCESS, connectItems(start, createTask("work"))));
+  }
+
+  private void deployBlockedStart() {
+    String start = createNode("startEvent", "start", createMessage("scan"));
+    client.deployResource(
+        createProcess(PROCESS, connectItems(start, createCatch("wait", createMessage("stop")))));
+    client.deployResource(
+        createProcess(
+            "invoice",
+            connectItems(
+                START, createCatch("wait", createMessage("scan")), createTask("received"))));
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("blocked"));
+  }
+
+  private void submitPublications(int count) {
+    for (int index = 0; index < count; index++) {
+      client.submitHeldRequest(createPublication("", "id" + index));
+    }
+  }
+
+  private Request.Builder createPublication(String key, String messageId) {
+    Request.Builder request =
+        client.createPublishRequest("scan", key, TTL_MILLIS, "{'key':'blocked'}");
+    request.getPublishMessageBuilder().setMessageId(messageId);
+    return request;
+  }
+}
