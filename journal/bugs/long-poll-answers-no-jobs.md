@@ -3,7 +3,7 @@
 **Found by** an independent model tester, during resizes on overloaded cores.
 
 **Symptom.** Polls with a `requestTimeout` of 600 ms ended empty, although their job was acknowledged before the call and no other worker existed.
-With three nodes on one core, 737 of 14,142 polls did.
+With three nodes on one core, 737 of 14,142 polls did. After the fix, none of 13,268 did, and 2,670 were refused instead of 1,300.
 
 **Cause.** From 500 ms on, a poll needed only a serving leader of each known partition that had once confirmed its subscription. That may have been
 before the call, or in an earlier term. Any delay beyond the poll's timeout therefore gave a wrong answer: a slow push, a slot that was moving

@@ -110,7 +110,7 @@ Of two long polls without a job, the earlier one is refused if the other outlast
 
 **Found by** a model, as the limit of the stored claims.
 
-**Symptom.** After a stall of 1.5 s, the stored result of a poll that does not wait lacked the jobs that the stalled call held. With a pause of 6 s, 135 of 400 results had only the newer of two jobs.
+**Symptom.** After a stall of 1.5 s, the stored result of a poll that does not wait lacked the jobs that the stalled call held. With a pause of 6 s, 135 of 400 results had only the newer of two jobs. After the fix, none had.
 
 **Cause.** Only an empty result needed a sole claimant. A result with room for more jobs also says that no further job exists.
 
@@ -119,7 +119,7 @@ The release invalidates the other call's evidence, so both can fail, and the ret
 
 **Option that lost.** Accepting the stalled call's result after the repeat has released its claim. The partition cannot tell whether that call polled before or after the repeat.
 
-**Cost.** If a node is killed during such a poll, repeats with its key fail until they are full or the claim expires, after the job timeout plus 11 s. A new key is not affected.
+**Cost.** If a node is killed during such a poll, or its outcome is unknown, repeats with its key fail until they are full or the claim expires, after the job timeout plus 11 s. A new key is not affected.
 
 **Tests.** `PollClaimTest`, `PollClaimSimulationTest.repeatOmitsNoJobThatTheStalledFirstCallHolds`, `IdempotentPollClaimTest` and `scripts/history/stalled-poll-omits-jobs.py`.
 

@@ -17,4 +17,4 @@ continue. With 1 or 2, it gets no job until the partition returns. A fix needs g
 
 **Cost.** During an outage, a stream without polls that still runs an extended job can get another in its stead. Each such release shrinks the window by one, down to one job.
 
-**Test.** `StoppedPartitionStreamTest`, with an expected failure for the open case; [the script](scripts/history/stopped-partition-blocks-stream.py).
+**Test.** `StoppedPartitionStreamTest`, with expected failures for the open case; [the script](scripts/history/stopped-partition-blocks-stream.py).

@@ -61,6 +61,28 @@ class StoppedPartitionStreamTest {
   }
 
   @Test
+  void pollsForFourJobsContinueAfterAnUnansweredResultThroughAnotherNode() {
+    assertPollsContinue(4);
+  }
+
+  @Test
+  @ExpectedFailure(message = "jobs after several polls")
+  void pollsForOneJobContinueAfterAnUnansweredResultThroughAnotherNode() {
+    assertPollsContinue(1);
+  }
+
+  private void assertPollsContinue(int maxJobsActive) {
+    StockWorkerModel worker = startWorker(1, Duration.ofSeconds(1));
+    waitForLongestPollPause(worker, maxJobsActive);
+    deliverJobsAndStopPartition(worker, 1);
+
+    StockWorkerModel.startInstance(scenario, 0, SERVING_SLOT);
+    scenario.runForMillis(300_000);
+
+    assertThat(worker.receivedJobKeys).as("jobs after several polls").hasSize(1 + 3);
+  }
+
+  @Test
   void pollingWorkerWithAnExtendedJobGetsNoMoreThanItsCapacity() {
     StockWorkerModel worker = startWorker(1, Duration.ofMinutes(10));
     worker.extendedTimeout = Duration.ofHours(1);
