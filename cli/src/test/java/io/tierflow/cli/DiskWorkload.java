@@ -36,17 +36,12 @@ final class DiskWorkload {
   /** Completes the job of each instance, after comparing its variables. */
   static void completeJobs(CamundaClient client, int expectedCount) throws Exception {
     Set<Integer> ids = new HashSet<>();
+    var poll = client.newActivateJobsCommand().jobType("label").maxJobsToActivate(10);
+    poll.requestTimeout(Duration.ofSeconds(1));
     waitUntil(
         expectedCount + " jobs are completed",
         () -> {
-          for (ActivatedJob job :
-              client
-                  .newActivateJobsCommand()
-                  .jobType("label")
-                  .maxJobsToActivate(10)
-                  .requestTimeout(Duration.ofSeconds(1))
-                  .execute()
-                  .getJobs()) {
+          for (ActivatedJob job : Polls.pollUntilAnswered(poll)) {
             int id = Integer.parseInt((String) job.getVariable("parcelId"));
             assertThat(job.getVariable("payload")).isEqualTo(createPayload(id));
             assertThat(ids.add(id)).as("job %d is new", id).isTrue();

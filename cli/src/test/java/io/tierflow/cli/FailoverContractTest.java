@@ -84,10 +84,11 @@ class FailoverContractTest extends LeaderKillTest {
     restoreCluster();
 
     List<Object> indexes = new ArrayList<>();
-    var activation = prepareActivation("work", 100).requestTimeout(Duration.ofSeconds(2));
+    var activation = prepareActivation("work", 100);
+    activation.requestTimeout(Duration.ofSeconds(2));
     for (List<ActivatedJob> jobs = activateJobs("work", 1);
         !jobs.isEmpty();
-        jobs = activation.execute().getJobs()) {
+        jobs = Polls.pollUntilAnswered(activation)) {
       jobs.forEach(job -> indexes.add(job.getVariable("index")));
     }
     assertThat(indexes).contains(-1).doesNotHaveDuplicates();
