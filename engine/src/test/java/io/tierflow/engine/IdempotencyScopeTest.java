@@ -9,6 +9,10 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.schema.KeyRecord;
+import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
@@ -16,6 +20,8 @@ import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SetVariables;
 import io.tierflow.protocol.schema.UpdateJob;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Different operations of the client API whose idempotency keys give them one request id. */
 class IdempotencyScopeTest extends EngineFixture {
@@ -122,6 +128,36 @@ class IdempotencyScopeTest extends EngineFixture {
     assertThat(TestClient.parseVariables(result.getInstance().getVariables()))
         .containsEntry("price", "3");
     cluster.assertNoRecordRemains();
+  }
+
+  /** The creation has no key, because a record of version 2 does not tell whether it had one. */
+  @ParameterizedTest
+  @CsvSource({"2,OK", "3,NOT_FOUND"})
+  void keepsTheResultOfAnInstanceOfFormat2ForAnHour(int version, Response.Status expectedStatus) {
+    client.deployResource(createProcess(PROCESS, connectItems(START, createTask("work"), END)));
+    long instanceKey = client.createInstance(PROCESS, "", "");
+    setRecordVersion(instanceKey, version);
+    client.completeJob("work", "");
+    cluster.advanceTime(Limits.IDEMPOTENCY_RETENTION_MILLIS - 10_000);
+    cluster.runFor(1_000);
+
+    assertThat(client.sendRequest(client.createAwaitRequest(instanceKey)).getStatus())
+        .isEqualTo(expectedStatus);
+    cluster.assertNoRecordRemains();
+  }
+
+  /** Versions 2 and 3 of an instance's record have the same layout. */
+  private void setRecordVersion(long instanceKey, int version) {
+    ByteString key = RecordKind.PUBLIC_KEY.createKey(instanceKey);
+    KeyRecord record = Records.parseRecord(KeyRecord.parser(), cluster.store.get(key));
+    byte[] section = record.getInstance().toByteArray();
+    section[0] = (byte) (0x80 | version);
+    ByteString value =
+        record.toBuilder().setInstance(ByteString.copyFrom(section)).build().toByteString();
+    cluster.store.put(key, value);
+    cluster.values.put(key, value);
+    cluster.decoded.remove(key);
+    restartPartitions();
   }
 
   private long createReceiver() {

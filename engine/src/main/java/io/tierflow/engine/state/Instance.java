@@ -82,6 +82,10 @@ public final class Instance {
         attributeBytes.isEmpty()
             ? InstanceAttributes.newBuilder()
             : Records.mergeRecord(InstanceAttributes.newBuilder(), attributeBytes);
+    if (reader.getVersion() < 3 && attributes.getStoreResult()) {
+      // Versions 1 and 2 do not record whether the creation had an idempotency key.
+      attributes.setHasIdempotentResult(true);
+    }
     for (int index = attributes.getCompletionsCount() - 1; index >= 0; index--) {
       if (attributes.getCompletions(index).getExpiryMillis()
           <= state.getTransaction().getTimeMillis()) {
