@@ -93,6 +93,12 @@ record MessageClient(TestClient client) {
     List<Page> pages = new ArrayList<>();
     do {
       pages.add(client.sendAndExpectOk(request).getPage());
+      if (pages.getLast().hasNextMessage()
+          && pages.getLast().getNextMessage().equals(request.getListMessages().getStart())) {
+        // The cursor waits for a repair, whose tasks are due only once virtual time has passed.
+        assertThat(pages.size()).as("pages of key %s", key).isLessThan(1_000);
+        client.cluster.runFor(10);
+      }
       request.getListMessagesBuilder().setStart(pages.getLast().getNextMessage());
     } while (pages.getLast().hasNextMessage());
     return pages;

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -52,6 +53,18 @@ class StoredMessageTest {
     messages.publishRange("tail", 3, 4, 0, 1);
 
     assertThat(getSeenValues("tail")).containsExactly(0, 1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"passed,10", "buffered,10", "tail,3"})
+  void pagesOfTheFirstSearchListEachHiddenMessageOnce(String key, int messageCount)
+      throws IOException {
+    loadFixture("hidden-messages-0.2.0");
+
+    assertThat(messages.listMessages(key))
+        .map(MessageClient::getValue)
+        .filteredOn(value -> value < 100)
+        .containsExactlyInAnyOrderElementsOf(TEN_VALUES.subList(0, messageCount));
   }
 
   @Test

@@ -110,7 +110,10 @@ final class MessageListing {
     return page;
   }
 
-  /** Sets the page's continuation if it is full or the work budget is spent. */
+  /**
+   * Sets the page's continuation if it is full, if the work budget is spent, or if the repair of
+   * {@code channel} may still append copies of hidden messages.
+   */
   private void addMessages(Channel channel, long startPosition) {
     MessageLog log = channel.getLog();
 
@@ -129,7 +132,7 @@ final class MessageListing {
       byteCount += message.getVariableBytes();
       position = message.getPosition() + 1;
     }
-    if (position < log.getEndPosition()) {
+    if (position < log.getEndPosition() || channel.getAttributes().getRepairPosition() != 0) {
       page.getNextMessageBuilder().setName(channel.getName()).setPosition(position);
     }
   }
