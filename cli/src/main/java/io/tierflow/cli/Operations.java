@@ -41,7 +41,7 @@ final class Operations {
       throws InterruptedException {
     String lastLine = "";
     while (true) {
-      ClusterView view = client.getClusterView();
+      ClusterView view = queryProgress(client);
       String line =
           view.hasControlStatus()
               ? view.getControlStatus().getOperationsList().stream()
@@ -57,6 +57,16 @@ final class Operations {
         lastLine = line;
       }
       Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private static ClusterView queryProgress(AdminClient client) {
+    try {
+      return client.getClusterView();
+    } catch (CommandException failure) {
+      throw new CommandException(
+          "The operation was accepted and continues without this command. 'tierflow status' shows its progress, which --wait could not read: "
+              + failure.getMessage());
     }
   }
 }

@@ -27,6 +27,9 @@ class AdminClientTest {
   private final List<Server> servers = new CopyOnWriteArrayList<>();
   private final AtomicInteger operationCount = new AtomicInteger();
 
+  /** A server responds to an operation, and stops at the next query instead. */
+  private volatile boolean acceptsOperations;
+
   @AfterEach
   void stopServers() {
     servers.forEach(Server::shutdownNow);
@@ -42,6 +45,18 @@ class AdminClientTest {
     assertThat(operationCount).hasValue(1);
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("the outcome is unknown");
+  }
+
+  @Test
+  void reportsThatAnAcceptedOperationContinuesIfItsWaitLosesTheNode() throws IOException {
+    acceptsOperations = true;
+    String address = "--address=127.0.0.1:" + startServer("127.0.0.1", 7);
+
+    var result = TestCluster.runCommand("resize", "--partitions=2", "--wait", address);
+
+    assertThat(operationCount).hasValue(1);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("The operation was accepted", "No node answered");
   }
 
   @Test
@@ -126,6 +141,10 @@ class AdminClientTest {
             .addMethod(
                 AdminService.GET_CLUSTER_VIEW,
                 ServerCalls.asyncUnaryCall((_, observer) -> {
+                  if (acceptsOperations && operationCount.get() > 0) {
+                    servers.get(serverIndex).shutdownNow();
+                    return;
+                  }
                   observer.onNext(view.build());
                   observer.onCompleted();
                 }))
@@ -138,9 +157,15 @@ class AdminClientTest {
                 }))
             .addMethod(
                 AdminService.SUBMIT_OPERATION,
-                ServerCalls.asyncUnaryCall((_, _) -> {
+                ServerCalls.asyncUnaryCall((_, observer) -> {
                   operationCount.incrementAndGet();
-                  servers.get(serverIndex).shutdownNow();
+                  if (acceptsOperations) {
+                    observer.onNext(
+                        ControlResponse.newBuilder().setStatus(ControlResponse.Status.OK).build());
+                    observer.onCompleted();
+                  } else {
+                    servers.get(serverIndex).shutdownNow();
+                  }
                 }))
             .build();
     servers.add(
