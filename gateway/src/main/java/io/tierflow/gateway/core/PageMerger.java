@@ -95,6 +95,10 @@ final class PageMerger {
     return (cursor == END_KEY ? page : page.setNextKey(cursor)).build();
   }
 
+  void clearRecords() {
+    recordByKey.clear();
+  }
+
   private static NavigableMap<Long, Page> splitRecords(Page scan) {
     NavigableMap<Long, Page> records = new TreeMap<>();
     for (IncidentView incident : scan.getIncidentsList()) {

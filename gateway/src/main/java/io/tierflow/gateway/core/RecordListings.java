@@ -32,8 +32,21 @@ import java.util.function.BooleanSupplier;
 final class RecordListings {
   private static final int MAX_PARALLEL_SCANS = 16;
 
+  /** Listings interleave, and each can retain megabytes until its page is complete. */
+  private static final long MAX_RETAINED_BYTES = 64 << 20;
+
+  private static final long MAX_SMALL_LISTING_BYTES = 32 << 10;
+
+  private static final CallResult OVERLOADED =
+      CallResult.createFailure(
+          Outcome.OVERLOADED,
+          "Too many searches with large pages run on this node; retry later, or lower page.limit");
+
   private final CoreContext context;
   private final RequestRouter router;
+
+  /** The size of the scans that unfinished listings have received. */
+  private long totalRetainedBytes;
 
   RecordListings(CoreContext context, RequestRouter router) {
     this.context = context;
@@ -61,6 +74,7 @@ final class RecordListings {
     /** Grows with each answer, so a page that the first partition fills takes one call. */
     private int maxPendingCount = 1;
 
+    private long retainedBytes;
     private boolean isFinished;
 
     Listing(Request request, long deadlineNanos, ResultCallback callback) {
@@ -104,6 +118,8 @@ final class RecordListings {
             pendingSlots.clear(slot);
             if (result.isOk()) {
               Page scan = result.response().getPage();
+              retainedBytes += scan.getSerializedSize();
+              totalRetainedBytes += scan.getSerializedSize();
               merger.addScan(startKey, scan, !isPrefetch);
               maxPendingCount = Math.min(MAX_PARALLEL_SCANS, maxPendingCount + 1);
               if (merger.findUnscannedSlot(slot) > slot
@@ -114,6 +130,8 @@ final class RecordListings {
             if (merger.isComplete()) {
               Response response = Response.newBuilder().setPage(merger.buildPage()).build();
               finishListing(new CallResult(Outcome.OK, response));
+            } else if (exceedsMemoryLimit()) {
+              finishListing(OVERLOADED);
             } else if (result.isOk() || isPrefetch) {
               startScans();
             } else {
@@ -133,8 +151,17 @@ final class RecordListings {
       return Requests.addressToSlot(scan);
     }
 
+    /** A small listing, and one that alone retains records, always continues. */
+    private boolean exceedsMemoryLimit() {
+      return totalRetainedBytes > Math.max(MAX_RETAINED_BYTES, retainedBytes)
+          && retainedBytes > MAX_SMALL_LISTING_BYTES;
+    }
+
     private void finishListing(CallResult result) {
       isFinished = true;
+      totalRetainedBytes -= retainedBytes;
+      // The callbacks of pending prefetches still refer to the merger.
+      merger.clearRecords();
       callback.accept(result);
     }
   }

@@ -104,6 +104,38 @@ class RecordListingsTest {
         .isIn(Outcome.UNAVAILABLE, Outcome.OVERLOADED);
   }
 
+  /** All first scans precede the second ones, so each list that succeeds retains its 1 MiB. */
+  @Test
+  void refusesLargeListsWhileOthersRetainTheMaximumButNoSmallList() {
+    Page.Builder largePage = Page.newBuilder().setNextKey(5);
+    largePage.addIncidentsBuilder().setIncidentKey(1).setErrorMessage("x".repeat(1 << 20));
+    Page.Builder smallPage = createPage(2).clearUnconfirmedHits();
+    fixture.cluster.responder =
+        request ->
+            Response.newBuilder()
+                .setPage(
+                    request.hasListUserTasks()
+                        ? smallPage
+                        : request.getListIncidents().getStartKey() == 0
+                            ? largePage
+                            : Page.newBuilder());
+    Request list =
+        Request.newBuilder().setListIncidents(ListRecords.newBuilder().setLimit(10)).build();
+
+    for (int round = 0; round < 2; round++) {
+      List<Outcome> outcomes = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        core.listRecords(list, 5_000, result -> outcomes.add(result.outcome()));
+      }
+      core.listRecords(LIST, 5_000, results::add);
+      fixture.runMillis(4_000);
+
+      assertThat(outcomes).hasSize(100).containsOnly(Outcome.OK, Outcome.OVERLOADED);
+      assertThat(outcomes).filteredOn(Outcome.OK::equals).hasSize(63);
+    }
+    assertThat(results).hasSize(2).allMatch(CallResult::isOk);
+  }
+
   @Test
   void findsAnIncidentOfAnElementThatTheInstanceViewOmits() {
     IncidentView incident = IncidentView.newBuilder().setIncidentKey(9).build();
