@@ -108,7 +108,7 @@ final class PartitionClock {
       } else if (waitedMillis < getAgreementTimeoutMillis()) {
         return false;
       }
-      long reachedMillis = session.getWallClockLowerBoundMillis();
+      long reachedMillis = getReachedMillis(counters.timeMillis + session.getDataAgeMillis());
       if (counters.isTimeUnconfirmed) {
         moveCalendarForward(reachedMillis, reachedMillis - counters.timeMillis);
       } else {
@@ -167,9 +167,8 @@ final class PartitionClock {
    * through a pause, so only later ones can refute it.
    */
   private boolean tryMeasureGap(long nowMillis) {
-    long measuredMillis =
-        session.getWallClockLowerBoundMillis()
-            - (counters.timeMillis + nowMillis - lastAdvanceMillis);
+    long expectedMillis = counters.timeMillis + nowMillis - lastAdvanceMillis;
+    long measuredMillis = getReachedMillis(expectedMillis + gapMillis) - expectedMillis;
     boolean isConfirmed = measuredMillis >= gapMillis - AGREEMENT_MILLIS;
     if (!isConfirmed && nowMillis - gapEndMillis <= SAMPLE_LIFETIME_MILLIS) {
       return false;
@@ -178,6 +177,16 @@ final class PartitionClock {
     isSynchronized &= isConfirmed;
     gapMillis = 0;
     return true;
+  }
+
+  /**
+   * Returns a time that has passed. After demotions, a quorum can lack a majority of the clocks.
+   * Its own then count up to {@code measuredMillis}, the time by this node's monotonic clock.
+   */
+  private long getReachedMillis(long measuredMillis) {
+    return Math.max(
+        session.getWallClockLowerBoundMillis(),
+        Math.min(session.getRemainingClocksLowerBoundMillis(), measuredMillis));
   }
 
   /** Records that the date timers of {@code slots} are scheduled for their current offsets. */

@@ -123,6 +123,16 @@ final class FakeSession implements LeaderSession {
     return loop.getWallClockMillis();
   }
 
+  @Override
+  public long getRemainingClocksLowerBoundMillis() {
+    return loop.getWallClockMillis();
+  }
+
+  @Override
+  public long getDataAgeMillis() {
+    return 0;
+  }
+
   private void commitSteps() {
     for (int count = uncommittedSteps.size(); count > 0 && !held && !ended; count--) {
       uncommittedSteps.removeFirst().run();

@@ -50,6 +50,15 @@ public interface LeaderSession {
   long getWallClockLowerBoundMillis();
 
   /**
+   * Returns the same bound without the demoted voters. The others can be a minority of the group,
+   * so it may only limit a duration that this node has measured.
+   */
+  long getRemainingClocksLowerBoundMillis();
+
+  /** Returns for how long this replica has run since it last received or proposed data. */
+  long getDataAgeMillis();
+
+  /**
    * Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. It
    * considers only the voters whose processes knew a leader up to {@code storedTerm}, and have
    * answered in this election.

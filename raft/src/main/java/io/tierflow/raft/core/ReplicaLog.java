@@ -36,6 +36,8 @@ public final class ReplicaLog {
   /** A sync that began before a truncation does not cover the entries that replaced it. */
   private long truncationCount;
 
+  private long dataChangeCount;
+
   /** Continues from {@code applied}, the position of the store. The log's content is durable. */
   public ReplicaLog(GroupLog log, RaftAppliedState applied) {
     this.log = log;
@@ -69,6 +71,7 @@ public final class ReplicaLog {
       durableIndex = index;
       syncRequired = true;
     }
+    dataChangeCount++;
     setAppliedIndex(index);
     durableIndex = Math.max(durableIndex, index);
     commitIndex = Math.max(commitIndex, index);
@@ -123,6 +126,11 @@ public final class ReplicaLog {
 
   public long getLastIndex() {
     return log.getLastIndex();
+  }
+
+  /** Counts the appended mutations, and the stores that the log has continued from. */
+  public long getDataChangeCount() {
+    return dataChangeCount;
   }
 
   LogPosition getLastPosition() {
@@ -194,6 +202,9 @@ public final class ReplicaLog {
     log.appendEntry(entry);
     cache.appendEntry(entry);
     configurations.onAppended(entry);
+    if (entry.hasMutations()) {
+      dataChangeCount++;
+    }
 
     syncRequired = true;
   }

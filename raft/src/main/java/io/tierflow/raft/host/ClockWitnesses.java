@@ -1,6 +1,7 @@
 package io.tierflow.raft.host;
 
 import io.tierflow.protocol.schema.RaftMessage.VoteResponse;
+import io.tierflow.runtime.WallClock;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,10 +13,25 @@ import java.util.Map;
 final class ClockWitnesses {
   private final int ownNodeId;
   private final Map<Integer, VoteResponse> responseByNodeId = new HashMap<>();
+  private final WallClock wallClock;
   private long firstLeaderTerm;
+  private long dataChangeCount;
+  private long dataChangeUptimeMillis;
 
-  ClockWitnesses(int ownNodeId) {
+  ClockWitnesses(int ownNodeId, WallClock wallClock) {
     this.ownNodeId = ownNodeId;
+    this.wallClock = wallClock;
+  }
+
+  void recordDataChanges(long changeCount) {
+    if (changeCount != dataChangeCount) {
+      dataChangeCount = changeCount;
+      dataChangeUptimeMillis = wallClock.getUptimeMillis();
+    }
+  }
+
+  long getDataAgeMillis() {
+    return wallClock.getUptimeMillis() - dataChangeUptimeMillis;
   }
 
   long getFirstLeaderTerm() {

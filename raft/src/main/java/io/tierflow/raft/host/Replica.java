@@ -62,7 +62,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     this.host = host;
     this.groupId = groupId;
     this.groupLog = groupLog;
-    clockWitnesses = new ClockWitnesses(host.context.nodeId());
+    clockWitnesses = new ClockWitnesses(host.context.nodeId(), host.context.loop().getWallClock());
     log = new ReplicaLog(groupLog, applied);
     core =
         new RaftCore(
@@ -195,6 +195,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   private void executeEffects() {
+    clockWitnesses.recordDataChanges(log.getDataChangeCount());
     for (Effect effect = core.pollEffect(); effect != null; effect = core.pollEffect()) {
       executeEffect(effect);
     }

@@ -148,6 +148,17 @@ final class TermSession implements LeaderSession {
   }
 
   @Override
+  public long getRemainingClocksLowerBoundMillis() {
+    return host.peerClocks.getLowerBoundMillis(
+        Configurations.getNodeIds(Configurations.getAllVoters(core.getConfiguration())));
+  }
+
+  @Override
+  public long getDataAgeMillis() {
+    return clockWitnesses.getDataAgeMillis();
+  }
+
+  @Override
   public OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm) {
     return host.peerClocks.findEarliestMillis(
         getClockNodeIds().stream()

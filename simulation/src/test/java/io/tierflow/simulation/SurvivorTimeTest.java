@@ -1,0 +1,102 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.core.CallResult;
+import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.runtime.testing.SimulatedClock;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.workload.Commands;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The only voter after {@code continue-without} has no majority of its group's clocks. */
+class SurvivorTimeTest {
+  private static final long OUTAGE_MILLIS = 60_000;
+
+  private final Scenario scenario = new Scenario(1, 3, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outageCounts(boolean wasLeader) {
+    Machine survivor = wasLeader ? scenario.getLeader(1) : scenario.getFollowers(1).getFirst();
+
+    continueAfterOutage(survivor);
+
+    verifyCalendarTime(survivor);
+  }
+
+  @Test
+  void clockThatIsAheadAddsNoTime() {
+    Machine survivor = scenario.getFollowers(1).getFirst();
+    survivor.getClock().setSkewMillis(3_600_000);
+    scenario.runForMillis(5_000);
+
+    continueAfterOutage(survivor);
+
+    verifyCalendarTime(survivor);
+  }
+
+  @Test
+  void laterPauseCounts() {
+    Machine survivor = scenario.getLeader(1);
+    continueAfterOutage(survivor);
+
+    survivor.getNode().process().setPaused(true);
+    scenario.runForMillis(OUTAGE_MILLIS);
+    survivor.getNode().process().setPaused(false);
+    scenario.runForMillis(5_000);
+
+    verifyCalendarTime(survivor);
+  }
+
+  /** See journal/bugs/continue-without-cancels-outage.md. */
+  @Test
+  @ExpectedFailure(message = "lag of the calendar time")
+  void outageBeforeTheSurvivorsRestartCounts() {
+    Machine survivor = scenario.getLeader(1);
+    continueAfterOutage(survivor);
+
+    survivor.stop(Termination.KILL);
+    scenario.runForMillis(OUTAGE_MILLIS);
+    survivor.start();
+    scenario.runForMillis(5_000);
+    survivor.getNode().confirmDisk();
+    scenario.runForMillis(5_000);
+
+    verifyCalendarTime(survivor);
+  }
+
+  private void continueAfterOutage(Machine survivor) {
+    List<Machine> others =
+        scenario.cluster.getMachines().stream().filter(each -> !each.equals(survivor)).toList();
+    others.getFirst().stop(Termination.KILL);
+    scenario.runForMillis(15_000);
+    others.getLast().stop(Termination.KILL);
+    scenario.runForMillis(OUTAGE_MILLIS);
+    survivor.getNode().continueWithout(others.getLast().getNodeId());
+    scenario.runForMillis(10_000);
+  }
+
+  private void verifyCalendarTime(Machine gateway) {
+    long callMillis = SimulatedClock.getTrueWallClockMillis(scenario.scheduler);
+    var creation = Commands.createInstance("child", Commands.createVariables("").put("key", "k"));
+    List<CallResult> created = new ArrayList<>();
+    scenario.workload.getClient().sendUntilAnswered(creation, "creation", created::add);
+    long key = scenario.waitForResult(created).response().getInstance().getInstanceKey();
+    long startMillis =
+        scenario
+            .callGateway(gateway, Commands.getInstance(key))
+            .response()
+            .getInstance()
+            .getStartTimeMillis();
+
+    long endMillis = SimulatedClock.getTrueWallClockMillis(scenario.scheduler);
+    assertThat(startMillis).isPositive().isLessThan(endMillis + 1_000);
+    assertThat(callMillis - startMillis).as("lag of the calendar time").isLessThan(2_000);
+  }
+}
