@@ -97,8 +97,7 @@ final class AddressCheck {
     if (recorded == null) {
       return "";
     }
-    // A setting may name the former address of a member that has since moved. An unchanged one is
-    // not compared, because the record may lack that address.
+    // An unchanged setting may name the former address of a member that has since moved.
     if (!isMembersSettingAccepted
         && recorded.getDiskId() == localMember.getDiskId()
         && recorded.getMembersChecksum() != 0
@@ -107,8 +106,7 @@ final class AddressCheck {
         String configured = configuredAddresses.get(member.getNodeId());
         if (member.getNodeId() != nodeId
             && configured != null
-            && !configured.equals(member.getClusterAddress())
-            && !member.getFormerClusterAddressesList().contains(configured)) {
+            && !configured.equals(member.getClusterAddress())) {
           conflictingAddresses.put(member.getNodeId(), configured);
         }
       }

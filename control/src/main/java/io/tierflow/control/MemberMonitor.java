@@ -80,7 +80,6 @@ final class MemberMonitor {
             .setState(member.getState())
             .setIntent(member.getIntent())
             .setDowntimeMillis(member.getDowntimeMillis())
-            .addAllFormerClusterAddresses(member.getFormerClusterAddressesList())
             .build();
     if (!reported.equals(member) && !consumeChallenge(nodeId, heartbeat.getChallenge())) {
       return false;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierflow.control.state.MetadataTable;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,9 @@ class RejoinTest {
         .hasMessageContaining("'members' was changed to contain {2=other:1}");
   }
 
+  /** See journal/bugs/moved-node-stops-peer-restarts.md. */
   @Test
+  @ExpectedFailure(message = "'members' was changed to contain {1=node1:1}")
   void changedMembersMayNameAFormerAddressOfAMovedMember() {
     TestCluster cluster = startCluster(3);
     addNodes(cluster, 1);
@@ -133,10 +136,6 @@ class RejoinTest {
 
     assertThat(cluster.isSettled()).isTrue();
     assertThat(findMember(cluster, 1).getClusterAddress()).isEqualTo("second:1");
-    node.killProcess();
-    restartNode(node, "node2:1", Map.of(0, "node1:1", 2, "node2:1"));
-    assertThatThrownBy(() -> cluster.runSeconds(15))
-        .hasMessageContaining("'members' was changed to contain {0=node1:1}");
   }
 
   @Test

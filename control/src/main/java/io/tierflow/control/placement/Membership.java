@@ -18,7 +18,6 @@ import java.util.regex.Pattern;
 public final class Membership {
   private static final Pattern ADDRESS = Pattern.compile("[\\w.:%\\[\\]-]{1,255}:[1-9]\\d{0,4}");
   private static final int MAX_PORT = 65_535;
-  private static final int MAX_FORMER_ADDRESS_COUNT = 16;
 
   private Membership() {}
 
@@ -61,18 +60,7 @@ public final class Membership {
           "node %d is up at %s; stop it, and wait until 'tierflow status' shows it DOWN"
               .formatted(nodeId, member.getClusterAddress()));
     }
-    List<String> formerAddresses = new ArrayList<>(member.getFormerClusterAddressesList());
-    formerAddresses.remove(clusterAddress);
-    formerAddresses.add(member.getClusterAddress());
-    if (formerAddresses.size() > MAX_FORMER_ADDRESS_COUNT) {
-      formerAddresses.removeFirst();
-    }
-    state.putMember(
-        member.toBuilder()
-            .setClusterAddress(clusterAddress)
-            .clearFormerClusterAddresses()
-            .addAllFormerClusterAddresses(formerAddresses)
-            .build());
+    state.putMember(member.toBuilder().setClusterAddress(clusterAddress).build());
   }
 
   /** {@code intent} is DRAIN or REMOVE. */
