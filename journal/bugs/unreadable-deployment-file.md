@@ -8,6 +8,9 @@
 
 **Fix.** A failed read counts as a wrong checksum, so the node fetches the file and rewrites it.
 
+**Missed at first.** The removal of a deleted resource read the file without reporting its damage ([script](scripts/core/removal-leaves-unreadable-deployment-file.py)), as a tester of the fix found.
+It now uses the same reader. If the source of the fetch has not applied that removal yet, the deleted content stays in this file.
+
 **Unchanged.** A start that meets an unreadable metadata file still quarantines the disk, or refuses it if it holds an only replica.
 
-**Test.** `MetadataCopyTest.fetchesADeploymentAgainThatIsDamagedWhileTheNodeRuns`.
+**Test.** `MetadataCopyTest.fetchesADeploymentAgainThatIsDamagedWhileTheNodeRuns`, `ReclamationTest.removalReplacesAnUnreadableFile`.

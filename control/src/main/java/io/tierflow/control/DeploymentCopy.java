@@ -90,7 +90,7 @@ final class DeploymentCopy {
     isWriting = true;
     diskExecutor.submit(
         () -> {
-          files.saveDeployments(accepted);
+          files.saveDeployments(accepted, this::readDeployment);
           return accepted.stream().map(Deployments::createSummary).toList();
         },
         stored -> completeWrite(fromNodeId, stored));

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tierflow.control.placement.Genesis;
+import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.UnknownFormatException;
@@ -83,13 +84,15 @@ final class MetadataFiles {
     return readFile(getDeploymentFile(sequence), Deployment.parser());
   }
 
-  /** Also applies reclamations. No snapshot counts them before that, so a crash repeats it. */
-  void saveDeployments(List<Deployment> deployments) {
+  /**
+   * Also applies reclamations, to the files that {@code reader} returns. No snapshot counts them
+   * before that, so a crash repeats it.
+   */
+  void saveDeployments(List<Deployment> deployments, DeploymentReader reader) {
     for (Deployment deployment : deployments) {
       writeFile(getDeploymentFile(deployment.getSequence()), deployment);
       for (Deployment rewritten :
-          Deployments.readWithoutRemovedContents(
-              this::readDeployment, deployment.getReclamation())) {
+          Deployments.readWithoutRemovedContents(reader, deployment.getReclamation())) {
         writeFile(TEMPORARY_DEPLOYMENT_FILE, rewritten);
         files.renameFile(TEMPORARY_DEPLOYMENT_FILE, getDeploymentFile(rewritten.getSequence()));
       }

@@ -13,7 +13,9 @@ import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
+import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.KeyValueReader;
+import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -23,6 +25,7 @@ import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.Commands;
 import io.tierflow.simulation.workload.ReclamationCaseType;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -88,6 +91,27 @@ class ReclamationTest {
 
     correlateMessage(scenario, "event", "key");
     waitForRemoval(scenario);
+  }
+
+  @Test
+  void removalReplacesAnUnreadableFile() {
+    Scenario scenario = new Scenario(1, 3, 1);
+    deployVersion(scenario, "child", "");
+    long definitionKey = deployVersion(scenario, "child", MARKER);
+    scenario.runForMillis(2_000);
+    SimulatedFileStore files = scenario.getFollowers(1).getFirst().getDisk().getMetadataFiles();
+    String name =
+        "deployment-"
+            + files.listFiles().stream().filter(file -> file.startsWith("deployment-")).count();
+    files.makeUnreadable(name);
+
+    deleteVersion(scenario, definitionKey);
+    scenario.runForMillis(SEVERAL_SCANS_MILLIS);
+
+    try (FileStore.File file = files.openFile(name)) {
+      assertThat(file.tryRead(0, ByteBuffer.allocate(1))).isTrue();
+    }
+    assertThat(findCopies(scenario, MARKER)).isEmpty();
   }
 
   /** The last called instance has a record of its own, apart from its parent's. */
