@@ -1,22 +1,18 @@
 """Shows that a sub-process's deadline fires before the earlier timeout of the wait in it.
 
 A timer starts a sub-process with a deadline of 3 s. Its receive task has a timeout of 1 s, which ends the sub-process.
-The node of the message's key is down meanwhile, and the message is published after both timers were due. A pause of
-another node lets the publications precede its instances' subscriptions. An instance may take the message or the timeout,
-but never the deadline. With --control, no message is published.
+The instances' node is cut off meanwhile, and the message is published after both timers were due. An instance may take
+the message or the timeout, but never the deadline. With --control, the message is published between the due times.
 """
 
-import signal
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 
-from history_harness import Cluster, SetupError, build_model, require_success, run_script
+from cut_cluster import MAIN_KEY, CutCluster
+from history_harness import SetupError, build_model, require_success, run_script
 from late_timer_models import build_flow, build_message, build_task, build_timer
 
-INSTANCE_COUNT = 90
-MAIN_KEY = ('<extensionElements><zeebe:properties><zeebe:property name="tierflow:mainCorrelationKey" value="=key"/>'
-            "</zeebe:properties></extensionElements>")
+INSTANCE_COUNT = 10
 
 
 def build_boundary_timer(element_id: str, owner_id: str, duration: str) -> str:
@@ -35,42 +31,25 @@ def build_shipment(due_time: int) -> str:
 
 
 def check_bug(launcher: str, base_port: int, is_control: bool) -> bool:
-    with (Cluster(launcher, base_port, 3, ["--partitions=3", "--replicas=1"]) as cluster,
-          ThreadPoolExecutor(INSTANCE_COUNT) as pool):
-        due_time = int(time.time()) + 12
-
-        def publish_reply(key: str) -> None:
-            body = {"name": "reply", "correlationKey": f"reply-{key}", "timeToLive": 600_000, "messageId": "reply",
-                    "variables": {"hasReply": True}}
-            deadline = time.monotonic() + 90
-            while cluster.send_command("/messages/publication", body)[0] not in (200, 409):
-                if time.monotonic() > deadline:
-                    raise SetupError(f"the publication for key {key} failed for 90 s")
-                time.sleep(0.02)
-
+    with CutCluster(launcher, base_port) as cluster:
+        due_time = int(time.time()) + 10
         cluster.deploy_model(build_shipment(due_time))
-        keys = [str(index) for index in range(INSTANCE_COUNT)]
-        list(pool.map(lambda key: cluster.create_instance("shipment", {"key": key}), keys))
-        cluster.stop_node(2, signal.SIGKILL)
+        keys = cluster.list_split_keys("shipment", "reply-", INSTANCE_COUNT)
+        for key in keys:
+            cluster.create_instance("shipment", {"key": key})
+        cluster.is_cut = True
         if time.time() > due_time:
             raise SetupError("the set-up ended after due_time")
-        time.sleep(due_time + 4 - time.time())
-        cluster.processes[1].send_signal(signal.SIGSTOP)
-        cluster.start_node(2)
-        publications = [] if is_control else [pool.submit(publish_reply, key) for key in keys]
-        time.sleep(12)
-        cluster.processes[1].send_signal(signal.SIGCONT)
-        for publication in publications:
-            publication.result()
+        time.sleep(due_time + (2 if is_control else 5) - time.time())
+        for key in keys:
+            require_success(cluster.publish_message("reply", f"reply-{key}", 600))
+        time.sleep(max(0.0, due_time + 7 - time.time()))
+        cluster.is_cut = False
         cluster.wait_until_ready()
-        jobs = []
-        deadline = time.monotonic() + 40
-        while len(jobs) < INSTANCE_COUNT and time.monotonic() < deadline:
-            status, body = cluster.send_command("/jobs/activation", {
-                "type": "result", "timeout": 600_000, "maxJobsToActivate": 1_000, "requestTimeout": 2_000})
-            jobs += body["jobs"] if status == 200 else []
-    outcomes = Counter("deadline" if job["elementId"] == "missedDeadline"
-                       else "reply" if job["variables"].get("hasReply") else "timeout" for job in jobs)
+        time.sleep(3)
+        jobs = cluster.activate_jobs("result")
+    outcomes = Counter("deadline" if job["elementId"] == "missedDeadline" else job["variables"].get("received", "timeout")
+                       for job in jobs)
     print(f"Outcomes of {INSTANCE_COUNT} instances: {dict(outcomes)}; expected no deadline")
     if len(jobs) != INSTANCE_COUNT:
         raise SetupError(f"expected {INSTANCE_COUNT} jobs, got {len(jobs)}")
