@@ -48,8 +48,8 @@ def check_bug(launcher: str, base_port: int, is_control: bool) -> bool:
         cluster.wait_until_ready()
         time.sleep(3)
         jobs = cluster.activate_jobs("result")
-    outcomes = Counter("deadline" if job["elementId"] == "missedDeadline" else job["variables"].get("received", "timeout")
-                       for job in jobs)
+    outcomes = Counter("deadline" if job["elementId"] == "missedDeadline"
+                       else job["variables"].get("received", "timeout") for job in jobs)
     print(f"Outcomes of {INSTANCE_COUNT} instances: {dict(outcomes)}; expected no deadline")
     if len(jobs) != INSTANCE_COUNT:
         raise SetupError(f"expected {INSTANCE_COUNT} jobs, got {len(jobs)}")
