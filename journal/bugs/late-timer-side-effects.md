@@ -15,8 +15,9 @@ The successor behind a timer's step counts from the latest message of that step.
 
 **Rejected.** One maximum per instance would make a branch that follows only the older message miss what expired between the two.
 
-**Limits.** These come from reading. An inclusive join ignores a branch that ended elsewhere, and of several tokens on one incoming flow only the first counts.
+**Limits.** An inclusive join ignores a branch that ended elsewhere, and of several tokens on one incoming flow only the first counts.
 A token loses its bound at a boundary timer, or an event-based gateway's timer, that is due at once. The path behind an interrupting message counts from that message, also if the interrupted scope has taken a later input.
+`DelayedDeliveryTest` has expected failures for the branch that ended elsewhere and for the interrupting message. The other limits come from reading.
 
 **Cost.** Three optional fields of an element's details: 13 bytes per waiting join, and 8 per running sub-process or loop in which a branch has ended.
 

@@ -120,6 +120,7 @@ The release invalidates the other call's evidence, so both can fail, and the ret
 **Option that lost.** Accepting the stalled call's result after the repeat has released its claim. The partition cannot tell whether that call polled before or after the repeat.
 
 **Cost.** If a node is killed during such a poll, or its outcome is unknown, repeats with its key fail until they are full or the claim expires, after the job timeout plus 11 s. A new key is not affected.
+`PollClaimSimulationTest.repeatWithRoomGetsTheJobAfterTheKillOfTheFirstCallsNode` shows that as an expected failure.
 
 **Tests.** `PollClaimTest`, `PollClaimSimulationTest.repeatOmitsNoJobThatTheStalledFirstCallHolds`, `IdempotentPollClaimTest` and `scripts/history/stalled-poll-omits-jobs.py`.
 

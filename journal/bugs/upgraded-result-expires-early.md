@@ -10,6 +10,7 @@
 
 **Not fixed.** An instance that ended before the upgrade. The earlier release has deleted its result, or scheduled the deletion for 2 minutes after the end, and the result does not record its format.
 The repeat starts no second instance, and its refusal names the first. [The upgrade's limits](../../docs/upgrade.md#state-of-earlier-releases) list this.
+`StoredResultTest` shows it as an expected failure, on a state that the engine of 0.2.0 wrote.
 
 **Cost.** The results of upgraded instances without a key stay on disk for an hour too.
 

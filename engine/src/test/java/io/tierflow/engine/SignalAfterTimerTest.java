@@ -315,6 +315,18 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
+  void signalWaitsForACycleThatDoesNotCountAsEndless() {
+    assertSignalAwaitsCycle(20_000);
+  }
+
+  /** The cycle counts as endless after at most 40,000 repetitions. */
+  @Test
+  @ExpectedFailure(message = "elements after the broadcast")
+  void signalWaitsForAFiniteCycleThatCountsAsEndless() {
+    assertSignalAwaitsCycle(50_000);
+  }
+
+  @Test
   void signalDoesNotWaitForTheStepsOfAProcessWithoutASignalEvent() {
     deployAndStart(
         "{'items':" + formatRange(2_000) + "}", connectItems(START, DELAY, STEPS, RECEIVED));
@@ -451,6 +463,29 @@ class SignalAfterTimerTest extends EngineFixture {
     runTasksSlowlyUntilAnswered(callId);
     cluster.resumeTasks();
     assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  private void assertSignalAwaitsCycle(int repetitionCount) {
+    long key =
+        deployAndStart(
+            "{'count':0,'limit':" + repetitionCount + "}",
+            connectItems(
+                START,
+                DELAY,
+                createScript("add", "count", "=count + 1"),
+                createNode("exclusiveGateway", "again"),
+                "=count < limit",
+                "add"),
+            connectItems("again", "=count = limit", WAIT, RECEIVED));
+    beginTimerStep("none");
+    runTasksSlowlyUntilAnswered(submitBroadcast());
+    runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    cluster.resumeTasks();
+
+    assertThat(client.getVariables(key)).containsEntry("count", Integer.toString(repetitionCount));
+    assertThat(client.getActiveElementIds(key))
+        .as("elements after the broadcast")
+        .containsExactly("received");
   }
 
   private static String createCall(String processId) {

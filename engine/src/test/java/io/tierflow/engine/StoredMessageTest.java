@@ -2,6 +2,8 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -53,6 +55,19 @@ class StoredMessageTest {
     messages.publishRange("tail", 3, 4, 0, 1);
 
     assertThat(getSeenValues("tail")).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void firstPageOfASearchIsEnoughToDeliverAHiddenTail() throws IOException {
+    loadFixture("hidden-messages-0.2.0");
+    Request.Builder search =
+        messages.client().startRequest(Slots.getSlotOfCorrelationKey("tail")).clearRequestId();
+    search.getListMessagesBuilder().setCorrelationKey("tail");
+
+    messages.client().sendAndExpectOk(search);
+    cluster.runFor(1_000);
+
+    assertThat(getSeenValues("tail")).containsExactly(0, 1, 2);
   }
 
   @ParameterizedTest

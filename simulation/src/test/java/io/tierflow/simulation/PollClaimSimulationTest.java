@@ -11,6 +11,7 @@ import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.PollResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.StorePollResult;
+import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
@@ -75,6 +76,60 @@ class PollClaimSimulationTest {
     assertThat(tryClaimKey(second, 3)).isTrue();
     CallResult retry = sendResult(second, 3, pollJobs(second, 3), true);
     assertThat(retry.response().getPollResult().getJobsList()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(message = "outcome of the repeat")
+  void repeatWithRoomGetsTheJobAfterTheKillOfTheFirstCallsNode() {
+    Machine survivor = killNodeAndCreateJob(true);
+
+    assertRepeatGetsJob(survivor, 2);
+  }
+
+  @Test
+  void repeatWithRoomGetsTheJobAfterTheKillOfANodeWithoutAClaim() {
+    Machine survivor = killNodeAndCreateJob(false);
+
+    assertRepeatGetsJob(survivor, 2);
+  }
+
+  @Test
+  void fullRepeatGetsTheJobAfterTheKillOfTheFirstCallsNode() {
+    Machine survivor = killNodeAndCreateJob(true);
+
+    assertRepeatGetsJob(survivor, 1);
+  }
+
+  @Test
+  void repeatWithRoomGetsTheJobAfterTheClaimOfAKilledNodeHasExpired() {
+    Machine survivor = killNodeAndCreateJob(true);
+    scenario.scheduler.runFor(Duration.ofMillis(SELECTION.timeoutMillis()));
+
+    assertRepeatGetsJob(survivor, 2);
+  }
+
+  /** Returns a surviving node. The job is created 30 s after the kill, so no call holds it. */
+  private Machine killNodeAndCreateJob(boolean hasClaim) {
+    Machine first = scenario.getFollowers(1).getFirst();
+    Machine second = scenario.getFollowers(1).getLast();
+    if (hasClaim) {
+      assertThat(tryClaimKey(first, 1)).isTrue();
+    }
+    first.stop(Termination.KILL);
+    scenario.scheduler.runFor(Duration.ofSeconds(30));
+    scenario.waitForResult(StockWorkerModel.startInstance(scenario, second.getNodeId()));
+    return second;
+  }
+
+  private void assertRepeatGetsJob(Machine machine, int maxJobCount) {
+    assertThat(tryClaimKey(machine, 2)).isTrue();
+    List<LeasedJob> jobs = pollJobs(machine, maxJobCount);
+    assertThat(jobs).hasSize(1);
+
+    CallResult repeat = sendResult(machine, 2, jobs, jobs.size() < maxJobCount);
+
+    assertThat(repeat.outcome()).as("outcome of the repeat").isEqualTo(Outcome.OK);
+    assertThat(repeat.response().getPollResult().getJobsList()).isEqualTo(jobs);
   }
 
   private void assertRejectionAndRelease(Machine machine, long claimantId, List<LeasedJob> jobs) {
