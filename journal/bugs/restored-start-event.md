@@ -1,4 +1,4 @@
-# A buffered start message displaced the next one after a rollback
+# A buffered start message displaces the next one after a rollback (open)
 
 **Found by** an independent model tester of histories, with [a script](scripts/history/restored-start-event-skips-buffered-message.py).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The group's start position stayed on the older message, which took the lock at the next publication.
 
-**Fix.** A message without a TTL moves that position to itself if no lock, subscriber or scheduled matching delays a start. A message with a TTL still queues, so both start an instance.
+**Undone.** In `c4c40179`, a message without a TTL moved that position to itself. A tester of that fix showed that it [skipped the whole backlog](scripts/history/message-without-ttl-drops-start-backlog.py) of acknowledged messages, which is worse.
 
-**Not fixed.** The return of the event does not start the older message: no index lists the channels with such messages. After a message without a TTL, the older one starts nothing, and stays available to waits.
+**Not tried.** Starting the older message when the event returns: no index lists the channels with such messages.
 
-**Test.** `StartMessageTest.messageWithoutTtlStartsItsOwnInstanceAfterTheStartEventReturns`.
+**Test.** `StartMessageTest.bufferedMessageStartsAnInstanceWhenItsStartEventReturns`, an expected failure, and `messageWithoutTtlDiscardsNoBufferedOneAfterTheStartEventReturns`.

@@ -80,16 +80,23 @@ class StartMessageTest extends EngineFixture {
     assertThat(client.activateJobs("received")).as("instances that took a message").hasSize(65);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void messageWithoutTtlStartsItsOwnInstanceAfterTheStartEventReturns(boolean isCorrelation) {
+  /** See journal/bugs/restored-start-event.md. */
+  @Test
+  @ExpectedFailure(message = "instances after the return")
+  void bufferedMessageStartsAnInstanceWhenItsStartEventReturns() {
     restoreStartEventBehindBufferedMessage();
-    Request.Builder request = client.createPublishRequest("order", "k", 0, "{'number':3}");
-    request.getPublishMessageBuilder().setRequireCorrelation(isCorrelation);
+    cluster.runFor(10_000);
 
-    client.sendAndExpectOk(request);
+    assertThat(client.findInstances("k")).as("instances after the return").hasSize(1);
+  }
 
-    assertThat(getRunningNumber()).isEqualTo("3");
+  @Test
+  void messageWithoutTtlDiscardsNoBufferedOneAfterTheStartEventReturns() {
+    restoreStartEventBehindBufferedMessage();
+
+    client.publishMessage("order", "k", 0, "{'number':3}");
+
+    assertThat(getRunningNumber()).isEqualTo("2");
   }
 
   @Test

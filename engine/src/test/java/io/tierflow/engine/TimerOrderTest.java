@@ -18,6 +18,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.testing.ExpectedFailure;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -238,9 +240,13 @@ class TimerOrderTest extends EngineFixture {
     assertThat(cluster.responses).containsKey(callId);
   }
 
-  /** No call can see the wait before it is registered, so its timeout has not begun for any. */
-  @Test
-  void bufferedMessagePrecedesTheTimeoutOfAWaitThatHasNotTakenEffect() {
+  /** No call sees the wait before it is registered. A deadline still fires the timers in order. */
+  @ParameterizedTest
+  @CsvSource({"PT1H, received", "PT11.5S, late"})
+  void bufferedMessagePrecedesTheTimeoutOfAWaitThatHasNotTakenEffect(
+      Duration deadline, String expectedId) {
+    String date =
+        createTimer("timeDate", Instant.ofEpochMilli(cluster.nowMillis).plus(deadline).toString());
     long instanceKey =
         deployAndStart(
             "{'key':'remote'}",
@@ -251,14 +257,15 @@ class TimerOrderTest extends EngineFixture {
                 createTask("received")),
             connectItems(
                 createBoundary("timeout", "wait", true, createTimer("timeDuration", "PT1S")),
-                createTask("late")));
+                createTask("late")),
+            connectItems(createBoundary("deadline", "wait", true, date), createTask("overdue")));
     cluster.minDelayMillis = 3_000;
-    cluster.runFor(12_000);
+    cluster.runFor(12_500);
 
     client.publishMessage("scan", "remote", MessageClient.HOUR_MILLIS, "{}");
     cluster.runFor(30_000);
 
-    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("received");
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
   }
 
   @Test

@@ -66,8 +66,7 @@ public final class Correlator {
       for (StartSubscription start : starts) {
         publishedStarts.put(start.getProcessId(), start);
         SubscriberGroup group = channel.getGroup(start.getProcessId());
-        if (group.getStartPosition() == 0
-            || (message.getTimeToLiveMillis() == 0 && isStartIdle(channel, group))) {
+        if (group.getStartPosition() == 0) {
           group.setStartPosition(position);
         }
       }
@@ -85,18 +84,6 @@ public final class Correlator {
       requests.add(new MatchRequest(channel, group, 0));
     }
     return publishedKey;
-  }
-
-  /**
-   * Returns whether nothing delays the group's next start. It then has a buffered start message
-   * only if the latest version lacked that start event when the lock was released. Such a message
-   * must not take the lock from one that cannot wait.
-   */
-  private static boolean isStartIdle(Channel channel, SubscriberGroup group) {
-    return !group.hasSubscribers()
-        && !group.isAwaitingStart()
-        && !channel.getAttributes().getMatchScheduled()
-        && channel.getMailbox().findStartLock(group.getProcessId()) == null;
   }
 
   /** Returns the key of the message that this transaction published, or 0. */

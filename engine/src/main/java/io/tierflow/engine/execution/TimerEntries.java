@@ -10,6 +10,7 @@ import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.Instance;
 import io.tierflow.engine.state.Subscription;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -146,19 +147,19 @@ final class TimerEntries {
   /**
    * Returns the first timer that precedes a message of {@code subscription} published at {@code
    * millis}, unless there are too many. A duration that began with an undrained subscription does
-   * not: other calls see that step only after its buffered messages.
+   * so only together with another timer: calls see that step only after its buffered messages.
    */
   @Nullable TimerId findTimerBefore(long millis, Subscription subscription) {
     if (!instance.tryLoadDueElements()) {
       return null;
     }
     long newOwnerKey = subscription.isDrained() ? 0 : subscription.getElementKey();
-    return listDueTimers().stream()
-        .filter(timer -> !timer.isDuration() || timer.id().getOwnerKey() != newOwnerKey)
-        .filter(timer -> timer.waitEndMillis() < millis)
-        .min(DueTimer.ORDER)
-        .map(DueTimer::id)
-        .orElse(null);
+    List<DueTimer> timers = listDueTimers();
+    timers.removeIf(timer -> timer.waitEndMillis() >= millis);
+    return timers.stream()
+            .allMatch(timer -> timer.isDuration() && timer.id().getOwnerKey() == newOwnerKey)
+        ? null
+        : Collections.min(timers, DueTimer.ORDER).id();
   }
 
   /** Fires a due timer whose entry has not run, and deletes that entry. */
