@@ -7,12 +7,13 @@
 **Cause.** Downtime counts as far as a majority of all members' clocks shows it. The only voter of three is no such majority.
 
 **Fix.** Downtime also counts as far as two sources show it: the remaining voters' wall clocks, and the leader's monotonic clock since its replica last received data.
-The stored time is no later than that data, so a wall clock that is ahead adds nothing. A later pause counts in the same way.
+The stored time is no later than that data, so a wall clock that is ahead adds nothing.
 
 **Rejected.** Counting only the voters' wall clocks. One clock that is ahead would then end every TTL.
 
-**Open.** The time before the survivor's own restart has no second source, and does not count.
+**Failed first.** The first version counted the survivor's pauses too. A tester of the fix showed that [a jump of its clock source](scripts/core/clock-jump-in-outage-ends-durations.py) then ended all durations,
+and that [one pause counted twice](scripts/core/pause-at-survivor-start-counts-twice.py). The replica now adds up only intervals of at most 2 s between its ticks.
 
-**Cost.** A jump of the only voter's monotonic clock now counts as a pause, as it does with one replica.
+**Open.** A pause of the survivor, and the time before its own restart, have no second source, and do not count.
 
-**Test.** `SurvivorTimeTest`; the restart is an expected failure.
+**Test.** `SurvivorTimeTest`; the pause and the restart are expected failures.

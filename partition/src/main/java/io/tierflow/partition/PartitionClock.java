@@ -108,7 +108,7 @@ final class PartitionClock {
       } else if (waitedMillis < getAgreementTimeoutMillis()) {
         return false;
       }
-      long reachedMillis = getReachedMillis(counters.timeMillis + session.getDataAgeMillis());
+      long reachedMillis = getReachedMillis();
       if (counters.isTimeUnconfirmed) {
         moveCalendarForward(reachedMillis, reachedMillis - counters.timeMillis);
       } else {
@@ -167,8 +167,9 @@ final class PartitionClock {
    * through a pause, so only later ones can refute it.
    */
   private boolean tryMeasureGap(long nowMillis) {
-    long expectedMillis = counters.timeMillis + nowMillis - lastAdvanceMillis;
-    long measuredMillis = getReachedMillis(expectedMillis + gapMillis) - expectedMillis;
+    long measuredMillis =
+        session.getWallClockLowerBoundMillis()
+            - (counters.timeMillis + nowMillis - lastAdvanceMillis);
     boolean isConfirmed = measuredMillis >= gapMillis - AGREEMENT_MILLIS;
     if (!isConfirmed && nowMillis - gapEndMillis <= SAMPLE_LIFETIME_MILLIS) {
       return false;
@@ -181,9 +182,10 @@ final class PartitionClock {
 
   /**
    * Returns a time that has passed. After demotions, a quorum can lack a majority of the clocks.
-   * Its own then count up to {@code measuredMillis}, the time by this node's monotonic clock.
+   * Its own then count as far as this process has run since the stored time.
    */
-  private long getReachedMillis(long measuredMillis) {
+  private long getReachedMillis() {
+    long measuredMillis = counters.timeMillis + session.getDataAgeMillis();
     return Math.max(
         session.getWallClockLowerBoundMillis(),
         Math.min(session.getRemainingClocksLowerBoundMillis(), measuredMillis));

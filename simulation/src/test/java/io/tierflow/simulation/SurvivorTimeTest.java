@@ -3,6 +3,7 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.gateway.core.CallResult;
+import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -42,14 +43,40 @@ class SurvivorTimeTest {
   }
 
   @Test
+  void jumpOfTheClockSourceAddsNoTime() {
+    Machine survivor = scenario.getLeader(1);
+
+    continueAfterOutage(survivor, () -> survivor.getClock().stepClockSource(7_200_000));
+    scenario.runForMillis(10_000);
+
+    verifyCalendarTime(survivor);
+  }
+
+  @Test
+  void pauseBeforeTheEngineStartsDoesNotCountTwice() {
+    Machine survivor = scenario.getFollowers(1).getFirst();
+    survivor.getClock().setSkewMillis(3_600_000);
+    continueAfterOutage(survivor, () -> {});
+    scenario.cluster.waitUntil(
+        "the election",
+        () -> survivor.getNode().findReplica(1).role() == Role.LEADER,
+        Scenario.TIMEOUT);
+    scenario.runForMillis(500);
+
+    pauseMachine(survivor);
+
+    long startMillis = readCalendarMillis(survivor);
+    assertThat(startMillis).isLessThan(getTrueMillis() + 1_000);
+  }
+
+  /** The survivor cannot tell it from a jump of its clock source. */
+  @Test
+  @ExpectedFailure(message = "lag of the calendar time")
   void laterPauseCounts() {
     Machine survivor = scenario.getLeader(1);
     continueAfterOutage(survivor);
 
-    survivor.getNode().process().setPaused(true);
-    scenario.runForMillis(OUTAGE_MILLIS);
-    survivor.getNode().process().setPaused(false);
-    scenario.runForMillis(5_000);
+    pauseMachine(survivor);
 
     verifyCalendarTime(survivor);
   }
@@ -71,32 +98,48 @@ class SurvivorTimeTest {
     verifyCalendarTime(survivor);
   }
 
+  private void pauseMachine(Machine machine) {
+    machine.getNode().process().setPaused(true);
+    scenario.runForMillis(OUTAGE_MILLIS);
+    machine.getNode().process().setPaused(false);
+    scenario.runForMillis(5_000);
+  }
+
   private void continueAfterOutage(Machine survivor) {
+    continueAfterOutage(survivor, () -> {});
+    scenario.runForMillis(10_000);
+  }
+
+  private void continueAfterOutage(Machine survivor, Runnable beforeCommand) {
     List<Machine> others =
         scenario.cluster.getMachines().stream().filter(each -> !each.equals(survivor)).toList();
     others.getFirst().stop(Termination.KILL);
     scenario.runForMillis(15_000);
     others.getLast().stop(Termination.KILL);
     scenario.runForMillis(OUTAGE_MILLIS);
+    beforeCommand.run();
     survivor.getNode().continueWithout(others.getLast().getNodeId());
-    scenario.runForMillis(10_000);
   }
 
   private void verifyCalendarTime(Machine gateway) {
-    long callMillis = SimulatedClock.getTrueWallClockMillis(scenario.scheduler);
+    long callMillis = getTrueMillis();
+    long startMillis = readCalendarMillis(gateway);
+
+    assertThat(startMillis).isPositive().isLessThan(getTrueMillis() + 1_000);
+    assertThat(callMillis - startMillis).as("lag of the calendar time").isLessThan(2_000);
+  }
+
+  /** Returns the start time of a new instance. */
+  private long readCalendarMillis(Machine gateway) {
     var creation = Commands.createInstance("child", Commands.createVariables("").put("key", "k"));
     List<CallResult> created = new ArrayList<>();
     scenario.workload.getClient().sendUntilAnswered(creation, "creation", created::add);
     long key = scenario.waitForResult(created).response().getInstance().getInstanceKey();
-    long startMillis =
-        scenario
-            .callGateway(gateway, Commands.getInstance(key))
-            .response()
-            .getInstance()
-            .getStartTimeMillis();
+    CallResult query = scenario.callGateway(gateway, Commands.getInstance(key));
+    return query.response().getInstance().getStartTimeMillis();
+  }
 
-    long endMillis = SimulatedClock.getTrueWallClockMillis(scenario.scheduler);
-    assertThat(startMillis).isPositive().isLessThan(endMillis + 1_000);
-    assertThat(callMillis - startMillis).as("lag of the calendar time").isLessThan(2_000);
+  private long getTrueMillis() {
+    return SimulatedClock.getTrueWallClockMillis(scenario.scheduler);
   }
 }

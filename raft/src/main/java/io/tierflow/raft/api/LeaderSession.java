@@ -55,7 +55,7 @@ public interface LeaderSession {
    */
   long getRemainingClocksLowerBoundMillis();
 
-  /** Returns for how long this replica has run since it last received or proposed data. */
+  /** Returns for how long this replica has run since its last data change, less any pause. */
   long getDataAgeMillis();
 
   /**

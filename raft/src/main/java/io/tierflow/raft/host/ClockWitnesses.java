@@ -11,12 +11,16 @@ import java.util.Map;
  * set during the downtime, and a silent node's last sample may have been delayed by all of it.
  */
 final class ClockWitnesses {
+  /** A longer interval is a pause or a jump of the clock source, which look the same. */
+  private static final long MAX_TICK_INTERVAL_MILLIS = 2_000;
+
   private final int ownNodeId;
   private final Map<Integer, VoteResponse> responseByNodeId = new HashMap<>();
   private final WallClock wallClock;
   private long firstLeaderTerm;
   private long dataChangeCount;
-  private long dataChangeUptimeMillis;
+  private long dataAgeMillis;
+  private long measuredUptimeMillis;
 
   ClockWitnesses(int ownNodeId, WallClock wallClock) {
     this.ownNodeId = ownNodeId;
@@ -26,12 +30,22 @@ final class ClockWitnesses {
   void recordDataChanges(long changeCount) {
     if (changeCount != dataChangeCount) {
       dataChangeCount = changeCount;
-      dataChangeUptimeMillis = wallClock.getUptimeMillis();
+      dataAgeMillis = 0;
+      measuredUptimeMillis = wallClock.getUptimeMillis();
+    }
+  }
+
+  void onTick() {
+    long nowMillis = wallClock.getUptimeMillis();
+    long intervalMillis = nowMillis - measuredUptimeMillis;
+    measuredUptimeMillis = nowMillis;
+    if (intervalMillis <= MAX_TICK_INTERVAL_MILLIS) {
+      dataAgeMillis += intervalMillis;
     }
   }
 
   long getDataAgeMillis() {
-    return wallClock.getUptimeMillis() - dataChangeUptimeMillis;
+    return dataAgeMillis;
   }
 
   long getFirstLeaderTerm() {

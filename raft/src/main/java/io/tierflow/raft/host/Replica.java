@@ -102,6 +102,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   void onTick() {
+    clockWitnesses.onTick();
     snapshotReceiver.onTick();
     snapshotSendersByTransferId.forEach((transferId, sender) -> {
       if (!sender.onTick()) {
