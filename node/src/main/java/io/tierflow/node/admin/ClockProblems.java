@@ -15,11 +15,17 @@ final class ClockProblems {
 
   private ClockProblems() {}
 
-  static List<String> findProblems(List<NodeStatus> nodes) {
+  /** Returns the lower median of the clocks of {@code nodes}, or 0 if there is none. */
+  static long getMedianMillis(List<NodeStatus> nodes) {
     long[] clocks = nodes.stream().mapToLong(NodeStatus::getWallClockMillis).sorted().toArray();
+    return clocks.length == 0 ? 0 : clocks[(clocks.length - 1) / 2];
+  }
+
+  static List<String> findProblems(List<NodeStatus> nodes) {
+    long medianMillis = getMedianMillis(nodes);
     List<String> problems = new ArrayList<>();
     for (NodeStatus node : nodes) {
-      long skewMillis = node.getWallClockMillis() - clocks[(clocks.length - 1) / 2];
+      long skewMillis = node.getWallClockMillis() - medianMillis;
       if (node.getIgnoredClockStepMillis() != 0) {
         problems.add(
             "The system clock of node %d stepped by %s. The node follows it within %d minutes, or when it restarts"

@@ -24,13 +24,12 @@ final class StuckWorkProblems {
       }
     }
     long watermarkMillis = view.getMetadata().getPurgeWatermarkMillis();
+    long nowMillis = ClockProblems.getMedianMillis(view.getNodesList());
     // Right after a full stop the watermark is as old as the stop.
     long lagMillis =
         view.getNodesList().stream()
-            .mapToLong(node ->
-                Math.min(
-                    node.getWallClockMillis() - watermarkMillis,
-                    node.getTraffic().getUptimeMillis()))
+            .mapToLong(
+                node -> Math.min(nowMillis - watermarkMillis, node.getTraffic().getUptimeMillis()))
             .max()
             .orElse(0);
     if (lagMillis > MAX_WATERMARK_LAG_MILLIS) {

@@ -25,6 +25,15 @@ class StuckWorkProblemsTest {
   }
 
   @Test
+  void oneClockThatIsAheadShowsNoLag() {
+    ClusterView.Builder view = createView(20_000, HOUR_MILLIS);
+    view.addNodes(view.getNodes(0));
+    view.addNodes(view.getNodes(0).toBuilder().setWallClockMillis(NOW_MILLIS + HOUR_MILLIS));
+
+    assertThat(StuckWorkProblems.findProblems(view.build())).isEmpty();
+  }
+
+  @Test
   void showsAFailureOfBackgroundWork() {
     ClusterView.Builder view = createView(20_000, HOUR_MILLIS);
     view.getNodesBuilder(0).getEnginesBuilder(0).setRecentFailure("slot 7: defect");
