@@ -1,0 +1,45 @@
+package io.tierflow.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.runtime.testing.ExpectedFailure;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+/** A lease that takes longer than a poll's {@code requestTimeout}, but not its final check. */
+class LatePollAnswerTest {
+  private static final long DELAY_MILLIS = 900;
+
+  /** See journal/bugs/final-check-returns-jobs.md. A slow start can hide it in one attempt. */
+  @Test
+  @ExpectedFailure(message = "arrived after its requestTimeout")
+  void longPollDeliversAJobDuringItsFinalCheck() throws Exception {
+    try (ServerFixture fixture = new ServerFixture();
+        HttpClient http = HttpClient.newHttpClient()) {
+      for (int attempt = 0; attempt < 10; attempt++) {
+        HttpRequest keyed =
+            IdempotentPollExpiryTest.createPoll(fixture.server.getHttpPort(), "key", 60_000, 500);
+        HttpRequest poll =
+            HttpRequest.newBuilder(keyed, (name, _) -> !name.equals("idempotency-key")).build();
+
+        CompletableFuture<HttpResponse<String>> response =
+            fixture.callOnLoop(() -> {
+              fixture.cluster.jobs.createJob(0, "{}");
+              var pending = http.sendAsync(poll, HttpResponse.BodyHandlers.ofString());
+              long endNanos = System.nanoTime() + MILLISECONDS.toNanos(DELAY_MILLIS);
+              while (endNanos - System.nanoTime() > 0) {
+                LockSupport.parkNanos(endNanos - System.nanoTime());
+              }
+              return pending;
+            });
+
+        assertThat(response.get().body()).contains("jobKey");
+      }
+    }
+  }
+}
