@@ -352,7 +352,7 @@ public final class JobBroker {
           Subscription subscription =
               subscriptionsById.get(event.getEmptyBacklog().getSubscriptionId());
           if (subscription != null) {
-            session.getCredit(subscription).emptyBacklog = event.getEmptyBacklog();
+            subscription.recordEvidence(session.getCredit(subscription), event.getEmptyBacklog());
             affected.add(subscription);
           }
         }
@@ -478,15 +478,17 @@ public final class JobBroker {
     }
     long nowNanos = host.getNanos();
     List<JobSession> serving = new ArrayList<>();
+    boolean hasRenewed = false;
     for (JobSession session : sessions.values()) {
       updateSessionActivity(session);
       if (session.isActive && session.isServing()) {
         serving.add(session);
-        if (session.renewRegistration(nowNanos)) {
-          changed.addAll(subscriptions.values());
-          subscriptions.values().forEach(Subscription::updateTotalMix);
-        }
+        hasRenewed |= session.renewRegistration(nowNanos);
       }
+    }
+    if (hasRenewed) {
+      changed.addAll(subscriptions.values());
+      subscriptions.values().forEach(Subscription::updateTotalMix);
     }
     for (Subscription subscription : List.copyOf(changed)) {
       subscription.dispatchJobs();

@@ -26,6 +26,8 @@ final class PollWorker extends Worker {
   /** The first demand after the call. */
   final long openedSequence;
 
+  final long openedEvidenceSlotCount;
+
   /** The first demand whose confirmation shows the backlog that this poll must see. */
   long requiredSequence;
 
@@ -42,6 +44,7 @@ final class PollWorker extends Worker {
     this.host = host;
     this.request = request;
     openedSequence = subscription.broker.getNextSequence();
+    openedEvidenceSlotCount = subscription.getEvidenceSlotCount();
     requiredSequence = request.isShort() ? openedSequence : subscription.firstSequence;
     if (request.isImmediate()) {
       timer = scheduleTask(request.getMaxDurationMillis(), this::answerPoll);

@@ -3,9 +3,12 @@ package io.tierflow.gateway.jobs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.PayloadLimits;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobSubscription;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.WorkerMix;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +58,9 @@ final class Subscription {
 
   /** The demand of the last {@link #startBacklogCheck}. */
   private long checkSequence;
+
+  /** The slots of all evidence so far that was new for some long poll. */
+  private long evidenceSlotCount;
 
   private WorkerMix localMix = WorkerMix.getDefaultInstance();
 
@@ -315,9 +321,32 @@ final class Subscription {
     while (!shortPolls.isEmpty() && isBacklogEmpty(shortPolls.getFirst().requiredSequence)) {
       shortPolls.getFirst().answerPoll();
     }
-    while (isBacklogCheckRunning() && isBacklogEmpty(unconfirmedPolls.getFirst().openedSequence)) {
+    while (isBacklogCheckRunning() && hasEvidence(unconfirmedPolls.getFirst())) {
       unconfirmedPolls.removeFirst().recordEmptyBacklog();
     }
+  }
+
+  /** The count spares a visit of every partition for each partition's answer. */
+  private boolean hasEvidence(PollWorker poll) {
+    return evidenceSlotCount - poll.openedEvidenceSlotCount >= Slots.COUNT
+        && isBacklogEmpty(poll.openedSequence);
+  }
+
+  void recordEvidence(JobSession.Credit credit, EmptyBacklog evidence) {
+    EmptyBacklog previous = credit.emptyBacklog;
+    credit.emptyBacklog = evidence;
+    if (unconfirmedPolls.isEmpty()
+        || (previous.getDemandSequence() >= unconfirmedPolls.getLast().openedSequence
+            && previous.getSlotsList().equals(evidence.getSlotsList()))) {
+      return;
+    }
+    for (SlotRange slots : evidence.getSlotsList()) {
+      evidenceSlotCount += slots.getEnd() - slots.getStart();
+    }
+  }
+
+  long getEvidenceSlotCount() {
+    return evidenceSlotCount;
   }
 
   /**
