@@ -14,6 +14,7 @@ import io.tierflow.runtime.testing.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,10 @@ final class CoreFixture {
   final Scheduler scheduler;
   final SimulatedNetwork network;
   final FakeCluster cluster;
+
+  /** Runs each handling of responses by a gateway, at once. */
+  Executor responseRunner = Runnable::run;
+
   final List<GatewayCore> gateways = new ArrayList<>();
   final List<SimulatedProcess> gatewayProcesses = new ArrayList<>();
 
@@ -106,7 +111,9 @@ final class CoreFixture {
     Network endpoint =
         attachProcess(
             process,
-            (from, envelope) -> gateways.get(index).onResponses(from, envelope.getResponses()),
+            (from, envelope) ->
+                responseRunner.execute(
+                    () -> gateways.get(index).onResponses(from, envelope.getResponses())),
             peer -> gateways.get(index).onConnectionReset(peer));
     gatewayProcesses.add(process);
     gateways.add(new GatewayCore(process.createLoopContext(endpoint), settings));
