@@ -15,5 +15,6 @@ The stored time is no later than that data, so a wall clock that is ahead adds n
 and that [one pause counted twice](scripts/core/pause-at-survivor-start-counts-twice.py). The replica now adds up only intervals of at most 2 s between its ticks.
 
 **Open.** A pause of the survivor, and the time before its own restart, have no second source, and do not count.
+With an `election-timeout` of 18 s or more, [every tick looks like a pause](scripts/core/long-election-timeout-cancels-outage.py), and nothing counts.
 
-**Test.** `SurvivorTimeTest`; the pause and the restart are expected failures.
+**Test.** `SurvivorTimeTest`; the three open cases are expected failures.

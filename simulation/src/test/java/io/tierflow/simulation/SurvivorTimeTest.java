@@ -7,6 +7,7 @@ import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SurvivorTimeTest {
   private static final long OUTAGE_MILLIS = 60_000;
 
-  private final Scenario scenario = new Scenario(1, 3, 1);
+  private Scenario scenario = new Scenario(1, 3, 1);
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -94,6 +95,39 @@ class SurvivorTimeTest {
     scenario.runForMillis(5_000);
     survivor.getNode().confirmDisk();
     scenario.runForMillis(5_000);
+
+    verifyCalendarTime(survivor);
+  }
+
+  /** Each tick then takes over 2 s, and looks like a pause. */
+  @Test
+  @ExpectedFailure(message = "lag of the calendar time")
+  void outageCountsWithALongElectionTimeout() {
+    ClusterSettings defaults = ClusterSettings.createDefault(2, 1);
+    ClusterSettings.Tuning tuning = defaults.tuning();
+    tuning =
+        new ClusterSettings.Tuning(
+            tuning.raft().withTimeouts(2_100, 6_300),
+            tuning.partition(),
+            tuning.gateway(),
+            tuning.log(),
+            tuning.replacementDelayMillis(),
+            tuning.moveBytesPerSecond(),
+            tuning.hotPartitionDelayMillis(),
+            tuning.maxPartitionLoopCount(),
+            tuning.loopPeriodNanos());
+    scenario =
+        new Scenario(
+            1,
+            new ClusterSettings(
+                2, 1, 2, 0, defaults.networkLatency(), defaults.diskLatency(), tuning));
+    Machine survivor = scenario.getFollowers(1).getFirst();
+    Machine leader = scenario.getLeader(1);
+    leader.stop(Termination.KILL);
+    scenario.runForMillis(OUTAGE_MILLIS);
+
+    survivor.getNode().continueWithout(leader.getNodeId());
+    scenario.runForMillis(30_000);
 
     verifyCalendarTime(survivor);
   }
