@@ -109,3 +109,5 @@ At `a96edb08`, each rule removal ran until its first failure, and 59 of the 60 f
 now recovers from a target that has lost chunks. Its scenario therefore also replays the old chunks after each acknowledgement, and requires that none reports a loss. It fails with the removal.
 
 At `55689339`, seeds 1 to 2,000 of `RandomSimulationTest` passed, and so did 4,001 to 4,500 with `simulation.replicas=5`.
+
+At `85e906aa`, all 60 rule removals failed the simulator. At `c2111538`, the same 2,500 seeds passed, and so did seeds 1 to 500 of `HeldEffectSimulationTest.passesSeeds`.
