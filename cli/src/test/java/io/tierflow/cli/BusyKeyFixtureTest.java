@@ -1,6 +1,5 @@
 package io.tierflow.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,20 +21,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Pins the records of format version 2: a {@link FixtureScenario} and a key whose messages fill the
- * channel, indexed pages and runs, once in tables and once in the log. Most values are compressed
- * with a trained dictionary.
+ * Pins each release's records of a {@link FixtureScenario} and of a key whose messages fill the
+ * channel, indexed pages and runs, once in tables and once in the log. In the archive of 0.2.0,
+ * most values are compressed with a trained dictionary.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class BusyKeyFixtureTest {
-  private static final FixtureArchive ARCHIVE = new FixtureArchive("busy-key-0.2.0.zip");
-  private static final Path KEYS = ARCHIVE.file().resolveSibling("busy-key-0.2.0.properties");
   private static final Instant WRITE_TIME = Instant.parse("2025-01-01T00:00:00Z");
   private static final List<String> LOCATIONS = List.of("tables", "log");
   private static final int MESSAGE_COUNT = 600;
-  private static final String TRAINED_VALUE_PREFIX = "\u00fe\0\0\1";
 
   @TempDir Path directory;
 
@@ -55,24 +53,22 @@ class BusyKeyFixtureTest {
         new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(300), classPath)) {
       writeState(node, "log");
     }
-    assertThat(FixtureArchive.listFiles(dataDirectory.resolve("disk/state")))
-        .as("a table with a value that a trained dictionary compressed")
-        .anySatisfy(
-            file -> assertThat(Files.readString(file, ISO_8859_1)).contains(TRAINED_VALUE_PREFIX));
-    try (Writer writer = Files.newBufferedWriter(KEYS)) {
-      keys.store(writer, "The keys in " + ARCHIVE.file().getFileName());
+    String release = System.getProperty("fixture.version");
+    try (Writer writer = Files.newBufferedWriter(getKeysFile(release))) {
+      keys.store(writer, "The keys in " + getArchive(release).file().getFileName());
     }
-    ARCHIVE.writeArchive(dataDirectory);
+    getArchive(release).writeArchive(dataDirectory);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
   @Order(2)
-  void deliversEachArchivedMessageOnceAndEndsEachInstance() throws Exception {
-    try (Reader reader = Files.newBufferedReader(KEYS)) {
+  void deliversEachArchivedMessageOnceAndEndsEachInstance(String release) throws Exception {
+    try (Reader reader = Files.newBufferedReader(getKeysFile(release))) {
       keys.load(reader);
     }
     Path dataDirectory = directory.resolve("data");
-    ARCHIVE.extractArchive(dataDirectory);
+    getArchive(release).extractArchive(dataDirectory);
 
     try (FixtureNode node = new FixtureNode(dataDirectory, WRITE_TIME.plusSeconds(600))) {
       node.waitUntilServing();
@@ -87,9 +83,21 @@ class BusyKeyFixtureTest {
         new FixtureNode(dataDirectory, WRITE_TIME.plus(FixtureScenario.EXPIRY_DELAY))) {
       node.waitUntilServing();
       for (String location : LOCATIONS) {
-        new FixtureScenario(location, keys).finishInstance(node);
+        FixtureScenario scenario = new FixtureScenario(location, keys);
+        if (!release.equals("0.2.0")) {
+          scenario.endRemainingLease(node);
+        }
+        scenario.finishInstance(node);
       }
     }
+  }
+
+  private static FixtureArchive getArchive(String release) {
+    return new FixtureArchive("busy-key-" + release + ".zip");
+  }
+
+  private static Path getKeysFile(String release) {
+    return getArchive(release).file().resolveSibling("busy-key-" + release + ".properties");
   }
 
   private void writeState(FixtureNode node, String location) throws Exception {

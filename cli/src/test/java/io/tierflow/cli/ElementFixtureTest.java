@@ -43,7 +43,7 @@ class ElementFixtureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 1", "0.2.0, 2"})
+  @CsvSource({"0.1.0, 1", "0.2.0, 2", "0.3.0, 3"})
   @Order(2)
   void endsEachArchivedInstanceWithItsVariables(String release, int formatVersion)
       throws Exception {

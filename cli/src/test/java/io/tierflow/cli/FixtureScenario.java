@@ -99,6 +99,12 @@ record FixtureScenario(String processId, Properties keys) {
     publishMessage(node, "second", "second");
   }
 
+  /** From 0.3.0, a lease stores its duration, and a stop of all voters does not shorten it. */
+  void endRemainingLease(FixtureNode node) {
+    assertThat(pollJobs(node, "leased", Duration.ofMillis(300))).as("the leased job").isEmpty();
+    node.client.newUpdateTimeoutCommand(getKey("leased-job")).timeout(1).execute();
+  }
+
   /** Requires {@link #completeWaits}, and a clock that has advanced by {@link #EXPIRY_DELAY}. */
   void finishInstance(FixtureNode node) throws Exception {
     assertThat(completeJob(node, "leased").getKey()).isEqualTo(getKey("leased-job"));

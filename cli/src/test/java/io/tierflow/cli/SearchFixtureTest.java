@@ -42,7 +42,7 @@ class SearchFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   @Order(2)
   void listsTasksAndIncidentsWithTheAttributesOfTheirRoot(String release) throws Exception {
     try (FixtureNode node = startNode(release)) {
