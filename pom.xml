@@ -29,6 +29,7 @@
     <module>node</module>
     <module>loadtest</module>
     <module>cli</module>
+    <module>integration</module>
     <module>simulation</module>
     <module>audit</module>
   </modules>
@@ -281,4 +282,30 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- For the edit-test loop: no formatter and no linters. -->
+      <id>no-lint</id>
+      <properties>
+        <spotless.check.skip>true</spotless.check.skip>
+        <checkstyle.skip>true</checkstyle.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration combine.self="override">
+                  <proc>none</proc>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

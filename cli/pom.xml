@@ -29,51 +29,15 @@
       <artifactId>logback-classic</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.camunda</groupId>
-      <artifactId>camunda-client-java</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.tierflow</groupId>
-      <artifactId>tierflow-runtime</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 
   <build>
     <finalName>tierflow-cli</finalName>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Each JVM starts clusters of several nodes. -->
-          <forkCount>0.125C</forkCount>
-          <systemPropertyVariables>
-            <tierflow.home>${maven.multiModuleProjectDirectory}</tierflow.home>
-            <!-- A node start inside a test's JVM would set these to a temporary directory. -->
-            <io.netty.native.workdir>${project.build.directory}</io.netty.native.workdir>
-            <ZstdTempFolder>${project.build.directory}</ZstdTempFolder>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>

@@ -28,7 +28,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** Calls the first node of a list that answers. */
-final class AdminClient implements AutoCloseable {
+public final class AdminClient implements AutoCloseable {
   private static final long VIEW_TIMEOUT_MILLIS = 5000;
   private static final Metadata.Key<String> CONTENT_TYPE =
       Metadata.Key.of("content-type", Metadata.ASCII_STRING_MARSHALLER);
@@ -39,7 +39,7 @@ final class AdminClient implements AutoCloseable {
   private final Credentials credentials;
   private final Map<String, ManagedChannel> channelByAddress = new HashMap<>();
 
-  AdminClient(List<String> addresses, Credentials credentials) {
+  public AdminClient(List<String> addresses, Credentials credentials) {
     this.credentials = credentials;
     this.addresses = addresses;
   }
@@ -123,7 +123,8 @@ final class AdminClient implements AutoCloseable {
   }
 
   /** Sends {@code request} once: a repeat after a lost response is a duplicate, or is refused. */
-  <Q, R> R callNode(String address, MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
+  public <Q, R> R callNode(
+      String address, MethodDescriptor<Q, R> method, Q request, long timeoutMillis) {
     try {
       return sendRequest(address, method, request, timeoutMillis);
     } catch (StatusRuntimeException failure) {

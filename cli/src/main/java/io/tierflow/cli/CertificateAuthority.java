@@ -38,13 +38,14 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** A cluster's own certificate authority, with P-256 keys. */
-record CertificateAuthority(X509Certificate certificate, PrivateKey key) {
+public record CertificateAuthority(X509Certificate certificate, PrivateKey key) {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
 
   /** A certificate is valid at once on a machine whose clock is behind. */
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
-  static CertificateAuthority generateAuthority() throws IOException, GeneralSecurityException {
+  public static CertificateAuthority generateAuthority()
+      throws IOException, GeneralSecurityException {
     KeyPair keys = generateKeyPair();
     X500Principal name =
         new X500Principal("CN=Tierflow CA %08x".formatted(new SecureRandom().nextInt()));
@@ -70,13 +71,14 @@ record CertificateAuthority(X509Certificate certificate, PrivateKey key) {
     }
   }
 
-  static String encodePem(String label, byte[] der) {
+  public static String encodePem(String label, byte[] der) {
     return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
         .formatted(label, Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der), label);
   }
 
   /** A node is both server and client on the cluster port. */
-  X509Certificate issueNodeCertificate(PublicKey nodeKey, List<String> names, Duration validity)
+  public X509Certificate issueNodeCertificate(
+      PublicKey nodeKey, List<String> names, Duration validity)
       throws IOException, GeneralSecurityException {
     GeneralName[] alternativeNames =
         names.stream()

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 
 /** The connection and the output of the commands that use the client API: a picocli mixin. */
 @SuppressWarnings("NullAway.Init") // picocli injects the spec.
-final class ClientOptions {
+public final class ClientOptions {
   static final long CALL_TIMEOUT_MILLIS = 30_000;
   static final String INSTANCE_KEY = "processInstanceKey";
 
@@ -46,7 +46,7 @@ final class ClientOptions {
     return JSON.createObjectNode();
   }
 
-  static JsonNode parseJson(String text) throws JsonProcessingException {
+  public static JsonNode parseJson(String text) throws JsonProcessingException {
     return JSON.readTree(text);
   }
 

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Recursive operations on directory trees. */
-final class Directories {
+public final class Directories {
   private Directories() {}
 
-  static void deleteTree(Path root) throws IOException {
+  public static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
       for (Path path : listTree(root).reversed()) {
         Files.delete(path);
@@ -19,7 +19,7 @@ final class Directories {
   }
 
   /** Replaces {@code target} with a copy of {@code source}. */
-  static void copyTree(Path source, Path target) throws IOException {
+  public static void copyTree(Path source, Path target) throws IOException {
     deleteTree(target);
     for (Path path : listTree(source)) {
       Files.copy(path, target.resolve(source.relativize(path)));

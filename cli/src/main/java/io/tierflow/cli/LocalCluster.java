@@ -2,11 +2,11 @@ package io.tierflow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.loadtest.client.Credentials;
-import io.tierflow.node.admin.StatusDocument;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.security.Role;
+import io.tierflow.node.status.StatusDocument;
 import io.tierflow.protocol.schema.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster of node processes on this machine, described wholly by the files in one directory. */
-final class LocalCluster {
+public final class LocalCluster {
   static final int PORTS_PER_NODE = 10;
 
   /** The settings that differ between nodes, or name all of them. */
@@ -59,7 +59,7 @@ final class LocalCluster {
   }
 
   /** {@code settings} apply to every node. */
-  static LocalCluster create(
+  public static LocalCluster create(
       Path directory, int nodeCount, int basePort, Map<String, String> settings)
       throws IOException {
     LocalCluster cluster = new LocalCluster(Files.createDirectories(directory));
@@ -75,7 +75,7 @@ final class LocalCluster {
     return cluster;
   }
 
-  List<LocalNode> getNodes() {
+  public List<LocalNode> getNodes() {
     try (Stream<Path> children = Files.list(directory)) {
       return children
           .map(child -> child.getFileName().toString())
@@ -89,16 +89,16 @@ final class LocalCluster {
     }
   }
 
-  LocalNode getNode(int id) {
+  public LocalNode getNode(int id) {
     return new LocalNode(id, directory.resolve("node-" + id));
   }
 
-  List<String> getAddresses() {
+  public List<String> getAddresses() {
     return getNodes().stream().map(LocalNode::getGrpcAddress).toList();
   }
 
   /** Returns the operator's credentials, from the first node's security directory. */
-  Credentials readCredentials() {
+  public Credentials readCredentials() {
     NodeConfig config = getNodes().getFirst().readConfig();
     if (!config.isSet(Setting.SECURITY_DIR)) {
       return Credentials.PLAINTEXT;
@@ -132,13 +132,13 @@ final class LocalCluster {
     return getNode(id);
   }
 
-  Process startNode(LocalNode node) throws IOException {
+  public Process startNode(LocalNode node) throws IOException {
     return node.startProcess(
         Math.max(2, Runtime.getRuntime().availableProcessors() / getNodes().size()));
   }
 
   /** Starts the nodes that are down, and returns when every partition serves. */
-  void start() throws IOException, InterruptedException {
+  public void start() throws IOException, InterruptedException {
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     List<LocalNode> stopped = getNodes().stream().filter(node -> !node.isRunning()).toList();
     for (LocalNode node : stopped) {
@@ -179,7 +179,7 @@ final class LocalCluster {
     return client.getClusterView().getNodesList().stream().anyMatch(NodeStatus::getWarmingUp);
   }
 
-  void stop() throws IOException, InterruptedException {
+  public void stop() throws IOException, InterruptedException {
     List<LocalNode> nodes = getNodes();
     LocalNode.sendSignal("TERM", nodes);
     LocalNode.sendSignal("CONT", nodes);

@@ -2,8 +2,8 @@ package io.tierflow.cli;
 
 import io.tierflow.loadtest.chaos.ClusterStatus;
 import io.tierflow.loadtest.chaos.ClusterUnderTest;
-import io.tierflow.node.admin.StatusDocument;
 import io.tierflow.node.config.Setting;
+import io.tierflow.node.status.StatusDocument;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import java.io.IOException;
@@ -18,13 +18,13 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the faults of {@code tierflow chaos} to a local cluster. */
-final class LocalClusterUnderTest implements ClusterUnderTest {
+public final class LocalClusterUnderTest implements ClusterUnderTest {
   private final LocalCluster cluster;
   private final Map<Integer, RepeatedPauses> pausesByNodeId = new HashMap<>();
   private final Set<Integer> failedNodeIds = new TreeSet<>();
   private @Nullable AdminClient client;
 
-  LocalClusterUnderTest(LocalCluster cluster) {
+  public LocalClusterUnderTest(LocalCluster cluster) {
     this.cluster = cluster;
   }
 

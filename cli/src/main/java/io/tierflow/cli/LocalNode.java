@@ -20,19 +20,19 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a local cluster: a directory with its settings, log, pid file and data. */
-record LocalNode(int id, Path directory) {
+public record LocalNode(int id, Path directory) {
   private static final long EXIT_TIMEOUT_MILLIS = 30_000;
   private static final Duration PORT_TIMEOUT = Duration.ofSeconds(5);
 
-  Path getConfigFile() {
+  public Path getConfigFile() {
     return directory.resolve("node.yaml");
   }
 
-  Path getLogFile() {
+  public Path getLogFile() {
     return directory.resolve("node.log");
   }
 
-  Path getDataDirectory() {
+  public Path getDataDirectory() {
     return directory.resolve("data");
   }
 
@@ -40,12 +40,12 @@ record LocalNode(int id, Path directory) {
     return new NodeConfig(getConfigFile(), Map.of(), new EnumMap<>(Setting.class));
   }
 
-  String getGrpcAddress() {
+  public String getGrpcAddress() {
     return readConfig().getAdvertisedAddress(Setting.GRPC_PORT);
   }
 
   /** Checks the command line as well, because the system may have reused the pid. */
-  Optional<ProcessHandle> findProcess() {
+  public Optional<ProcessHandle> findProcess() {
     try {
       Path pidFile = directory.resolve("pid");
       return Files.exists(pidFile)
@@ -58,7 +58,7 @@ record LocalNode(int id, Path directory) {
     }
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return findProcess().isPresent();
   }
 
@@ -91,7 +91,7 @@ record LocalNode(int id, Path directory) {
   /**
    * Sends a signal such as {@code KILL} or {@code STOP} to all running ones of the nodes at once.
    */
-  static void sendSignal(String signal, List<LocalNode> nodes)
+  public static void sendSignal(String signal, List<LocalNode> nodes)
       throws IOException, InterruptedException {
     List<String> pids =
         nodes.stream()
@@ -129,7 +129,7 @@ record LocalNode(int id, Path directory) {
     }
   }
 
-  void awaitExit() throws InterruptedException {
+  public void awaitExit() throws InterruptedException {
     if (!LoadRun.waitUntil(() -> !isRunning(), Duration.ofMillis(EXIT_TIMEOUT_MILLIS))) {
       throw new CommandException(
           "Node %d did not stop within %d ms; see %s"

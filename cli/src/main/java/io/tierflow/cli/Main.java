@@ -64,7 +64,7 @@ public final class Main {
     }
   }
 
-  static CommandLine createCommandLine() {
+  public static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .addSubcommand(new BenchCommand(new AdminSlotDirectory()))
         .addSubcommand(

@@ -1,9 +1,9 @@
 package io.tierflow.cli;
 
 import com.google.protobuf.Int32Value;
+import io.tierflow.node.TrainingRun;
 import io.tierflow.node.admin.AdminService;
-import io.tierflow.node.admin.RunningLeaders;
-import io.tierflow.node.warmup.TrainingRun;
+import io.tierflow.node.status.RunningLeaders;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;

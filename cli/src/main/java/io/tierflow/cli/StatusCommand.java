@@ -1,7 +1,7 @@
 package io.tierflow.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tierflow.node.admin.StatusDocument;
+import io.tierflow.node.status.StatusDocument;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.stream.Collectors;

@@ -13,7 +13,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.LeaderSession;
-import io.tierflow.raft.api.RecordEvidence;
+import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.LoopContext;
 import java.util.List;
@@ -38,7 +38,7 @@ public final class ControlPlane {
   private final CallClient calls;
   private final DeploymentSender deploymentSender;
   private final HistoryFilter historyFilter;
-  private final RecordCheck recordCheck;
+  private final MetadataFreshnessCheck metadataFreshnessCheck;
   private final DiskOrigin origin;
   private @Nullable LeaderLifecycle lifecycle;
   private long lastUpdateTerm;
@@ -58,7 +58,7 @@ public final class ControlPlane {
       DiskOrigin origin,
       Consumer<Metadata> listener,
       Consumer<Metadata> routingListener,
-      Consumer<RecordEvidence> evidenceListener) {
+      Consumer<MetadataConfirmation> evidenceListener) {
     this.origin = origin;
     this.settings = settings;
     this.listener = listener;
@@ -83,8 +83,8 @@ public final class ControlPlane {
     calls = new CallClient(channel, copy, heartbeats);
     deploymentSender = new DeploymentSender(channel, this::getDeploymentSource);
     historyFilter = new HistoryFilter(channel, copy, bootstrap);
-    recordCheck =
-        new RecordCheck(
+    metadataFreshnessCheck =
+        new MetadataFreshnessCheck(
             channel,
             copy,
             bootstrap,
@@ -134,7 +134,7 @@ public final class ControlPlane {
       dispatchMessage(fromNodeId, message);
     }
     if (message.hasProbeReply() && bootstrap.isOwnNonce(message.getProbeReply().getNonce())) {
-      recordCheck.onProbeReply(fromNodeId, message.getClusterId() != 0);
+      metadataFreshnessCheck.onProbeReply(fromNodeId, message.getClusterId() != 0);
     }
   }
 
@@ -238,7 +238,7 @@ public final class ControlPlane {
     copy.observeWrites(TICK_MILLIS);
     if (channel.getClusterId() == 0) {
       bootstrap.onTick();
-      recordCheck.advanceCheck();
+      metadataFreshnessCheck.advanceCheck();
       return;
     }
     onLeaderHint(Groups.getLeader(copy.getNewest().getGroups(CONTROL_GROUP_ID)));
@@ -251,7 +251,7 @@ public final class ControlPlane {
     copy.getDeployments().onTick();
     calls.onTick();
     if (!addressCheck.hasConflict()) {
-      recordCheck.advanceCheck();
+      metadataFreshnessCheck.advanceCheck();
       long publishedIndex = copy.getPublished().getIndex();
       if (publishedIndex != 0 && copy.getNewest().getIndex() > publishedIndex) {
         routingListener.accept(copy.getNewest());

@@ -4,8 +4,8 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.RaftSettings;
-import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
@@ -141,8 +141,8 @@ final class TestNode implements Network.Listener, ReplicaObserver {
     control.onLeaderHint(leader);
   }
 
-  private void onRecordConfirmed(RecordEvidence evidence) {
-    if (evidence == RecordEvidence.CONTROL_QUORUM) {
+  private void onRecordConfirmed(MetadataConfirmation evidence) {
+    if (evidence == MetadataConfirmation.CONTROL_QUORUM) {
       host.confirmRecords();
     } else {
       host.confirmRecordByMembers(0);

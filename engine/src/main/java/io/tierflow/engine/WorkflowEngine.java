@@ -2,37 +2,42 @@ package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
-import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.background.Outbox;
-import io.tierflow.engine.background.ResultWaiters;
-import io.tierflow.engine.background.SignalBarrier;
-import io.tierflow.engine.background.SlotCommandTimes;
-import io.tierflow.engine.background.SlotProbe;
-import io.tierflow.engine.background.TimerProgress;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.barrier.SignalBarrier;
+import io.tierflow.engine.barrier.TimerProgress;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.codec.SlotCommandTimes;
+import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.deployment.InstallationPlanner;
 import io.tierflow.engine.element.Behaviors;
-import io.tierflow.engine.execution.CleanupReview;
-import io.tierflow.engine.execution.DateTimerReview;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.LeaseShortening;
 import io.tierflow.engine.execution.RequestRecords;
-import io.tierflow.engine.execution.Signals;
 import io.tierflow.engine.execution.SlotCommands;
-import io.tierflow.engine.execution.StartTimerTasks;
-import io.tierflow.engine.execution.StartTimers;
+import io.tierflow.engine.execution.job.LeaseShortening;
+import io.tierflow.engine.execution.message.CleanupRescheduler;
+import io.tierflow.engine.execution.message.Signals;
+import io.tierflow.engine.execution.start.StartTimerTasks;
+import io.tierflow.engine.execution.start.StartTimers;
+import io.tierflow.engine.execution.timer.DateTimerRescheduler;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.Holds;
+import io.tierflow.engine.hold.ResultWaiters;
+import io.tierflow.engine.index.DueIndex;
+import io.tierflow.engine.index.SlotProbe;
 import io.tierflow.engine.job.FailedGatewayLeases;
 import io.tierflow.engine.job.JobDispatcher;
+import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.request.RequestExecutor;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.ThrownSignal;
-import io.tierflow.engine.state.DefinitionCache;
 import io.tierflow.engine.state.DefinitionKeys;
-import io.tierflow.engine.state.Mailbox;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;
@@ -61,8 +66,8 @@ public final class WorkflowEngine implements Engine {
   private final List<Outbox> outboxes;
   private final SlotProbe slotProbe;
   private final StartTimerTasks startTimerTasks;
-  private final DateTimerReview dateTimerReview;
-  private final CleanupReview cleanupReview;
+  private final DateTimerRescheduler dateTimerRescheduler;
+  private final CleanupRescheduler cleanupRescheduler;
   private final InstallationPlanner installations;
   private final FailedGatewayLeases failedGatewayLeases;
 
@@ -126,8 +131,8 @@ public final class WorkflowEngine implements Engine {
             holds,
             new RequestRecords(host));
     this.startTimerTasks = new StartTimerTasks(services);
-    this.dateTimerReview = new DateTimerReview(services);
-    this.cleanupReview = new CleanupReview(services);
+    this.dateTimerRescheduler = new DateTimerRescheduler(services);
+    this.cleanupRescheduler = new CleanupRescheduler(services);
     this.outboxes = List.of(outbox, services.signalOutbox());
     this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
@@ -206,8 +211,8 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
-    cleanupReview.acquireSlots(slots);
-    dateTimerReview.restartReview();
+    cleanupRescheduler.acquireSlots(slots);
+    dateTimerRescheduler.restartReview();
     startTimerSlots.set(slots.getStart(), slots.getEnd());
     if (!isScanningStartTimers) {
       beginStartTimerScan();
@@ -225,8 +230,8 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
-    cleanupReview.releaseSlots(slots);
-    dateTimerReview.restartReview();
+    cleanupRescheduler.releaseSlots(slots);
+    dateTimerRescheduler.restartReview();
   }
 
   @Override
@@ -249,8 +254,8 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().onTick();
     services.holds().onTick();
     startTimerTasks.onTick();
-    dateTimerReview.onTick();
-    cleanupReview.onTick();
+    dateTimerRescheduler.onTick();
+    cleanupRescheduler.onTick();
   }
 
   @Override
@@ -264,7 +269,7 @@ public final class WorkflowEngine implements Engine {
     dueIndexes.forEach(DueIndex::onTimeOffsetsChanged);
     outboxes.forEach(Outbox::recomputePurgeBound);
     services.timerProgress().resetLateTimers();
-    dateTimerReview.restartReview();
+    dateTimerRescheduler.restartReview();
   }
 
   @Override

@@ -15,7 +15,7 @@ import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.ReceiveTask;
 import io.tierflow.bpmn.model.StartEvent;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.CompleteUserTask;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.InstanceView;

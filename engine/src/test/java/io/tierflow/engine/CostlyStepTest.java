@@ -17,7 +17,8 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.bpmn.expression.Expression;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.api.WorkMeter;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.Request;

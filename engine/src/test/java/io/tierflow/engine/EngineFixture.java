@@ -1,6 +1,6 @@
 package io.tierflow.engine;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -51,7 +51,7 @@ abstract class EngineFixture {
   void beginTimerStep(String fault) {
     cluster.pauseTasks();
     cluster.advanceTime(20_000);
-    runTasksSlowlyUntil(() -> cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    runTasksSlowlyUntil(() -> cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
     injectFault(fault);
   }
 

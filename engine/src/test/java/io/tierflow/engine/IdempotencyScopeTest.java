@@ -10,9 +10,9 @@ import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.KeyRecord;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;

@@ -11,6 +11,7 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.TestClient.createSubscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.api.GatewayId;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.JobSubscription;

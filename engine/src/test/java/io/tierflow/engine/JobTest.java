@@ -11,6 +11,7 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.api.GatewayId;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.FailJob;

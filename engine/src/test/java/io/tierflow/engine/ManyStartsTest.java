@@ -9,8 +9,8 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.DefinitionKeys;
-import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Request;

@@ -10,7 +10,7 @@ import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.List;

@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.api.CostlyWorkSchedule;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.StateMiss;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;

@@ -1,7 +1,10 @@
 package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.api.StateMiss;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.api.WorkMeter;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;

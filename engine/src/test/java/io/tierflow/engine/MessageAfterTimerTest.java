@@ -13,7 +13,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
@@ -192,7 +192,7 @@ class MessageAfterTimerTest extends EngineFixture {
     beginTimerStep("none");
     publishUnrelatedMessages();
 
-    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+    assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
   }
 
   @Test

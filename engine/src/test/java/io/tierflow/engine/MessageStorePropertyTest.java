@@ -2,7 +2,7 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.MessageView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;

@@ -15,7 +15,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
@@ -106,7 +106,7 @@ class PurgeBoundTest extends EngineFixture {
     long key = client.createHeldInstance(PROCESS, "k", VARIABLES);
     runTasksSlowlyFor(300_000);
     assertThat(cluster.countRecords())
-        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.AGENDA_PAGE);
+        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
     assertThat(getWatermarkLagMillis()).isLessThan(60_000);
 
     cluster.resumeTasks();
@@ -138,10 +138,10 @@ class PurgeBoundTest extends EngineFixture {
     client.deployResource(createProcess("thrower", connectItems(START, THROW)));
     cluster.pauseTasks();
     client.createInstance("thrower", "remote", "{}");
-    runTasksSlowlyUntil(() -> cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    runTasksSlowlyUntil(() -> cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
     runTasksSlowlyFor(300_000);
     assertThat(cluster.countRecords())
-        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.AGENDA_PAGE);
+        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
 
     assertThat(getWatermarkLagMillis()).as("watermark lag during the delivery").isLessThan(60_000);
   }

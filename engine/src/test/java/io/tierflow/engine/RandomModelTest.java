@@ -7,13 +7,13 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.reference.ModelGenerator;
 import io.tierflow.engine.reference.ModelWriter;
 import io.tierflow.engine.reference.Node;
 import io.tierflow.engine.reference.Observation;
 import io.tierflow.engine.reference.Observation.Job;
 import io.tierflow.engine.reference.ReferenceInstance;
-import io.tierflow.engine.state.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.InstanceView;
@@ -235,7 +235,7 @@ class RandomModelTest {
     /** Lets the last command finish and all leases expire, and then leases every job again. */
     Observation observeInstance() {
       client.cluster.waitUntil(
-          () -> !client.cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+          () -> !client.cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
       Response response = client.queryInstance(instanceKey);
       boolean isRunning = response.getStatus() == Response.Status.OK;
       InstanceView view =

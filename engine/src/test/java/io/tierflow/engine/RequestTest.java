@@ -15,7 +15,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.CompleteUserTask;
 import io.tierflow.protocol.schema.IncidentView;

@@ -21,7 +21,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Response;
 import java.util.List;
@@ -240,7 +240,7 @@ class ScopeTest extends EngineFixture {
     client.submitRequest(client.createInstanceRequest(PROCESS, "k", variables), 0);
     cluster.advanceTime(MemoryCluster.TICK_MILLIS);
     cluster.resumeTasks();
-    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    cluster.waitUntil(() -> !cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
     assertThat(client.activateJobs("remind")).isEmpty();
     assertThat(client.activateJobs("after")).hasSize(1);
   }

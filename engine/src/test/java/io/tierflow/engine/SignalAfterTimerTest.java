@@ -15,7 +15,7 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
@@ -250,7 +250,7 @@ class SignalAfterTimerTest extends EngineFixture {
     long callId = submitBroadcast();
     runTasksSlowlyUntilAnswered(
         client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
-    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+    assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
 
     runTasksSlowlyUntilAnswered(callId);
     cluster.resumeTasks();
@@ -335,7 +335,7 @@ class SignalAfterTimerTest extends EngineFixture {
 
     runTasksSlowlyUntilAnswered(submitBroadcast());
 
-    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+    assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
   }
 
   @Test
@@ -351,7 +351,7 @@ class SignalAfterTimerTest extends EngineFixture {
 
     runTasksSlowlyUntilAnswered(submitBroadcast());
 
-    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+    assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
   }
 
   @ParameterizedTest
@@ -368,7 +368,7 @@ class SignalAfterTimerTest extends EngineFixture {
       cluster.runPausedTasksOnce();
     }
     assertThat(cluster.countRecords())
-        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.AGENDA_PAGE);
+        .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
     assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
 
     runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.THROWN_SIGNAL));
@@ -458,7 +458,7 @@ class SignalAfterTimerTest extends EngineFixture {
     long callId = submitBroadcast();
     runTasksSlowlyUntilAnswered(
         client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
-    assertThat(cluster.countRecords()).containsKey(RecordKind.AGENDA_PAGE);
+    assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
 
     runTasksSlowlyUntilAnswered(callId);
     cluster.resumeTasks();
@@ -479,7 +479,7 @@ class SignalAfterTimerTest extends EngineFixture {
             connectItems("again", "=count = limit", WAIT, RECEIVED));
     beginTimerStep("none");
     runTasksSlowlyUntilAnswered(submitBroadcast());
-    runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.AGENDA_PAGE));
+    runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.STEP_QUEUE_PAGE));
     cluster.resumeTasks();
 
     assertThat(client.getVariables(key)).containsEntry("count", Integer.toString(repetitionCount));

@@ -10,10 +10,10 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.StartTimersRecord;
-import io.tierflow.engine.state.Definitions;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import java.util.Map;

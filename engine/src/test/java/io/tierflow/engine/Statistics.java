@@ -2,7 +2,8 @@ package io.tierflow.engine;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.TreeMap;

@@ -3,7 +3,7 @@ package io.tierflow.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
 import java.io.IOException;
 import java.util.List;
@@ -35,7 +35,7 @@ class StoredLoopTest {
             .sorted()
             .toList();
     assertThat(names).hasSize(21);
-    assertThat(cluster.countRecords()).containsEntry(RecordKind.AGENDA_PAGE, names.size());
+    assertThat(cluster.countRecords()).containsEntry(RecordKind.STEP_QUEUE_PAGE, names.size());
     String expected =
         IntStream.range(0, 40)
             .mapToObj(item -> Integer.toString(2 * item))

@@ -13,9 +13,9 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.DueTask;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -7,7 +7,7 @@ import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -13,7 +13,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRe
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyRequest;
 import io.grpc.ConnectivityState;
 import io.grpc.StatusRuntimeException;
-import io.tierflow.gateway.core.ClusterHealth;
+import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.testing.FakeJobs;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -2,12 +2,13 @@ package io.tierflow.node;
 
 import io.tierflow.control.ControlSettings;
 import io.tierflow.control.StoredMetadata;
-import io.tierflow.gateway.core.GatewaySettings;
+import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
 import io.tierflow.node.health.HealthSettings;
+import io.tierflow.node.replica.CoreSettings;
 import io.tierflow.node.security.NodeSecurity;
-import io.tierflow.partition.PartitionSettings;
+import io.tierflow.partition.host.PartitionSettings;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.SoleReplicas;

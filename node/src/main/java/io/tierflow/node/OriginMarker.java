@@ -1,7 +1,7 @@
 package io.tierflow.node;
 
 import io.tierflow.control.DiskOrigin;
-import io.tierflow.storage.DiskFileStore;
+import io.tierflow.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

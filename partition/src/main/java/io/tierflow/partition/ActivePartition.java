@@ -1,7 +1,14 @@
 package io.tierflow.partition;
 
-import io.tierflow.engine.Engine;
-import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.partition.command.PartitionEngineHost;
+import io.tierflow.partition.command.PartitionState;
+import io.tierflow.partition.command.RequestIntake;
+import io.tierflow.partition.command.SlotLoadCounter;
+import io.tierflow.partition.handoff.HandoffSource;
+import io.tierflow.partition.handoff.HandoffTarget;
+import io.tierflow.partition.handoff.SlotMapCheck;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;

@@ -1,8 +1,11 @@
 package io.tierflow.partition;
 
-import io.tierflow.engine.Engine;
-import io.tierflow.engine.Installation;
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.partition.command.Command;
+import io.tierflow.partition.command.PartitionState;
+import io.tierflow.partition.host.InstallationBudget;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
@@ -110,13 +113,13 @@ final class DeploymentInstaller {
     state.scheduler.submitCommand(
         new Command(StorageKeys.DEFINITION_NAMESPACE, null, 0) {
           @Override
-          void executeCommand(Transaction transaction) {
+          protected void executeCommand(Transaction transaction) {
             int position = installation.executeStep(state.counters.deploymentPosition, transaction);
             transaction.runAfterSuccess(() -> completeStep(installation, position));
           }
 
           @Override
-          void onFailure(RuntimeException exception) {
+          protected void onFailure(RuntimeException exception) {
             retryLater(String.valueOf(exception.getMessage()));
           }
         });

@@ -1,6 +1,7 @@
 package io.tierflow.partition;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.partition.command.PartitionState;
 import io.tierflow.protocol.Mutations;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Mutation;
@@ -84,7 +85,7 @@ final class DictionaryRemover {
     state.pipeline.startRecording();
     state.pipeline.runAfterApply(() ->
         state.environment.searchScans.submitScan(
-            state, () -> true, () -> readPage(store, range), page -> rewritePage(range, page)));
+            () -> !state.ended, () -> readPage(store, range), page -> rewritePage(range, page)));
   }
 
   /** Blocks. */

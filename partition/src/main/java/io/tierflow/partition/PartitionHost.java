@@ -1,7 +1,12 @@
 package io.tierflow.partition;
 
-import io.tierflow.engine.Engine;
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.partition.command.RequestIntake;
+import io.tierflow.partition.host.PartitionEnvironment;
+import io.tierflow.partition.host.PartitionObserver;
+import io.tierflow.partition.host.PartitionSettings;
+import io.tierflow.partition.host.ReportSink;
 import io.tierflow.partition.index.IndexTracker;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
@@ -72,7 +77,7 @@ public final class PartitionHost {
     ActivePartition partition = activePartitions.get(partitionId);
     if (partition != null && partition.isAcceptingMessages()) {
       partition.onMessage(fromNodeId, envelope);
-    } else if (isAboutToLead(partitionId) && heldBytes < MAX_HELD_BYTES) {
+    } else if (isEngineStartPending(partitionId) && heldBytes < MAX_HELD_BYTES) {
       heldBytes += envelope.getSerializedSize();
       heldMessages.add(
           new HeldMessage(
@@ -140,7 +145,7 @@ public final class PartitionHost {
     return activePartitions.values().stream().map(ActivePartition::getStatus).toList();
   }
 
-  private boolean isAboutToLead(int partitionId) {
+  private boolean isEngineStartPending(int partitionId) {
     LeaderHint leader = environment.routingTable.getLeader(partitionId);
     return leader != null
         && leader.getNodeId() == environment.context.nodeId()
@@ -171,7 +176,7 @@ public final class PartitionHost {
       ActivePartition partition = activePartitions.get(held.partitionId());
       if (partition != null && partition.isAcceptingMessages()) {
         partition.onMessage(held.fromNodeId(), held.envelope());
-      } else if (isAboutToLead(held.partitionId())
+      } else if (isEngineStartPending(held.partitionId())
           && environment.getMonotonicMillis() < held.deadlineMillis()) {
         heldMessages.add(held);
         continue;

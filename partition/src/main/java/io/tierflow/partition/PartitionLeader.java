@@ -2,6 +2,10 @@ package io.tierflow.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.tierflow.partition.command.PartitionState;
+import io.tierflow.partition.commit.PartitionCounters;
+import io.tierflow.partition.commit.SlotDirectory;
+import io.tierflow.partition.host.PartitionEnvironment;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;

@@ -1,7 +1,9 @@
 package io.tierflow.partition;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.Engine;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.partition.command.PartitionState;
+import io.tierflow.partition.commit.SlotDirectory;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.DefinitionReferences;
@@ -122,8 +124,7 @@ final class ReferenceScanner {
   /** A closed snapshot appears empty, so its page is discarded. */
   private void requestPage(KeyValueReader reader, SlotRange slots, KeyRange range) {
     state.environment.searchScans.submitScan(
-        state,
-        () -> !isClosed,
+        () -> !state.ended && !isClosed,
         () -> readPage(reader, range),
         page ->
             page.ifPresentOrElse(

@@ -1,4 +1,4 @@
-/** Engine fencing, the state overlay and slot handoff. */
+/** Starts and stops a partition's engine with its Raft leadership. */
 @NullMarked
 package io.tierflow.partition;
 

@@ -3,7 +3,8 @@ package io.tierflow.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.partition.host.LoadBudget;
 import io.tierflow.protocol.StorageKeys;
 import java.time.Duration;
 import java.util.ArrayList;

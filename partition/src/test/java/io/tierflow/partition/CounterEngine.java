@@ -1,11 +1,11 @@
 package io.tierflow.partition;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.Engine;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.Installation;
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.Engine;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.Transaction;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.JobDemand;

@@ -1,6 +1,9 @@
 package io.tierflow.partition;
 
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.partition.host.PartitionObserver;
+import io.tierflow.partition.host.PartitionSettings;
+import io.tierflow.partition.host.ReportSink;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;

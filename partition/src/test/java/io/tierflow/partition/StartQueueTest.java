@@ -2,7 +2,9 @@ package io.tierflow.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.partition.command.Command;
+import io.tierflow.partition.command.StartQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,10 +58,10 @@ class StartQueueTest {
       queue.addCommand(
           new Command(0, null, 0) {
             @Override
-            void executeCommand(Transaction transaction) {}
+            protected void executeCommand(Transaction transaction) {}
 
             @Override
-            boolean isTask() {
+            public boolean isTask() {
               return isTask;
             }
           });

@@ -23,12 +23,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Prints the traffic of a cluster that gets no requests. The system properties simulation.nodes and
  * simulation.partitions set its size. See journal/scale-limits.md.
  */
+@Tag("simulation")
 class BackgroundTrafficTest {
   private static final int MACHINE_COUNT = Integer.getInteger("simulation.nodes", 48);
   private static final int PARTITION_COUNT = Integer.getInteger("simulation.partitions", 64);

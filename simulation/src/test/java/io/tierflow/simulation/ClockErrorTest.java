@@ -3,7 +3,7 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
@@ -22,12 +22,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Errors of a majority of clocks do no harm if they are brief, and none after their correction. */
+@Tag("simulation")
 class ClockErrorTest {
   private static final Duration YEAR = Duration.ofDays(365);
 

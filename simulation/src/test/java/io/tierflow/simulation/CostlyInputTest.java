@@ -8,8 +8,8 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonDocuments;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Envelope;
@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs {@link CostlyInput}s beside the usual workload. No time passes within a simulated task, so
  * the bounds are on counted work and bytes.
  */
+@Tag("simulation")
 class CostlyInputTest {
   private static final int MIB = 1 << 20;
 

@@ -15,11 +15,13 @@ import io.tierflow.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A group with the leader A and the followers B and C, of which C falls silent. */
+@Tag("simulation")
 class DemotionTest {
   private static final int PARTITION_ID = 1;
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);

@@ -11,9 +11,11 @@ import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The rewrite that removes the compression dictionaries of release 0.2.0 grows every replica. */
+@Tag("simulation")
 class DictionaryRemovalTest {
   private static final ByteString DICTIONARY_KEY = ByteString.fromHex("ff01640001");
 

@@ -2,7 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess;
@@ -11,12 +11,14 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.workload.Commands;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Acknowledged writes against disks that lose data. */
+@Tag("simulation")
 class DurabilityTest {
   private static final int PARTITION_ID = 1;
 

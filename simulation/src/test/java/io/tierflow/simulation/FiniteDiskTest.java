@@ -3,7 +3,7 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
@@ -17,9 +17,11 @@ import io.tierflow.simulation.workload.Commands;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Disks that the state fills for the most part. An overflow fails the run. */
+@Tag("simulation")
 class FiniteDiskTest {
   private static final int REGISTER_COUNT = 150;
   private static final int PADDING_BYTES = 20_000;

@@ -7,8 +7,8 @@ import static io.tierflow.simulation.SlotMoveScenario.requireOk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.InstanceView;
@@ -26,9 +26,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each test creates the situation in which a client depends on one rule of the slot handoff. */
+@Tag("simulation")
 class HandoffRuleTest {
   private static final Predicate<Envelope> CHUNK = envelope -> envelope.getHandoff().hasChunk();
   private static final Predicate<Envelope> ACK = envelope -> envelope.getHandoff().hasAck();

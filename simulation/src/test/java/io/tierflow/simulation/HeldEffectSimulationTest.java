@@ -3,9 +3,9 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.GatewayStats;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.GatewayStats;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random models and histories, which must be linearizable whichever slots their keys are in. */
+@Tag("simulation")
 class HeldEffectSimulationTest {
   /** The slots of each of two partitions. */
   private static final int HALF = Slots.COUNT / 2;

@@ -13,12 +13,14 @@ import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases and backoffs across outages, after which the clocks may be wrong. */
+@Tag("simulation")
 class JobClockErrorTest {
   private static final long DURATION_MILLIS = 120_000;
   private static final Duration FORWARD_ERROR = Duration.ofSeconds(60);

@@ -11,10 +11,12 @@ import io.tierflow.simulation.workload.Workload.CaseType;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mass failovers at the size for which the product is designed. */
+@Tag("simulation")
 class LargeClusterTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -11,11 +11,13 @@ import io.tierflow.simulation.workload.Workload.CaseType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The link between the control leader and one other node is cut, and is never healed. */
+@Tag("simulation")
 class LinkCutTest {
   private static final int PARTITION_ID = 1;
 

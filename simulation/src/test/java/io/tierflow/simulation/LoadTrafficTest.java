@@ -2,8 +2,8 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.CompleteJob;
@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
  * of the shipment workload. The system property simulation.rate sets the messages per second. See
  * journal/job-credits.md.
  */
+@Tag("simulation")
 class LoadTrafficTest implements ClusterObserver {
   private static final int MESSAGES_PER_SECOND = Integer.getInteger("simulation.rate", 3_000);
   private static final int WORKERS_PER_TYPE = Integer.getInteger("simulation.workers", 1_000);

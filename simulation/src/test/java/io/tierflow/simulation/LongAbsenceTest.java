@@ -11,11 +11,13 @@ import io.tierflow.storage.log.LogSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is down while the others write many times the usual size of their logs. */
+@Tag("simulation")
 class LongAbsenceTest {
   private static final int PARTITION_ID = 1;
   private static final int RETENTION_BYTES = 256 << 10;

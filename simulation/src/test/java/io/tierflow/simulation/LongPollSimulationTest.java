@@ -13,11 +13,13 @@ import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long poll is answered with "no jobs" only on evidence from every slot since the call. */
+@Tag("simulation")
 class LongPollSimulationTest {
   private static final JobSelection SELECTION = new JobSelection("work", 300_000, List.of());
   private static final long TIMEOUT_MILLIS = 600;

@@ -2,14 +2,16 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The links that work form a path from a gateway over both followers to the partition's leader. */
+@Tag("simulation")
 class MissingRelayTest {
   private static final int PARTITION_ID = 1;
 

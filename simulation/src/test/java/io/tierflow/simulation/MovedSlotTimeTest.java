@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A slot that moves during a step of the clocks does not count the step as elapsed time. */
+@Tag("simulation")
 class MovedSlotTimeTest {
   private final Scenario scenario = new Scenario(1, 3, 2);
 

@@ -2,18 +2,20 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.runtime.testing.SimulatedStateStorage;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
 import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition learns the state of its followers' disks without a control quorum. */
+@Tag("simulation")
 class NearlyFullAnnouncementTest {
   private final Scenario scenario = new Scenario(1, 3, 1);
   private final Machine leader = scenario.getLeader(1);

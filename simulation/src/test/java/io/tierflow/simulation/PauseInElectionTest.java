@@ -6,10 +6,12 @@ import io.tierflow.raft.api.Role;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The samples of clocks that a new leader reads first may have waited through a pause. */
+@Tag("simulation")
 class PauseInElectionTest {
   private static final int PARTITION_ID = 1;
 

@@ -16,11 +16,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A poll is answered with "no jobs" only on evidence from every slot. */
+@Tag("simulation")
 class PollAnswerSimulationTest {
   private static final JobSelection SELECTION = new JobSelection("work", 300_000, List.of());
   private static final int MAX_JOBS = 10;

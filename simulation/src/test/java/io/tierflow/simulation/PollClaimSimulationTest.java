@@ -2,8 +2,8 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -17,12 +17,14 @@ import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Two polls that do not wait have one idempotency key, and one job exists. The test sends the
  * commands of {@code IdempotentPoll} itself, because that class needs the server's threads.
  */
+@Tag("simulation")
 class PollClaimSimulationTest {
   private static final String IDEMPOTENCY_KEY = "poll";
   private static final JobSelection SELECTION = new JobSelection("work", 300_000, List.of());

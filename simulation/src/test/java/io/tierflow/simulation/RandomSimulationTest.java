@@ -3,8 +3,10 @@ package io.tierflow.simulation;
 import io.tierflow.simulation.fault.FaultType;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("simulation")
 class RandomSimulationTest {
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
   private static final int SEEDS_PER_CORE = 16;

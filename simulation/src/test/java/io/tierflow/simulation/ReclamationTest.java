@@ -3,11 +3,11 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.engine.execution.StartTimers;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.node.NodeCore;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.execution.start.StartTimers;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.node.core.NodeCore;
 import io.tierflow.partition.compression.DecompressingReader;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.ControlRequest;
@@ -30,11 +30,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deleted definition leaves every disk, but only after the last record that needs it. */
+@Tag("simulation")
 class ReclamationTest {
   private static final String MARKER = "<!-- reclaimable -->";
   private static final int SEVERAL_SCANS_MILLIS = 15_000;

@@ -3,7 +3,7 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.Groups;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.RaftMessage;
@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Outages of a group with the leader A and the followers B and C, and the commands that end them.
  */
+@Tag("simulation")
 class RecoveryCommandTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;

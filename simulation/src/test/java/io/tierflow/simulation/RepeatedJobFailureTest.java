@@ -2,8 +2,8 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Requests;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.LeasedJob;
@@ -11,8 +11,10 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.simulation.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("simulation")
 class RepeatedJobFailureTest {
   private static final JobSelection SELECTION = new JobSelection("work", 300_000, List.of());
 

@@ -14,9 +14,11 @@ import io.tierflow.simulation.cluster.MachineDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The replacement of voter B by D in a group ABC, whose leader A has its disk rolled back. */
+@Tag("simulation")
 class ReplacementTest {
   private static final int PARTITION_ID = 1;
 

@@ -6,9 +6,11 @@ import io.tierflow.simulation.RandomSimulation.Summary;
 import io.tierflow.simulation.fault.FaultType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("simulation")
 class ReplayTest {
   private static final List<FaultType> ALL_FAULT_TYPES = List.of(FaultType.values());
 

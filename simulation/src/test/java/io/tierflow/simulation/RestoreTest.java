@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores that no other voter can correct: of an only replica, and of a whole cluster. */
+@Tag("simulation")
 class RestoreTest {
   private static final int PARTITION_ID = 1;
 

@@ -2,10 +2,10 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.gateway.core.Requests;
-import io.tierflow.gateway.core.ResultCallback;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Open-loop clients that start an attempt every 2 s until one succeeds. One key gets 5%. */
+@Tag("simulation")
 class RetryingClientsTest implements ClusterObserver {
   private static final int MESSAGES_PER_SECOND = 1_000;
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);

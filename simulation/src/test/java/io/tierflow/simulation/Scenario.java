@@ -3,10 +3,10 @@ package io.tierflow.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.MetadataTable;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.gateway.core.Requests;
-import io.tierflow.node.admin.StatusDocument;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.node.status.StatusDocument;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ControlRequest;

@@ -2,9 +2,11 @@ package io.tierflow.simulation;
 
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.storage.log.LogSettings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Random runs whose logs keep nothing extra for a lagging replica, which so needs snapshots. */
+@Tag("simulation")
 class ShortLogSimulationTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test

@@ -3,9 +3,11 @@ package io.tierflow.simulation;
 import io.tierflow.simulation.fault.FaultType;
 import io.tierflow.simulation.workload.SignalCaseType;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Random runs of {@link SignalCaseType}, in which a resize is always one of the fault types. */
+@Tag("simulation")
 class SignalSimulationTest {
   /** Reads the system properties simulation.seeds and simulation.threads. */
   @Test

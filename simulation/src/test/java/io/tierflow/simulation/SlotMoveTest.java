@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Kills each leader at each step of one move. Meanwhile the moving slots receive writes, reads,
  * messages with TTL 0 from and to other slots, and a deployment, and calls wait for their results.
  */
+@Tag("simulation")
 class SlotMoveTest {
   enum Step {
     ORDER(envelope -> announcesPhase(envelope, SlotMove.Phase.MOVING)),

@@ -12,11 +12,13 @@ import io.tierflow.simulation.fault.Slowness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Leaderships leave a node that is slower than its peers, and return after a backoff. */
+@Tag("simulation")
 class SlowNodeTest {
   private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(5);
 

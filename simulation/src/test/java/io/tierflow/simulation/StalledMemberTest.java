@@ -6,9 +6,11 @@ import io.tierflow.control.state.Groups;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.simulation.cluster.Machine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node whose disk has stalled still sends heartbeats, but can hold no replica. */
+@Tag("simulation")
 class StalledMemberTest {
   private final Scenario scenario = new Scenario(1, 4, 4);
   private final Machine stalled = scenario.cluster.getMachine(3);

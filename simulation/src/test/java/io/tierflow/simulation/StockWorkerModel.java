@@ -2,9 +2,9 @@ package io.tierflow.simulation;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.Requests;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.protocol.Slots;

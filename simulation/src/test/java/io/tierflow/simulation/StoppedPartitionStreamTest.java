@@ -7,11 +7,13 @@ import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedNetwork.Filter;
 import io.tierflow.simulation.cluster.Machine;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stream's window is full of the jobs of a partition that then loses its quorum. */
+@Tag("simulation")
 class StoppedPartitionStreamTest {
   private static final Duration JOB_TIMEOUT = Duration.ofSeconds(5);
   private static final int STOPPED_PARTITION_ID = 1;

@@ -1,6 +1,6 @@
 package io.tierflow.simulation;
 
-import static io.tierflow.gateway.api.Commands.updateJob;
+import static io.tierflow.gateway.validation.Commands.updateJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.runtime.testing.ExpectedFailure;
@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The answer to a poll of the stock Java worker must fit beside the jobs of its stream, or the
  * worker deadlocks. Polls and results use node 0, and the stream uses another node.
  */
+@Tag("simulation")
 class StreamingWorkerSimulationTest {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
 

@@ -2,7 +2,7 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
@@ -12,11 +12,13 @@ import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.workload.Commands;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The only voter after {@code continue-without} has no majority of its group's clocks. */
+@Tag("simulation")
 class SurvivorTimeTest {
   private static final long OUTAGE_MILLIS = 60_000;
 

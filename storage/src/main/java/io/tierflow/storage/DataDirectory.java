@@ -1,7 +1,7 @@
 package io.tierflow.storage;
 
-import static io.tierflow.storage.DiskFileStore.callIo;
-import static io.tierflow.storage.DiskFileStore.runIo;
+import static io.tierflow.storage.disk.DiskFileStore.callIo;
+import static io.tierflow.storage.disk.DiskFileStore.runIo;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,6 +9,7 @@ import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.DiskOpener.Disk;
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.log.WriteAheadLog;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;

@@ -2,6 +2,7 @@ package io.tierflow.storage;
 
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.runtime.FileStore;
+import io.tierflow.storage.disk.DamagedDiskException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,8 +1,10 @@
 package io.tierflow.storage;
 
-import static io.tierflow.storage.DiskFileStore.callIo;
+import static io.tierflow.storage.disk.DiskFileStore.callIo;
 
 import io.tierflow.runtime.FileStore;
+import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.log.WriteAheadLog;
 import io.tierflow.storage.state.DatabaseOpener;
 import io.tierflow.storage.state.RocksStateStorage;

@@ -1,5 +1,6 @@
 package io.tierflow.storage;
 
+import io.tierflow.storage.disk.VerificationTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package io.tierflow.storage;
 
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.lang.foreign.Arena;

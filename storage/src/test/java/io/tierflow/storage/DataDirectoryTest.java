@@ -13,6 +13,7 @@ import io.tierflow.raft.store.StoreRecords;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedProcess;
+import io.tierflow.storage.disk.DamagedDiskException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

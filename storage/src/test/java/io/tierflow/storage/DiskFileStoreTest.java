@@ -3,6 +3,7 @@ package io.tierflow.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.runtime.FileStore;
+import io.tierflow.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

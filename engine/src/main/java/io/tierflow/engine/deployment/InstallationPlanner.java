@@ -4,7 +4,7 @@ import io.tierflow.bpmn.CompiledResource;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.ExecutableProcess;
-import io.tierflow.engine.Installation;
+import io.tierflow.engine.api.Installation;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.DefinitionDeletion;

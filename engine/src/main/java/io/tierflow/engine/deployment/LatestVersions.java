@@ -2,13 +2,13 @@ package io.tierflow.engine.deployment;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.StartTrigger;
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.LatestDefinition;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.StartSubscriptions;
-import io.tierflow.engine.state.Definitions;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package io.tierflow.engine.deployment;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.Installation;
-import io.tierflow.engine.Transaction;
-import io.tierflow.engine.state.Definitions;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.protocol.schema.DeletedResource;
 import io.tierflow.protocol.schema.Reclamation;
 

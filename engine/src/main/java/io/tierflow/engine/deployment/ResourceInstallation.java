@@ -3,12 +3,12 @@ package io.tierflow.engine.deployment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.Installation;
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.DefinitionRecord;
-import io.tierflow.engine.state.Definitions;
-import io.tierflow.engine.state.KeyBuilder;
-import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.ProcessDefinition;

@@ -18,7 +18,7 @@ import io.tierflow.bpmn.model.ScriptTask;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.bpmn.model.UserTask;
-import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.execution.flow.Behavior;
 
 /** Selects the behavior of an element. */
 public final class Behaviors {

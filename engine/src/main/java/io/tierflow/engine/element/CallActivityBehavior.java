@@ -2,13 +2,13 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CallActivity;
-import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Definition;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.VariableSelection;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.VariableSelection;
 import java.util.List;
 
 /** A call activity. The called instance is its only child, in the same element tree. */

@@ -2,10 +2,10 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 
 /** A catch event or receive task, which waits for a message, signal or timer. */
 record CatchBehavior(FlowNode node, EventDefinition definition) implements Behavior {

@@ -2,10 +2,10 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.Activity;
 import io.tierflow.bpmn.model.ThrowEvent;
-import io.tierflow.engine.execution.Behavior;
-import io.tierflow.engine.execution.Compensations;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.flow.Compensations;
+import io.tierflow.engine.state.instance.Element;
 
 /**
  * Runs one handler for each completion of a compensated activity, concurrently and as its own

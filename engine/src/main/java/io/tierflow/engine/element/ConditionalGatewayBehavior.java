@@ -4,11 +4,11 @@ import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.model.ConditionalGateway;
 import io.tierflow.bpmn.model.ExclusiveGateway;
 import io.tierflow.bpmn.model.SequenceFlow;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 import java.util.ArrayList;
 import java.util.List;
 

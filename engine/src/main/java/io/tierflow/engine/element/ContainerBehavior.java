@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
-import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.Interpreter;
-import io.tierflow.engine.execution.Joins;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.flow.Interpreter;
+import io.tierflow.engine.execution.flow.Joins;
 import io.tierflow.engine.schema.ElementDetails;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.instance.Element;
 
 /** A process, sub-process or event sub-process: it completes when no token is left in it. */
 record ContainerBehavior(FlowContainer container) implements Behavior {

@@ -2,12 +2,12 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.EventDefinition;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.VariableSelection;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.VariableSelection;
 import java.util.List;
 
 /** An error end event. The event that catches the error terminates it with its scope. */

@@ -1,10 +1,10 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.EventDefinition;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 
 /** Throws an escalation, and continues unless an interrupting event catches it. */
 record EscalationThrowBehavior(EventDefinition.EscalationThrow escalation) implements Behavior {

@@ -1,10 +1,10 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.JobDefinition;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 
 /** A task or message throw event that a job worker completes. */
 record JobBehavior(JobDefinition job) implements Behavior {

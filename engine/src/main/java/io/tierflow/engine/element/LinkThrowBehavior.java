@@ -1,9 +1,9 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.IntermediateCatchEvent;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 
 /** Passes the token to the link's catch event. */
 record LinkThrowBehavior(IntermediateCatchEvent target) implements Behavior {

@@ -6,15 +6,15 @@ import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.LoopDefinition;
 import io.tierflow.bpmn.model.MultiInstanceBody;
-import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.schema.LoopRecord;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.LoopCollection;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.VariableScope;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.LoopCollection;
+import io.tierflow.engine.state.instance.VariableScope;
 import java.util.List;
 
 /** The body of a multi-instance activity. It starts one inner instance per step. */

@@ -2,10 +2,10 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.ScriptTask;
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 import java.util.List;
 
 /** A task that completes with the value of a FEEL expression. */

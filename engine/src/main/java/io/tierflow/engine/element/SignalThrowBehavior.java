@@ -2,14 +2,14 @@ package io.tierflow.engine.element;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.EventDefinition;
-import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.Signals;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
-import io.tierflow.engine.state.VariableSelection;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.message.Signals;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.VariableSelection;
 import io.tierflow.protocol.Limits;
 
 /**

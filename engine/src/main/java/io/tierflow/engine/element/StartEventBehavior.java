@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.StartEvent;
-import io.tierflow.engine.execution.Behavior;
-import io.tierflow.engine.execution.Events;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.flow.Events;
+import io.tierflow.engine.state.instance.Element;
 
 /**
  * A start event. The event sub-processes of its container begin to wait when it completes, so that

@@ -1,8 +1,8 @@
 package io.tierflow.engine.element;
 
-import io.tierflow.engine.execution.Behavior;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.state.Element;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 
 /** Terminates everything else in its flow scope, which completes and catches no further event. */
 record TerminateBehavior() implements Behavior {

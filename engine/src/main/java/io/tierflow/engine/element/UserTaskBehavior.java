@@ -1,11 +1,11 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.UserTask;
-import io.tierflow.engine.execution.Behavior;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.schema.UserTaskView;
 
 /** A user task, which is either a job or an entry of the user task list with the element's key. */

@@ -1,15 +1,16 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.background.Outbox;
-import io.tierflow.engine.background.ResultWaiters;
-import io.tierflow.engine.background.SignalBarrier;
-import io.tierflow.engine.background.TimerProgress;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.barrier.SignalBarrier;
+import io.tierflow.engine.barrier.TimerProgress;
+import io.tierflow.engine.definition.DefinitionCache;
+import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.hold.Holds;
+import io.tierflow.engine.hold.ResultWaiters;
+import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.job.JobDispatcher;
-import io.tierflow.engine.state.DefinitionCache;
+import io.tierflow.engine.outbox.Outbox;
 import java.util.function.Function;
 
 /**

@@ -1,12 +1,27 @@
 package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.StateMiss;
-import io.tierflow.engine.Transaction;
-import io.tierflow.engine.background.SlotCommandTimes;
+import io.tierflow.engine.api.StateMiss;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.SlotCommandTimes;
+import io.tierflow.engine.execution.flow.Events;
+import io.tierflow.engine.execution.flow.Incidents;
+import io.tierflow.engine.execution.flow.Interpreter;
+import io.tierflow.engine.execution.flow.Lifecycle;
+import io.tierflow.engine.execution.flow.ListedRecords;
+import io.tierflow.engine.execution.job.Jobs;
+import io.tierflow.engine.execution.message.Correlator;
+import io.tierflow.engine.execution.message.PendingCorrelations;
+import io.tierflow.engine.execution.message.PendingSignals;
+import io.tierflow.engine.execution.message.Retention;
+import io.tierflow.engine.execution.message.SiblingBacklogs;
+import io.tierflow.engine.execution.message.Subscriptions;
+import io.tierflow.engine.execution.start.EventStarts;
+import io.tierflow.engine.execution.start.PendingStarts;
+import io.tierflow.engine.execution.start.StartLockTransitions;
 import io.tierflow.engine.schema.SlotCommand;
-import io.tierflow.engine.state.Channel;
 import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.message.Channel;
 import java.util.function.Consumer;
 
 /**
@@ -22,11 +37,11 @@ public final class Execution {
   private final Subscriptions subscriptions = new Subscriptions(this);
   private final Correlator correlator = new Correlator(this);
   private final Jobs jobs = new Jobs(this);
-  private final Settlement settlement = new Settlement(this);
+  private final SubscriptionBarrier subscriptionBarrier = new SubscriptionBarrier(this);
   private final PendingStarts pendingStarts = new PendingStarts(this);
   private final EventStarts eventStarts = new EventStarts(this);
   private final SiblingBacklogs siblingBacklogs = new SiblingBacklogs(this);
-  private final Successions successions = new Successions(this);
+  private final StartLockTransitions startLockTransitions = new StartLockTransitions(this);
 
   private Execution(EngineServices services, Transaction transaction, StepGuard stepGuard) {
     this.stepGuard = stepGuard;
@@ -59,7 +74,7 @@ public final class Execution {
     }
   }
 
-  StepGuard getStepGuard() {
+  public StepGuard getStepGuard() {
     return stepGuard;
   }
 
@@ -84,7 +99,7 @@ public final class Execution {
   }
 
   /** Converts a calendar time to the slot's time. */
-  long toSlotTime(long calendarMillis) {
+  public long toSlotTime(long calendarMillis) {
     return SlotCommandTimes.shiftTime(calendarMillis, getTransaction().getTimeOffset().getMillis());
   }
 
@@ -108,24 +123,24 @@ public final class Execution {
     return jobs;
   }
 
-  public Settlement getSettlement() {
-    return settlement;
+  public SubscriptionBarrier getSubscriptionBarrier() {
+    return subscriptionBarrier;
   }
 
   public PendingStarts getPendingStarts() {
     return pendingStarts;
   }
 
-  EventStarts getEventStarts() {
+  public EventStarts getEventStarts() {
     return eventStarts;
   }
 
-  SiblingBacklogs getSiblingBacklogs() {
+  public SiblingBacklogs getSiblingBacklogs() {
     return siblingBacklogs;
   }
 
-  Successions getSuccessions() {
-    return successions;
+  public StartLockTransitions getStartLockTransitions() {
+    return startLockTransitions;
   }
 
   public Incidents getIncidents() {
@@ -148,7 +163,7 @@ public final class Execution {
   public void runUntilIdle() {
     do {
       runSteps();
-    } while (correlator.matchNext() || successions.advanceNext());
+    } while (correlator.matchNext() || startLockTransitions.advanceNext());
   }
 
   /** Runs what is queued, leases or enqueues the new jobs, and writes all changes. */
@@ -159,7 +174,7 @@ public final class Execution {
     subscriptions.storeDetached();
     interpreter.saveRemainingWork();
     jobs.dispatchActivatableJobs();
-    settlement.finishTransaction();
+    subscriptionBarrier.finishTransaction();
     correlator.resolveLiveMessages();
     siblingBacklogs.saveHeads();
     Retention retention = new Retention(this);
@@ -184,14 +199,14 @@ public final class Execution {
   }
 
   /** Runs the queued steps without correlating messages. */
-  void runSteps() {
-    interpreter.runAgendas();
+  public void runSteps() {
+    interpreter.runStepQueues();
 
     subscriptions.closeDetached();
-    settlement.releaseSettledInstances();
+    subscriptionBarrier.releaseSettledInstances();
   }
 
-  void sendSlotCommand(int slot, SlotCommand.Builder command) {
+  public void sendSlotCommand(int slot, SlotCommand.Builder command) {
     ByteString payload =
         SlotCommandTimes.shiftTimes(command.build(), -getTransaction().getTimeOffset().getMillis())
             .toByteString();

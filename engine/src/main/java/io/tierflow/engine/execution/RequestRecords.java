@@ -2,14 +2,14 @@ package io.tierflow.engine.execution;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.Transaction;
-import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.CompletionRecord;
-import io.tierflow.engine.state.Instance;
-import io.tierflow.engine.state.KeyBuilder;
-import io.tierflow.engine.state.RecordKind;
-import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.RecordExpiry;
 import io.tierflow.protocol.schema.Request;
@@ -112,7 +112,7 @@ public final class RequestRecords {
   }
 
   /** Gives each completion that {@code instance} holds a record of its own. */
-  void moveCompletions(Execution execution, Instance instance) {
+  public void moveCompletions(Execution execution, Instance instance) {
     Transaction transaction = execution.getTransaction();
     for (CompletionRecord completion : instance.getAttributes().getCompletionsList()) {
       KeyBuilder key = index.startKey(transaction.getSlot(), completion.getExpiryMillis());

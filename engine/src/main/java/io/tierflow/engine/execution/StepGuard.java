@@ -1,8 +1,8 @@
 package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.expression.LimitExceededException;
-import io.tierflow.engine.state.Element;
 import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.engine.state.instance.Element;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * after others is therefore deferred, if the budget can do that, and gets an incident only if it
  * fails alone. If the failure is outside all steps, the next run defers half of the steps.
  */
-final class StepGuard {
+public final class StepGuard {
   private static final Logger LOG = LoggerFactory.getLogger(StepGuard.class);
 
   private record KnownFailure(long elementKey, Throwable cause) {}
@@ -42,12 +42,12 @@ final class StepGuard {
     this.knownFailures = knownFailures;
   }
 
-  boolean allowsStep() {
+  public boolean allowsStep() {
     return stepCount < maxStepCount;
   }
 
   /** Starts a step of {@code element}. Throws if it failed in an earlier run. */
-  void beginStep(Execution execution, Element element) throws StepFailure {
+  public void beginStep(Execution execution, Element element) throws StepFailure {
     WorkBudget budget = execution.getState().getBudget();
     budget.beginStep();
     isInStep = true;
@@ -72,7 +72,7 @@ final class StepGuard {
     throw new StepFailure(ErrorType.UNKNOWN, description + ": " + known.cause());
   }
 
-  void endStep() {
+  public void endStep() {
     isInStep = false;
   }
 

@@ -1,6 +1,6 @@
 package io.tierflow.engine.hold;
 
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.EngineHost;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Response;
 import java.util.HashMap;

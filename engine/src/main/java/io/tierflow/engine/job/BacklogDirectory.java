@@ -1,7 +1,7 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.EngineHost;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyRange;

@@ -1,8 +1,8 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.state.KeyBuilder;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.KeyRange;
 

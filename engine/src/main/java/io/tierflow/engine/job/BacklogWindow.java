@@ -3,10 +3,10 @@ package io.tierflow.engine.job;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.schema.BacklogEntry;
-import io.tierflow.engine.state.KeyBuilder;
-import io.tierflow.engine.state.Records;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.SlotRange;

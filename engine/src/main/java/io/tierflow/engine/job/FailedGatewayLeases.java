@@ -1,10 +1,10 @@
 package io.tierflow.engine.job;
 
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.Transaction;
-import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.background.TaskQueue;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.index.DueIndex;
+import io.tierflow.engine.index.TaskQueue;
 import io.tierflow.engine.job.LeaseScanner.GatewayLease;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.SlotRange;

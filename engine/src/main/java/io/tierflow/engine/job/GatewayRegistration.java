@@ -1,7 +1,7 @@
 package io.tierflow.engine.job;
 
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.JobEvent;

@@ -1,6 +1,6 @@
 package io.tierflow.engine.job;
 
-import io.tierflow.engine.GatewayId;
+import io.tierflow.engine.api.GatewayId;
 import io.tierflow.protocol.PayloadLimits;
 import io.tierflow.protocol.schema.EmptyBacklog;
 import io.tierflow.protocol.schema.JobBacklog;

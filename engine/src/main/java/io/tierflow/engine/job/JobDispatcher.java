@@ -1,15 +1,15 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.Transaction;
-import io.tierflow.engine.background.DueIndex;
-import io.tierflow.engine.background.SlotProbe;
-import io.tierflow.engine.background.TaskQueue;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.index.DueIndex;
+import io.tierflow.engine.index.SlotProbe;
+import io.tierflow.engine.index.TaskQueue;
 import io.tierflow.engine.schema.BacklogEntry;
 import io.tierflow.engine.schema.InstanceRef;
-import io.tierflow.engine.state.RecordKind;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.JobDemand;

@@ -1,9 +1,9 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.api.Transaction;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.WorkerMixes;
 import io.tierflow.protocol.schema.LeasedJob;

@@ -2,9 +2,9 @@ package io.tierflow.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.job.LeaseScanner.GatewayLease;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;

@@ -1,11 +1,11 @@
 package io.tierflow.engine.job;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.background.DueIndex;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.LeaseRecord;
-import io.tierflow.engine.state.Records;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
 import io.tierflow.engine.schema.CompletionRecord;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.Instance;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.protocol.schema.Request;
 
 /**

@@ -2,13 +2,14 @@ package io.tierflow.engine.request;
 
 import io.tierflow.bpmn.expression.LimitExceededException;
 import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.Jobs;
-import io.tierflow.engine.execution.LeaseShortening;
+import io.tierflow.engine.execution.job.Jobs;
+import io.tierflow.engine.execution.job.LeaseShortening;
+import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.JobRecord;
-import io.tierflow.engine.state.Element;
-import io.tierflow.engine.state.Records;
+import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.FailJob;
 import io.tierflow.protocol.schema.Response;

@@ -1,19 +1,20 @@
 package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.execution.Correlator;
+import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.execution.Durations;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.LiveMessages;
-import io.tierflow.engine.execution.MainKeys;
-import io.tierflow.engine.execution.PendingCorrelations;
 import io.tierflow.engine.execution.RequestRecords;
+import io.tierflow.engine.execution.message.Correlator;
+import io.tierflow.engine.execution.message.LiveMessages;
+import io.tierflow.engine.execution.message.MainKeys;
+import io.tierflow.engine.execution.message.PendingCorrelations;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.query.Rejection;
 import io.tierflow.engine.schema.ChannelAttributes;
-import io.tierflow.engine.state.BufferedMessage;
-import io.tierflow.engine.state.Channel;
+import io.tierflow.engine.state.message.BufferedMessage;
+import io.tierflow.engine.state.message.Channel;
 import io.tierflow.protocol.schema.PrecedingMessage;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;

@@ -2,6 +2,7 @@ package io.tierflow.engine.request;
 
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.RequestRecords;
+import io.tierflow.engine.query.Rejection;
 import io.tierflow.protocol.schema.PollClaim;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;

@@ -1,13 +1,14 @@
 package io.tierflow.engine.request;
 
-import io.tierflow.engine.EngineHost;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.hold.GatewayCall;
+import io.tierflow.engine.query.SearchCall;
 import io.tierflow.engine.schema.InstanceRef;
-import io.tierflow.engine.state.Instance;
-import io.tierflow.engine.state.KeyBuilder;
-import io.tierflow.engine.state.Mailbox;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.KeyRange;
@@ -70,7 +71,9 @@ final class PublicationGate {
       InstanceRef ref = InstanceRef.newBuilder().setInstanceKey(key).build();
       Instance instance = key == 0 ? null : execution.getState().findInstance(ref);
       if (instance != null
-          && execution.getSettlement().hasUnfinishedTimer(instance, command.getName(), source)) {
+          && execution
+              .getSubscriptionBarrier()
+              .hasUnfinishedTimer(instance, command.getName(), source)) {
         return new AwaitedInstance(instance, placedKeys.subList(index, placedKeys.size()));
       }
     }

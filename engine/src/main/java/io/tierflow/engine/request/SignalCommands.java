@@ -1,15 +1,16 @@
 package io.tierflow.engine.request;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.engine.EngineHost;
-import io.tierflow.engine.GatewayId;
-import io.tierflow.engine.background.SignalBarrier;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.PendingSignals;
-import io.tierflow.engine.execution.Signals;
+import io.tierflow.engine.execution.message.PendingSignals;
+import io.tierflow.engine.execution.message.Signals;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.HeldAnswers;
-import io.tierflow.engine.state.BufferedMessage;
+import io.tierflow.engine.query.Rejection;
+import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.BroadcastSignal;
 import io.tierflow.protocol.schema.Request;

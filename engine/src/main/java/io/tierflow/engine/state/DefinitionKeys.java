@@ -1,10 +1,19 @@
 package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.StartSubscriptions;
 import io.tierflow.engine.schema.StartTimersRecord;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.StoredElement;
+import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.runtime.KeyValue;
 import java.util.function.LongConsumer;
 

@@ -2,7 +2,7 @@ package io.tierflow.engine.state;
 
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.LimitExceededException;
-import io.tierflow.engine.WorkMeter;
+import io.tierflow.engine.api.WorkMeter;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -139,14 +139,14 @@ public final class WorkBudget {
   }
 
   /** Like {@link #chargeStepCost}, for work that another thread has already done. */
-  void chargeBackgroundCost(long units) {
+  public void chargeBackgroundCost(long units) {
     meter.addWork(units);
     meter.moveToBackground(units);
     addStepCost(units);
   }
 
   /** Counts a large variable that an expression is about to load. Throws LimitExceededException. */
-  void chargeStepVariable(long scopeKey, String name, int byteCount) {
+  public void chargeStepVariable(long scopeKey, String name, int byteCount) {
     if (stepVariables == null) {
       stepVariables = new HashSet<>();
     }

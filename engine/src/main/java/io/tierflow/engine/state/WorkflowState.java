@@ -2,11 +2,22 @@ package io.tierflow.engine.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
-import io.tierflow.engine.Transaction;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definition;
+import io.tierflow.engine.definition.DefinitionCache;
+import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.ElementRef;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.message.Channel;
+import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import java.util.ArrayList;
@@ -167,7 +178,7 @@ public final class WorkflowState {
   }
 
   /** Returns the records that {@link #saveChanges} puts, under keys that have never been used. */
-  Map<ByteString, ByteString> getNewRecords() {
+  public Map<ByteString, ByteString> getNewRecords() {
     if (newRecords == null) {
       newRecords = new LinkedHashMap<>();
     }

@@ -2,6 +2,7 @@ package io.tierflow.engine.background;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.outbox.ResendTimeouts;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.RecordWriter;
 import io.tierflow.protocol.UnknownFormatException;
 import java.util.Arrays;
 import java.util.List;

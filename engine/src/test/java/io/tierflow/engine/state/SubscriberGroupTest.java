@@ -3,6 +3,10 @@ package io.tierflow.engine.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.RecordWriter;
+import io.tierflow.engine.state.message.SubscriberGroup;
 import io.tierflow.protocol.Keys;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;

@@ -1,5 +1,6 @@
 package io.tierflow.gateway.api;
 
+import io.tierflow.gateway.validation.Checks;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

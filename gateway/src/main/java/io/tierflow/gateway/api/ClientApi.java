@@ -3,17 +3,18 @@ package io.tierflow.gateway.api;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.IdempotencyKeys;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.gateway.connections.BufferBudget;
-import io.tierflow.gateway.core.AdmissionGates;
-import io.tierflow.gateway.core.CallResult;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.IdempotencyKeys;
-import io.tierflow.gateway.core.InstancePlacement;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.gateway.core.Requests;
-import io.tierflow.gateway.core.ResultCallback;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
+import io.tierflow.gateway.placement.InstancePlacement;
+import io.tierflow.gateway.routing.AdmissionGates;
+import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Request;
@@ -26,7 +27,7 @@ import java.util.function.Consumer;
 
 /** The operations of the client APIs. Call on an I/O thread; callbacks run on the same thread. */
 public final class ClientApi {
-  static final CallResult QUEUE_FULL =
+  public static final CallResult QUEUE_FULL =
       CallResult.createFailure(
           Outcome.OVERLOADED,
           "The gateway is overloaded. The request was not applied; retry later");

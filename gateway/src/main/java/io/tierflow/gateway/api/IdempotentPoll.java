@@ -2,8 +2,8 @@ package io.tierflow.gateway.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.jobs.JobSelection;
 import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.Limits;

@@ -1,6 +1,6 @@
 package io.tierflow.gateway.api;
 
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.jobs.PollRequest;
 import io.tierflow.protocol.schema.LeasedJob;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tierflow.gateway.api;
 
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.connections.BufferBudget;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.RequestKinds;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;

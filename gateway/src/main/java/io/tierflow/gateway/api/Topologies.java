@@ -4,7 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BrokerInfo;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
-import io.tierflow.gateway.core.ClusterHealth;
+import io.tierflow.gateway.call.ClusterHealth;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;

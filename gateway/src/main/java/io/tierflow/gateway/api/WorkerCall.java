@@ -2,9 +2,9 @@ package io.tierflow.gateway.api;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.Outcome;
 import io.tierflow.gateway.jobs.JobBroker;
 import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;

@@ -3,7 +3,7 @@ package io.tierflow.gateway.connections;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.util.AttributeKey;
-import io.tierflow.gateway.core.ClusterHealth;
+import io.tierflow.gateway.call.ClusterHealth;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

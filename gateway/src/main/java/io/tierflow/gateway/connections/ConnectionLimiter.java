@@ -9,7 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.tierflow.gateway.core.ClusterHealth;
+import io.tierflow.gateway.call.ClusterHealth;
 import java.net.SocketAddress;
 import java.util.LinkedHashSet;
 import java.util.Map;

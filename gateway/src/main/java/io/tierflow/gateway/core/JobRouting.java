@@ -1,7 +1,13 @@
 package io.tierflow.gateway.core;
 
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.jobs.JobHost;
 import io.tierflow.gateway.jobs.PartitionLink;
+import io.tierflow.gateway.routing.CoreContext;
+import io.tierflow.gateway.routing.DeadlineTimer;
+import io.tierflow.gateway.routing.PartitionChannel;
+import io.tierflow.gateway.routing.RequestRouter;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.JobDemand;
 import io.tierflow.protocol.schema.Request;

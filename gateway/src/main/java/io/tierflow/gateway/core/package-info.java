@@ -1,4 +1,4 @@
-/** The gateway's deterministic state machine: routing, retries, overload control and job credit. */
+/** The gateway's deterministic state machine, assembled from routing, queries and jobs. */
 @NullMarked
 package io.tierflow.gateway.core;
 

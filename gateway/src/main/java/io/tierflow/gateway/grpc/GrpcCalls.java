@@ -11,9 +11,9 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.tierflow.gateway.api.CallOptions;
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Function;
 

@@ -3,9 +3,9 @@ package io.tierflow.gateway.grpc;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.core.Outcome;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.RequestId;
@@ -107,7 +107,7 @@ final class OrderedPublisher {
       while (isStopped && !waiting.isEmpty()) {
         waiting.remove().callback.accept(Optional.empty());
       }
-      while (!waiting.isEmpty() && refusedCount == 0 && hasRoomFor(waiting.getFirst())) {
+      while (!waiting.isEmpty() && refusedCount == 0 && hasCapacity(waiting.getFirst())) {
         sendMessage(waiting.remove());
       }
       if (sent.isEmpty()) {
@@ -115,7 +115,7 @@ final class OrderedPublisher {
       }
     }
 
-    private boolean hasRoomFor(Message next) {
+    private boolean hasCapacity(Message next) {
       return sent.isEmpty()
           || (sent.size() < windowSize && !next.isLarge() && !sent.getLast().isLarge());
     }

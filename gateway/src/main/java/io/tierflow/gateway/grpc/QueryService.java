@@ -7,11 +7,11 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.ProtoUtils;
-import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.rest.JsonQuery;
 import io.tierflow.gateway.rest.MessageSearch;
 import io.tierflow.gateway.rest.RestQueries;
+import io.tierflow.gateway.validation.Checks;
 import java.util.function.Function;
 
 /** The service tierflow.v1.Query: the REST queries, for clients that have only a gRPC address. */

@@ -7,8 +7,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstance
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ProcessMetadata;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
-import io.tierflow.gateway.api.Checks;
-import io.tierflow.gateway.api.JsonTexts;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.gateway.validation.JsonTexts;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeasedJob;

@@ -2,7 +2,7 @@ package io.tierflow.gateway.grpc;
 
 import io.grpc.ServerCall;
 import io.grpc.Status;
-import io.tierflow.gateway.api.InvalidRequestException;
+import io.tierflow.gateway.validation.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 
 /** Listens to a call that has one request, and refuses that request if it is invalid. */

@@ -184,11 +184,11 @@ public final class JobBroker {
     if (subscription != null) {
       return subscription;
     }
-    if (!hasRoomFor(selection)) {
+    if (!hasCapacity(selection)) {
       List.copyOf(subscriptions.values()).stream()
           .filter(candidate -> !candidate.hasWorkersOrJobs())
           .forEach(this::removeSubscription);
-      if (!hasRoomFor(selection)) {
+      if (!hasCapacity(selection)) {
         return null;
       }
     }
@@ -200,7 +200,7 @@ public final class JobBroker {
     return subscription;
   }
 
-  private boolean hasRoomFor(JobSelection selection) {
+  private boolean hasCapacity(JobSelection selection) {
     return subscriptions.size() < MAX_SUBSCRIPTIONS
         && excessNameBytes + selection.getExcessNameBytes() <= MAX_EXCESS_NAME_BYTES;
   }
@@ -352,7 +352,8 @@ public final class JobBroker {
           Subscription subscription =
               subscriptionsById.get(event.getEmptyBacklog().getSubscriptionId());
           if (subscription != null) {
-            subscription.recordEvidence(session.getCredit(subscription), event.getEmptyBacklog());
+            subscription.metadataConfirmation(
+                session.getCredit(subscription), event.getEmptyBacklog());
             affected.add(subscription);
           }
         }

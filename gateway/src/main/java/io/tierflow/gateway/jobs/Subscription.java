@@ -332,7 +332,7 @@ final class Subscription {
         && isBacklogEmpty(poll.openedSequence);
   }
 
-  void recordEvidence(JobSession.Credit credit, EmptyBacklog evidence) {
+  void metadataConfirmation(JobSession.Credit credit, EmptyBacklog evidence) {
     EmptyBacklog previous = credit.emptyBacklog;
     credit.emptyBacklog = evidence;
     if (unconfirmedPolls.isEmpty()

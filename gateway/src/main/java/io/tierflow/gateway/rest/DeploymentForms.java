@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
-import io.tierflow.gateway.api.Checks;
-import io.tierflow.gateway.api.Deployer;
-import io.tierflow.gateway.api.InvalidRequestException;
+import io.tierflow.gateway.deployment.Deployer;
 import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.gateway.validation.InvalidRequestException;
 import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.Locale;

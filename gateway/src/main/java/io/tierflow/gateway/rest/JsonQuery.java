@@ -3,7 +3,7 @@ package io.tierflow.gateway.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Consumer;

@@ -2,13 +2,13 @@ package io.tierflow.gateway.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.gateway.api.CallOptions;
-import io.tierflow.gateway.api.Checks;
-import io.tierflow.gateway.api.InvalidRequestException;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.gateway.validation.InvalidRequestException;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Consumer;
 import java.util.function.Function;

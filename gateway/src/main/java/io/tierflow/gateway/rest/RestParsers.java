@@ -11,8 +11,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ThrowErrorRequest;
-import io.tierflow.gateway.api.Checks;
-import io.tierflow.gateway.api.Commands;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Request;
 

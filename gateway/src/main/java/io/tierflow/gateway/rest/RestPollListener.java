@@ -3,7 +3,7 @@ package io.tierflow.gateway.rest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.tierflow.gateway.api.JobListener;
 import io.tierflow.gateway.api.WorkerCall;
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.protocol.schema.LeasedJob;

@@ -1,12 +1,12 @@
 package io.tierflow.gateway.rest;
 
-import io.tierflow.gateway.api.Checks;
 import io.tierflow.gateway.api.ClientApi;
-import io.tierflow.gateway.api.Commands;
-import io.tierflow.gateway.core.Requests;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Request;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tierflow.gateway.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tierflow.gateway.api.Checks;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.validation.Checks;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.util.Comparator;

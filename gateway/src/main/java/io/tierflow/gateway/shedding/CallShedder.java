@@ -15,9 +15,9 @@ import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
-import io.tierflow.gateway.core.AdmissionGates;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.RoutingFailures;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.routing.AdmissionGates;
+import io.tierflow.gateway.routing.RoutingFailures;
 import io.tierflow.protocol.Slots;
 import java.util.concurrent.ThreadLocalRandom;
 

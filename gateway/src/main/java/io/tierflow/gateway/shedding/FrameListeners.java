@@ -10,7 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ClientConnection;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
-import io.tierflow.gateway.core.AdmissionGates;
+import io.tierflow.gateway.routing.AdmissionGates;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Puts a {@link CallLimiter} and a {@link CallShedder} in front of gRPC on each connection. */

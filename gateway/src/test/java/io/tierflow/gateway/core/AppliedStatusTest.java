@@ -2,6 +2,8 @@ package io.tierflow.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.InstanceView;

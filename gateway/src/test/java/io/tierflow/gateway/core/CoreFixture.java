@@ -1,5 +1,7 @@
 package io.tierflow.gateway.core;
 
+import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.schema.CompleteJob;
 import io.tierflow.protocol.schema.Envelope;

@@ -3,6 +3,8 @@ package io.tierflow.gateway.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.IncidentView;

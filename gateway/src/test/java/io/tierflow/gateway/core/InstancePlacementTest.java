@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.gateway.placement.InstancePlacement;
 import io.tierflow.gateway.testing.TestModels;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;

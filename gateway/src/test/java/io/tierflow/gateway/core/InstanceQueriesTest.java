@@ -2,6 +2,7 @@ package io.tierflow.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;

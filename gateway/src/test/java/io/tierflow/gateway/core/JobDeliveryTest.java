@@ -3,6 +3,7 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.gateway.jobs.JobHandle;
 import io.tierflow.gateway.jobs.JobReceiver;
 import io.tierflow.gateway.jobs.JobSelection;

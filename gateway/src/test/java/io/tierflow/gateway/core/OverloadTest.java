@@ -3,6 +3,7 @@ package io.tierflow.gateway.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.FindInstances;

@@ -2,6 +2,9 @@ package io.tierflow.gateway.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.protocol.schema.FindInstances;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.IncidentView;

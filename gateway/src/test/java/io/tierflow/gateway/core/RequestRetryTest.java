@@ -3,6 +3,10 @@ package io.tierflow.gateway.core;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.gateway.testing.FakeCluster;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.CreateInstance;

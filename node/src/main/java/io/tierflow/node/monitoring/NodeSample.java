@@ -1,8 +1,8 @@
 package io.tierflow.node.monitoring;
 
-import io.tierflow.gateway.core.GatewayStats;
-import io.tierflow.node.NodeCore;
-import io.tierflow.node.ReplicaLoops;
+import io.tierflow.gateway.call.GatewayStats;
+import io.tierflow.node.core.NodeCore;
+import io.tierflow.node.replica.ReplicaLoops;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;

@@ -7,7 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.tierflow.control.state.Groups;
-import io.tierflow.gateway.core.GatewayStats;
+import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;

@@ -11,14 +11,14 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.ClientServer;
 import io.tierflow.gateway.ClientServerSettings;
+import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
-import io.tierflow.gateway.core.GatewaySettings;
 import io.tierflow.gateway.http.HttpReply;
-import io.tierflow.node.CoreSettings;
-import io.tierflow.node.NodeCore;
-import io.tierflow.node.NodeDisk;
+import io.tierflow.node.core.NodeCore;
 import io.tierflow.node.monitoring.EventMetrics;
-import io.tierflow.partition.PartitionSettings;
+import io.tierflow.node.replica.CoreSettings;
+import io.tierflow.node.replica.NodeDisk;
+import io.tierflow.partition.host.PartitionSettings;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.LoopContext;
@@ -50,8 +50,8 @@ import org.slf4j.MDC;
  * Two temporary nodes that share nothing with the real one except its classes. They exchange
  * messages in memory. Their one gateway listens on loopback and answers only to a random secret.
  */
-final class ScratchCluster implements AutoCloseable {
-  static final String HOST = "127.0.0.1";
+public final class ScratchCluster implements AutoCloseable {
+  public static final String HOST = "127.0.0.1";
   static final Metadata.Key<String> SECRET_HEADER =
       Metadata.Key.of("warm-up-secret", Metadata.ASCII_STRING_MARSHALLER);
 

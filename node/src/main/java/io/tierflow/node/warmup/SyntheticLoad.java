@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Closed-loop clients and workers for warm-up.bpmn. All of them run on one thread. */
-final class SyntheticLoad implements AutoCloseable {
+public final class SyntheticLoad implements AutoCloseable {
   private static final int CONCURRENT_INSTANCES = 256;
   private static final int MESSAGES_PER_INSTANCE = 12;
   private static final int WORKER_COUNT = 8;
@@ -55,13 +55,13 @@ final class SyntheticLoad implements AutoCloseable {
   private long instanceCount;
   private final AtomicLong jobCount = new AtomicLong();
 
-  SyntheticLoad(int port, String secret) {
+  public SyntheticLoad(int port, String secret) {
     this.port = port;
     this.secret = secret;
     channel = openChannel();
   }
 
-  void start() throws IOException {
+  public void start() throws IOException {
     byte[] model = Resources.toByteArray(Resources.getResource(getClass(), "warm-up.bpmn"));
     DeployResourceRequest.Builder deployment = DeployResourceRequest.newBuilder();
     deployment.addResourcesBuilder().setName("warm-up.bpmn").setContent(ByteString.copyFrom(model));
@@ -69,7 +69,7 @@ final class SyntheticLoad implements AutoCloseable {
         sendCommand(GatewayGrpc.getDeployResourceMethod(), deployment.build(), this::startClients));
   }
 
-  long getCallCount() {
+  public long getCallCount() {
     return callCount.get();
   }
 

@@ -9,7 +9,7 @@ import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.control.state.Groups;
-import io.tierflow.node.NodeCore;
+import io.tierflow.node.core.NodeCore;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.Deployment;

@@ -2,6 +2,8 @@ package io.tierflow.node.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.node.status.StatusDocument;
+import io.tierflow.node.status.StuckWorkProblems;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.NodeStatus;
 import org.junit.jupiter.api.Test;

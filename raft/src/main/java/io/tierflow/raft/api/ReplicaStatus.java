@@ -10,7 +10,8 @@ import java.util.List;
  * @param voters the voters of the newest configuration in the log; of both sets if it is joint
  * @param requiredNodeIds the other nodes without which that configuration has no quorum
  * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
- * @param awaitsRecord whether this is the group's only replica, and needs {@link RecordEvidence}
+ * @param awaitsRecord whether this is the group's only replica, and needs {@link
+ *     MetadataConfirmation}
  * @param hasLostEntries whether it is known to lack entries that it once had
  * @param isStoreUnreadable whether a read of its store has failed, and no snapshot has replaced it
  * @param electionCount the elections that this replica has started since it was opened, without

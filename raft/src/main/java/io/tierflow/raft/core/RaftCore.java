@@ -9,8 +9,8 @@ import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.CatchUpStatus;
+import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.RaftSettings;
-import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.RoleState.Candidate;
@@ -216,7 +216,7 @@ public final class RaftCore {
   }
 
   /** {@code evidence} holds for the last record that {@link #onGroupChanged} has received. */
-  public void onRecordConfirmed(RecordEvidence evidence) {
+  public void onRecordConfirmed(MetadataConfirmation evidence) {
     advanceRecovery(() -> recovery.onRecordConfirmed(evidence));
   }
 

@@ -4,7 +4,7 @@ import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionQuery;
 import io.tierflow.protocol.schema.ReplicaId;
-import io.tierflow.raft.api.RecordEvidence;
+import io.tierflow.raft.api.MetadataConfirmation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ final class VoterRecovery {
   private final Map<ReplicaId, List<Configuration>> uncommittedByReporter = new LinkedHashMap<>();
 
   private final long startTerm;
-  private RecordEvidence evidence = RecordEvidence.NONE;
+  private MetadataConfirmation evidence = MetadataConfirmation.NONE;
   private int round = 1;
   private boolean admitted;
   private long waitingTicks;
@@ -110,7 +110,7 @@ final class VoterRecovery {
   }
 
   boolean awaitsRecord() {
-    return !admitted && evidence == RecordEvidence.NONE && isOnlyReplica();
+    return !admitted && evidence == MetadataConfirmation.NONE && isOnlyReplica();
   }
 
   /**
@@ -143,7 +143,7 @@ final class VoterRecovery {
     }
   }
 
-  void onRecordConfirmed(RecordEvidence newEvidence) {
+  void onRecordConfirmed(MetadataConfirmation newEvidence) {
     if (newEvidence.compareTo(evidence) > 0) {
       evidence = newEvidence;
       sendQueries();
@@ -277,7 +277,7 @@ final class VoterRecovery {
             .filter(this::isAbsent)
             .filter(this::isVoterInAnyConfiguration)
             .toList();
-    return evidence == RecordEvidence.CONTROL_QUORUM
+    return evidence == MetadataConfirmation.CONTROL_QUORUM
         && startTerm >= replica.record.getLeaderTerm()
         && recorded.containsAll(absent)
         && absent.size() == (recorded.size() - 1) / 2;

@@ -44,7 +44,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private final ReplayReader replayReader;
   private final SnapshotReceiver snapshotReceiver;
   private final Map<Long, SnapshotSender> snapshotSendersByTransferId = new TreeMap<>();
-  private final ClockWitnesses clockWitnesses;
+  private final ClockContinuityTracker clockContinuityTracker;
   private @Nullable TermSession session;
   private EventLoop.@Nullable Timer timer;
   private boolean flushScheduled;
@@ -62,7 +62,8 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     this.host = host;
     this.groupId = groupId;
     this.groupLog = groupLog;
-    clockWitnesses = new ClockWitnesses(host.context.nodeId(), host.context.loop().getWallClock());
+    clockContinuityTracker =
+        new ClockContinuityTracker(host.context.nodeId(), host.context.loop().getWallClock());
     log = new ReplicaLog(groupLog, applied);
     core =
         new RaftCore(
@@ -102,7 +103,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   void onTick() {
-    clockWitnesses.onTick();
+    clockContinuityTracker.onTick();
     snapshotReceiver.onTick();
     snapshotSendersByTransferId.forEach((transferId, sender) -> {
       if (!sender.onTick()) {
@@ -129,7 +130,8 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       host.peerClocks.recordSample(message.getSender().getNodeId(), message.getClockSample());
     }
     if (message.hasVoteResponse()) {
-      clockWitnesses.recordResponse(message.getSender().getNodeId(), message.getVoteResponse());
+      clockContinuityTracker.recordResponse(
+          message.getSender().getNodeId(), message.getVoteResponse());
     }
     core.onMessage(message);
     executeEffects();
@@ -196,7 +198,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   private void executeEffects() {
-    clockWitnesses.recordDataChanges(log.getDataChangeCount());
+    clockContinuityTracker.recordDataChanges(log.getDataChangeCount());
     for (Effect effect = core.pollEffect(); effect != null; effect = core.pollEffect()) {
       executeEffect(effect);
     }
@@ -207,7 +209,9 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     switch (effect) {
       case Effect.SendMessage(RaftMessage.Builder message) -> {
         if (message.hasVoteResponse()) {
-          message.getVoteResponseBuilder().setFirstLeaderTerm(clockWitnesses.getFirstLeaderTerm());
+          message
+              .getVoteResponseBuilder()
+              .setFirstLeaderTerm(clockContinuityTracker.getFirstLeaderTerm());
         }
         host.sendMessage(message);
       }
@@ -228,12 +232,12 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       case Effect.CancelSnapshot(long transferId) ->
           requireNonNull(snapshotSendersByTransferId.remove(transferId)).close();
       case Effect.ReportLeader(long term, int nodeId) -> {
-        clockWitnesses.recordLeader(term);
+        clockContinuityTracker.recordLeader(term);
         host.observer.onLeaderLearned(
             LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
       }
       case Effect.StartSession(Leadership leadership) -> {
-        clockWitnesses.recordLeader(core.getTerm());
+        clockContinuityTracker.recordLeader(core.getTerm());
         session =
             new TermSession(
                 groupId,
@@ -242,7 +246,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
                 log,
                 applier.getStore(),
                 host,
-                clockWitnesses,
+                clockContinuityTracker,
                 this::scheduleFlush);
         session.beginSession();
       }

@@ -5,8 +5,8 @@ import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.NodeHeartbeat;
 import io.tierflow.protocol.schema.RaftMessage;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.RaftSettings;
-import io.tierflow.raft.api.RecordEvidence;
 import io.tierflow.raft.api.ReplicaObserver;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
@@ -111,13 +111,16 @@ public final class ReplicaHost {
     isRecordConfirmed = true;
     lifecyclesByGroupId
         .values()
-        .forEach(lifecycle -> lifecycle.confirmRecord(RecordEvidence.CONTROL_QUORUM));
+        .forEach(lifecycle -> lifecycle.confirmRecord(MetadataConfirmation.CONTROL_QUORUM));
   }
 
-  /** See {@link RecordEvidence#ALL_MEMBERS}. For the control group, which has nothing above it. */
+  /**
+   * See {@link MetadataConfirmation#ALL_MEMBERS}. For the control group, which has nothing above
+   * it.
+   */
   public void confirmRecordByMembers(int groupId) {
     if (!isRecordConfirmed && ownsGroup.test(groupId)) {
-      getLifecycle(groupId).confirmRecord(RecordEvidence.ALL_MEMBERS);
+      getLifecycle(groupId).confirmRecord(MetadataConfirmation.ALL_MEMBERS);
     }
   }
 
@@ -287,7 +290,9 @@ public final class ReplicaHost {
             new ReplicaLifecycle(
                 host,
                 groupId,
-                isRecordConfirmed ? RecordEvidence.CONTROL_QUORUM : RecordEvidence.NONE));
+                isRecordConfirmed
+                    ? MetadataConfirmation.CONTROL_QUORUM
+                    : MetadataConfirmation.NONE));
   }
 
   List<Replica> getReplicas() {

@@ -11,7 +11,7 @@ import io.tierflow.protocol.schema.RaftMessage.Absence;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
 import io.tierflow.protocol.schema.ReplicaId;
-import io.tierflow.raft.api.RecordEvidence;
+import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.Role;
 import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.RaftCore;
@@ -50,7 +50,7 @@ final class ReplicaLifecycle {
 
   private boolean flushRequested;
   private boolean diskConfirmed;
-  private RecordEvidence evidence;
+  private MetadataConfirmation evidence;
 
   /** 0 unless this node has reported the absence of a voter. */
   private long resumptionNonce;
@@ -58,7 +58,7 @@ final class ReplicaLifecycle {
   private record OpenedStore(
       KeyValueStore store, RaftAppliedState applied, @Nullable StoreDamage damage) {}
 
-  ReplicaLifecycle(HostServices host, int groupId, RecordEvidence evidence) {
+  ReplicaLifecycle(HostServices host, int groupId, MetadataConfirmation evidence) {
     this.evidence = evidence;
     this.host = host;
     this.groupId = groupId;
@@ -92,7 +92,7 @@ final class ReplicaLifecycle {
   }
 
   /** Follows the reconciliation of the record that {@code newEvidence} confirms. */
-  void confirmRecord(RecordEvidence newEvidence) {
+  void confirmRecord(MetadataConfirmation newEvidence) {
     host.context
         .loop()
         .execute(() -> {

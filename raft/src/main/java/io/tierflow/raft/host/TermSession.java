@@ -24,7 +24,7 @@ final class TermSession implements LeaderSession {
   private final RaftCore core;
   private final ReplicaLog log;
   private final HostServices host;
-  private final ClockWitnesses clockWitnesses;
+  private final ClockContinuityTracker clockContinuityTracker;
   private final Runnable requestFlush;
   private final KeyValueStore store;
 
@@ -47,7 +47,7 @@ final class TermSession implements LeaderSession {
       ReplicaLog log,
       KeyValueStore store,
       HostServices host,
-      ClockWitnesses clockWitnesses,
+      ClockContinuityTracker clockContinuityTracker,
       Runnable requestFlush) {
     this.groupId = groupId;
     this.leader = leader;
@@ -55,7 +55,7 @@ final class TermSession implements LeaderSession {
     this.log = log;
     this.store = store;
     this.host = host;
-    this.clockWitnesses = clockWitnesses;
+    this.clockContinuityTracker = clockContinuityTracker;
     this.requestFlush = requestFlush;
   }
 
@@ -155,14 +155,14 @@ final class TermSession implements LeaderSession {
 
   @Override
   public long getDataAgeMillis() {
-    return clockWitnesses.getDataAgeMillis();
+    return clockContinuityTracker.getDataAgeMillis();
   }
 
   @Override
   public OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm) {
     return host.peerClocks.findEarliestMillis(
         getClockNodeIds().stream()
-            .filter(nodeId -> clockWitnesses.isWitness(nodeId, getTerm(), storedTerm))
+            .filter(nodeId -> clockContinuityTracker.isWitness(nodeId, getTerm(), storedTerm))
             .toList(),
         minMillis);
   }

@@ -1,9 +1,9 @@
 package io.tierflow.simulation.cluster;
 
 import io.tierflow.control.ControlSettings;
-import io.tierflow.gateway.core.GatewaySettings;
-import io.tierflow.node.CoreSettings;
-import io.tierflow.partition.PartitionSettings;
+import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.node.replica.CoreSettings;
+import io.tierflow.partition.host.PartitionSettings;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedProcess;

@@ -2,11 +2,11 @@ package io.tierflow.simulation.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.bpmn.ProcessCache;
-import io.tierflow.gateway.core.InstancePlacement;
-import io.tierflow.node.DiskMonitor;
-import io.tierflow.node.NodeCore;
-import io.tierflow.node.NodeDisk;
-import io.tierflow.partition.PartitionObserver;
+import io.tierflow.gateway.placement.InstancePlacement;
+import io.tierflow.node.core.DiskMonitor;
+import io.tierflow.node.core.NodeCore;
+import io.tierflow.node.replica.NodeDisk;
+import io.tierflow.partition.host.PartitionObserver;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.RaftAppliedState;

@@ -1,14 +1,14 @@
 package io.tierflow.simulation.cluster;
 
 import io.tierflow.control.DiskOrigin;
-import io.tierflow.node.NodeDisk;
+import io.tierflow.node.replica.NodeDisk;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.runtime.testing.SimulatedStateStorage;
 import io.tierflow.simulation.invariant.Violation;
-import io.tierflow.storage.DamagedDiskException;
 import io.tierflow.storage.DiskIdentity;
+import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.log.WriteAheadLog;
 import java.util.List;

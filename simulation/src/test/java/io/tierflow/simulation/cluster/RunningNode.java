@@ -1,7 +1,7 @@
 package io.tierflow.simulation.cluster;
 
-import io.tierflow.gateway.core.InstancePlacement;
-import io.tierflow.node.NodeCore;
+import io.tierflow.gateway.placement.InstancePlacement;
+import io.tierflow.node.core.NodeCore;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.CreateInstance;

@@ -20,9 +20,11 @@ import io.tierflow.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each invariant accepts a correct history and rejects a defective one. */
+@Tag("simulation")
 class InvariantTest {
   private final Scheduler scheduler = new Scheduler(1);
 

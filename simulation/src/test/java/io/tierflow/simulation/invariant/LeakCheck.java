@@ -1,7 +1,7 @@
 package io.tierflow.simulation.invariant;
 
 import com.google.protobuf.TextFormat;
-import io.tierflow.engine.state.RecordKind;
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Group;

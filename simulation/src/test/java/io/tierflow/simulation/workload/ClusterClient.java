@@ -1,8 +1,8 @@
 package io.tierflow.simulation.workload;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
-import io.tierflow.gateway.core.Requests;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Request;

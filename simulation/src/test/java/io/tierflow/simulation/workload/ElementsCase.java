@@ -1,7 +1,7 @@
 package io.tierflow.simulation.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.CompleteUserTask;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.IncidentView;

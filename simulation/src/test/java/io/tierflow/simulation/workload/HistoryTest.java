@@ -2,15 +2,17 @@ package io.tierflow.simulation.workload;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.simulation.invariant.Violation;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The clients' checkers accept correct histories and reject defective ones. */
+@Tag("simulation")
 class HistoryTest {
   private static final long JOB_KEY = 7;
 

@@ -1,7 +1,7 @@
 package io.tierflow.simulation.workload;
 
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.Lease;
 import io.tierflow.simulation.invariant.Violation;
 import java.util.ArrayList;

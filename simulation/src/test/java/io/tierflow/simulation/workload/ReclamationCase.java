@@ -1,7 +1,7 @@
 package io.tierflow.simulation.workload;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Request;

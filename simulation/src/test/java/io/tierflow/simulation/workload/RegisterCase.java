@@ -1,7 +1,7 @@
 package io.tierflow.simulation.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.protocol.schema.Request;
 import java.time.Duration;
 import java.util.List;

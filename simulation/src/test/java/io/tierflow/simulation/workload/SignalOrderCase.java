@@ -2,8 +2,8 @@ package io.tierflow.simulation.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

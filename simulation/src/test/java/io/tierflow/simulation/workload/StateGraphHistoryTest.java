@@ -12,9 +12,11 @@ import io.tierflow.simulation.workload.StateGraphHistory.Publish;
 import io.tierflow.simulation.workload.StateGraphHistory.Start;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A user task with a boundary message on channel 2 and a timer, and then a wait on channel 3. */
+@Tag("simulation")
 class StateGraphHistoryTest {
   private static final List<Edge> TASK_EDGES =
       List.of(

@@ -1,8 +1,8 @@
 package io.tierflow.simulation.workload;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.core.CallResult;
-import io.tierflow.gateway.core.Outcome;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.simulation.workload.SuccessionHistory.Action;
 import io.tierflow.simulation.workload.SuccessionHistory.Finish;

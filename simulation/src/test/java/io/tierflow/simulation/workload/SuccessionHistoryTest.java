@@ -8,9 +8,11 @@ import io.tierflow.simulation.workload.SuccessionHistory.Query;
 import io.tierflow.simulation.workload.SuccessionHistory.Search;
 import io.tierflow.simulation.workload.SuccessionHistory.Start;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the check accepts right histories and rejects wrong ones. */
+@Tag("simulation")
 class SuccessionHistoryTest {
   private static final Search FIRST = new Search(List.of(64L));
   private static final Search SECOND = new Search(List.of(128L));

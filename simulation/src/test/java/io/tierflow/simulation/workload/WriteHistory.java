@@ -1,6 +1,6 @@
 package io.tierflow.simulation.workload;
 
-import io.tierflow.gateway.core.CallResult;
+import io.tierflow.gateway.call.CallResult;
 import io.tierflow.simulation.invariant.Violation;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tierflow.storage.log;
 
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

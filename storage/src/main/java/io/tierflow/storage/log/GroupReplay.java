@@ -2,7 +2,7 @@ package io.tierflow.storage.log;
 
 import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.RecordView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -6,7 +6,7 @@ import com.google.protobuf.Parser;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.LogEntry;
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.tierflow.storage.log;
 
 import io.tierflow.runtime.FileStore;
-import io.tierflow.storage.DamagedDiskException;
-import io.tierflow.storage.VerificationTask;
+import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.VerificationTask;
 import io.tierflow.storage.log.EntryLocation.ReadResult;
 import io.tierflow.storage.log.LogIndex.SegmentExtent;
 import java.util.List;

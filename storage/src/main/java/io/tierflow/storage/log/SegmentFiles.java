@@ -1,7 +1,7 @@
 package io.tierflow.storage.log;
 
 import io.tierflow.runtime.FileStore;
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.SegmentHeader;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tierflow.storage.log;
 
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
 import io.tierflow.storage.log.LogFormat.RecordView;
 import java.nio.ByteBuffer;

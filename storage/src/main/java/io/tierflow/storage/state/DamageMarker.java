@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.StoreDamage;
-import io.tierflow.storage.DamagedDiskException;
-import io.tierflow.storage.DiskFileStore;
+import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.DiskFileStore;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;

@@ -2,8 +2,8 @@ package io.tierflow.storage.state;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.raft.store.StoreRecords;
-import io.tierflow.storage.DamagedDiskException;
-import io.tierflow.storage.DiskFileStore;
+import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.state.table.DirectTables;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tierflow.storage.state;
 
-import io.tierflow.storage.DamagedDiskException;
-import io.tierflow.storage.DiskFileStore;
+import io.tierflow.storage.disk.DamagedDiskException;
+import io.tierflow.storage.disk.DiskFileStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

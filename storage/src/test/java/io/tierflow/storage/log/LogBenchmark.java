@@ -6,7 +6,7 @@ import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.WallClock;
-import io.tierflow.storage.DiskFileStore;
+import io.tierflow.storage.disk.DiskFileStore;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;

@@ -9,7 +9,7 @@ import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.runtime.testing.SimulatedFileStore;
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
 import io.tierflow.storage.log.LogFormat.SegmentHeader;
 import java.nio.ByteBuffer;

@@ -15,7 +15,7 @@ import io.tierflow.protocol.StorageKeys;
 import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValueStore;
 import io.tierflow.runtime.StoreDamage;
-import io.tierflow.storage.DamagedDiskException;
+import io.tierflow.storage.disk.DamagedDiskException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

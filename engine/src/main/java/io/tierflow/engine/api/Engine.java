@@ -1,0 +1,92 @@
+package io.tierflow.engine.api;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.schema.Deployment;
+import io.tierflow.protocol.schema.JobDemand;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.runtime.KeyValue;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workflow logic of one partition in one term, confined to one thread. The host discards it
+ * when the term ends. A method that takes a {@link Transaction} may run several times, and changes
+ * nothing outside the transaction before {@link Transaction#runAfterSuccess}.
+ */
+public interface Engine {
+  /** Executes a request for an owned slot. It answers, now or later, through the host. */
+  void executeRequest(GatewayId gateway, Request request, Transaction transaction);
+
+  /**
+   * Returns true if the engine will answer this executed attempt without a repeat. Otherwise the
+   * gateway repeats a call that stays unanswered.
+   */
+  default boolean isHoldingCall(GatewayId gateway, long callId) {
+    return false;
+  }
+
+  /** Executes a command that {@link EngineHost#sendSlotCommand} addressed to an owned slot. */
+  void executeSlotCommand(ByteString payload, Transaction transaction);
+
+  /** Returns a value that is equal for all copies of a slot command that its sender repeats. */
+  default Object identifySlotCommand(ByteString payload) {
+    return payload;
+  }
+
+  /**
+   * Reads and compiles what the deployment {@code summary} needs. It blocks and runs on another
+   * thread. Returns null while the node's copy of the contents is damaged. The host runs each
+   * deployment's steps once over the partition's life, in order.
+   */
+  @Nullable Installation prepareInstallation(Deployment summary, long nowMillis);
+
+  /**
+   * Passes the keys of the definitions that a slot's {@code record} needs to {@code consumer}. It
+   * runs on another thread.
+   */
+  void findDefinitionKeys(KeyValue record, LongConsumer consumer);
+
+  void updateJobDemand(GatewayId gateway, JobDemand demand);
+
+  /**
+   * Called for the owned slots when the term starts, and after each handoff to this partition. The
+   * engine finds their timers, backlog, leases and outbox in the background.
+   */
+  void onSlotsAcquired(SlotRange slots);
+
+  /** No further transaction runs for these slots. Their records move as they are. */
+  void onSlotsReleased(SlotRange slots);
+
+  /** Called about every 20 ms of monotonic time. */
+  void onTick();
+
+  /** A leader or a slot owner changed, so unacknowledged slot commands should be resent now. */
+  void onRoutingChanged();
+
+  /** {@link EngineHost#getTimeOffsetMillis} has changed for some slots. */
+  default void onTimeOffsetsChanged() {}
+
+  /** A message of {@code gateway} has just arrived. Jobs leave only for a gateway that is alive. */
+  default void recordGatewayContact(GatewayId gateway) {}
+
+  /** The gateway on {@code nodeId} has probably failed. It gets no lease until its next demand. */
+  default void suspendJobDemand(int nodeId) {}
+
+  /**
+   * Returns the minimum of the current time, the oldest unacknowledged subscription open and the
+   * match time of the oldest pending delivery in the owned slots, or 0 while any is unknown. It is
+   * a calendar time.
+   */
+  long getPurgeBoundMillis();
+
+  /** Returns for how long the oldest command to another slot is unanswered in this term, or 0. */
+  default long getLongestOutboxWaitMillis() {
+    return 0;
+  }
+
+  /** Estimates the jobs that wait for a worker, without a scan. For metrics. */
+  default long estimateJobBacklog() {
+    return 0;
+  }
+}

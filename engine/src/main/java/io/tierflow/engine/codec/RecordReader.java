@@ -1,0 +1,143 @@
+package io.tierflow.engine.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import io.tierflow.protocol.UnknownFormatException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decodes what a {@link RecordWriter} wrote. An unknown version, or reading beyond the end, throws.
+ */
+public final class RecordReader {
+  static final VarHandle FIXED_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final RecordSection ZEROS = new RecordSection(new byte[64], 0, 64);
+
+  private final byte[] array;
+  private final int limit;
+  private final int version;
+  private int position;
+  private long baseKey;
+
+  public RecordReader(RecordSection section) {
+    this(section, 0);
+  }
+
+  /** An empty section is a new record, in which every field is 0 or empty. */
+  public RecordReader(RecordSection section, long baseKey) {
+    RecordSection source = section.isEmpty() ? ZEROS : section;
+    this.array = source.array;
+    this.position = source.offset;
+    this.limit = source.offset + source.length;
+    this.baseKey = baseKey;
+    this.version = section.isEmpty() ? RecordWriter.VERSION : readVersion();
+  }
+
+  /** A field that version N added is read only if this returns N or more. */
+  public int getVersion() {
+    return version;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  public long readLong() {
+    int offset = position;
+    if (offset < limit && array[offset] >= 0) {
+      position = offset + 1;
+      return array[offset];
+    }
+    return readMultiByteLong();
+  }
+
+  public int readInt() {
+    long value = readLong();
+    if (value != (int) value) {
+      throw new IllegalStateException("A stored count or index is " + value);
+    }
+    return (int) value;
+  }
+
+  public long readKey() {
+    long encoded = readLong();
+    long key = encoded == 0 ? 0 : baseKey + CodedInputStream.decodeZigZag64(encoded - 1);
+    if (baseKey == 0) {
+      baseKey = key;
+    }
+    return key;
+  }
+
+  public int readFixedInt() {
+    return (int) FIXED_INT.get(array, advance(Integer.BYTES));
+  }
+
+  public String readString() {
+    int length = readInt();
+    return length == 0 ? "" : new String(array, advance(length), length, UTF_8);
+  }
+
+  /** Returns an immutable list. */
+  public List<String> readStrings() {
+    int count = readInt();
+    return count == 0 ? List.of() : Stream.generate(this::readString).limit(count).toList();
+  }
+
+  public byte[] readByteArray() {
+    int length = readInt();
+    int offset = advance(length);
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public RecordSection readSection() {
+    int length = readInt();
+    return length == 0 ? RecordSection.EMPTY : new RecordSection(array, advance(length), length);
+  }
+
+  public ByteString readByteString() {
+    return readSection().asByteString();
+  }
+
+  private int readVersion() {
+    if (limit - position < RecordWriter.MARKER_BYTES
+        || array[position] >= 0
+        || array[position + 1] != 0) {
+      return 1;
+    }
+    int storedVersion = array[advance(RecordWriter.MARKER_BYTES)] & 0x7F;
+    if (storedVersion < 2 || storedVersion > RecordWriter.VERSION) {
+      throw new UnknownFormatException("an engine record of version " + storedVersion);
+    }
+    return storedVersion;
+  }
+
+  private long readMultiByteLong() {
+    long value = 0;
+    for (int offset = position, shift = 0; offset < limit; shift += 7) {
+      byte part = array[offset++];
+      value |= (part & 0x7FL) << shift;
+      if (part >= 0) {
+        position = offset;
+        return value;
+      }
+    }
+    throw new IllegalStateException("A stored record ends within a number");
+  }
+
+  /** Consumes {@code count} bytes and returns the offset of the first. */
+  private int advance(int count) {
+    if (count < 0 || count > limit - position) {
+      throw new IllegalStateException("A stored record ends within a field of " + count + " bytes");
+    }
+    position += count;
+    return position - count;
+  }
+}

@@ -1,0 +1,132 @@
+package io.tierflow.engine.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Encodes the records that every message reads and writes: a sequence of varints and
+ * length-prefixed byte strings, without tags. Rarely set fields go in one embedded protobuf
+ * message. With protobuf throughout, these records were larger and their coding was the engine's
+ * largest cost (journal/engine-cost.md).
+ *
+ * <p>Every record, and every section that can be copied without decoding, starts with a version
+ * marker: the bytes {@code 0x80 | version} and 0. Version 1 had none. It starts with a varint of
+ * minimal length, which never ends in a 0 after a continuation byte.
+ */
+public final class RecordWriter {
+  /** Equals the feature level that last changed a layout. See {@link RecordReader#getVersion}. */
+  static final int VERSION = 3;
+
+  static final int MARKER_BYTES = 2;
+  public static final int MAX_VARINT_BYTES = 10;
+
+  private byte[] array;
+  private int length;
+  private long baseKey;
+
+  public RecordWriter(int capacityBytes) {
+    this(capacityBytes, 0);
+  }
+
+  /** Keys are stored relative to {@code baseKey} or, if that is 0, to the first one written. */
+  public RecordWriter(int capacityBytes, long baseKey) {
+    this.array = new byte[MARKER_BYTES + capacityBytes];
+    this.array[0] = (byte) (0x80 | VERSION);
+    this.length = MARKER_BYTES;
+    this.baseKey = baseKey;
+  }
+
+  public void writeLong(long value) {
+    int position = length;
+    if ((value & ~0x7FL) == 0 && position < array.length) {
+      array[position] = (byte) value;
+      length = position + 1;
+    } else {
+      writeMultiByteLong(value);
+    }
+  }
+
+  /** Writes a public key, or 0 for none. */
+  public void writeKey(long key) {
+    writeLong(key == 0 ? 0 : CodedOutputStream.encodeZigZag64(key - baseKey) + 1);
+    if (baseKey == 0) {
+      baseKey = key;
+    }
+  }
+
+  public void writeFixedInt(int value) {
+    ensureCapacity(Integer.BYTES);
+    RecordReader.FIXED_INT.set(array, length, value);
+    length += Integer.BYTES;
+  }
+
+  public void writeString(String text) {
+    writeByteArray(text.getBytes(UTF_8));
+  }
+
+  public void writeStrings(List<String> texts) {
+    writeLong(texts.size());
+    for (int index = 0; index < texts.size(); index++) {
+      writeString(texts.get(index));
+    }
+  }
+
+  public void writeByteArray(byte[] bytes) {
+    writeRange(bytes, 0, bytes.length);
+  }
+
+  public void writeSection(RecordSection section) {
+    writeRange(section.array, section.offset, section.length);
+  }
+
+  public void writeByteString(ByteString bytes) {
+    int size = bytes.size();
+    writeLong(size);
+    ensureCapacity(size);
+    bytes.copyTo(array, length);
+    length += size;
+  }
+
+  public void writeMessage(MessageLite message) {
+    if (message.getSerializedSize() == 0) {
+      writeLong(0);
+    } else {
+      writeByteArray(message.toByteArray());
+    }
+  }
+
+  public RecordSection toSection() {
+    return new RecordSection(array, 0, length);
+  }
+
+  private void writeMultiByteLong(long value) {
+    ensureCapacity(MAX_VARINT_BYTES);
+    byte[] target = array;
+    int position = length;
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      target[position++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    target[position] = (byte) remaining;
+    length = position + 1;
+  }
+
+  private void writeRange(byte[] source, int offset, int count) {
+    writeLong(count);
+    ensureCapacity(count);
+    System.arraycopy(source, offset, array, length, count);
+    length += count;
+  }
+
+  private void ensureCapacity(int count) {
+    if (count > array.length - length) {
+      array = Arrays.copyOf(array, Math.max(2 * array.length, length + count + array.length / 2));
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Compiled process definitions, and their cache. */
+@NullMarked
+package io.tierflow.engine.definition;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,396 @@
+package io.tierflow.engine.execution.flow;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.LimitExceededException;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.expression.VariableMappings;
+import io.tierflow.bpmn.json.JsonVariable;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.MultiInstanceBody;
+import io.tierflow.bpmn.model.SequenceFlow;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.execution.ErrorType;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.ElementState;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.VariableScope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves elements through their states, breadth-first in the order of each instance's {@link
+ * StepQueue}. A step is determined by the element's state alone, so a stale entry has no effect.
+ */
+public final class Interpreter {
+  /** Stops a model that multiplies its tokens without end. */
+  private static final int MAX_ELEMENTS_PER_INSTANCE = 1_000_000;
+
+  private final Execution execution;
+  private final Map<Long, StepQueue> stepQueues = new LinkedHashMap<>(2);
+
+  /** Most transactions have one instance, and then need no lookup. */
+  private @Nullable StepQueue lastStepQueue;
+
+  /** The step queues that are not empty and that this transaction is to continue. */
+  private final Deque<StepQueue> runnableStepQueues = new ArrayDeque<>(1);
+
+  private final Removals removals;
+
+  /** The element whose step is running. */
+  private @Nullable Element stepElement;
+
+  public Interpreter(Execution execution) {
+    this.execution = execution;
+    this.removals = new Removals(execution);
+  }
+
+  public void scheduleElement(Element element) {
+    resumeStepQueue(element.getInstance()).addElement(element);
+  }
+
+  /**
+   * Returns whether {@code instance} has steps left that it would have taken with an unlimited work
+   * budget. Its next timer or message must wait for them. False for an endless loop.
+   */
+  public boolean hasDeferredSteps(Instance instance) {
+    StepQueue stepQueue = findStepQueue(instance);
+    return stepQueue == null ? StepQueue.hasStoredSteps(instance) : stepQueue.hasSteps();
+  }
+
+  /**
+   * Returns whether {@code instance} is in a loop that counts as endless, but whose variables may
+   * still end it or lead it to a wait.
+   */
+  public boolean isInUndecidedLoop(Instance instance) {
+    if (!StepQueue.isEndless(instance)) {
+      return false;
+    }
+    StepQueue stepQueue = findStepQueue(instance);
+    return (stepQueue == null || !stepQueue.isEmpty())
+        && instance.getRoot().getDefinition().process().hasDataDependentFlow();
+  }
+
+  /** Returns whether a cancellation need not wait for the remaining steps of {@code instance}. */
+  public boolean acceptsCancellation(Instance instance) {
+    return StepQueue.isLongRunning(instance);
+  }
+
+  public Element activateElement(Element scope, FlowNode node) {
+    Element element = scope.addChild(node);
+    TokenTimes.inheritBound(execution, stepElement, element);
+    resumeStepQueue(scope.getInstance()).countActivation(scope, node);
+    scheduleElement(element);
+    return element;
+  }
+
+  /**
+   * Ends the element's waits and schedules its completion. The incident of a failed event stays,
+   * and suspends the completion, because that event came first.
+   */
+  public void completeElement(Element element) {
+    if (element.getDetails().getFailedEventsCount() == 0) {
+      releaseWaits(element);
+    } else {
+      stopWaiting(element);
+    }
+    element.setState(ElementState.COMPLETING);
+    scheduleElement(element);
+  }
+
+  /** Completes the element with the variables of a job, message or called process. */
+  public void completeElement(Element element, List<JsonVariable> variables) {
+    applyResult(element, variables);
+    completeElement(element);
+  }
+
+  /**
+   * Keeps a result local if output mappings will select from it, and otherwise merges it. A result
+   * for which a scope has no room stays with the element, whose completion raises an incident.
+   */
+  public void applyResult(Element element, List<JsonVariable> variables) {
+    try {
+      setResultVariables(element, variables);
+    } catch (LimitExceededException e) {
+      ByteString result = Records.joinVariables(variables);
+      execution.getState().getBudget().chargeBytes(result.size());
+      element.editDetails().setUnappliedResult(result);
+    }
+  }
+
+  private static void setResultVariables(Element element, List<JsonVariable> variables) {
+    if (element.getNode().getOutputMappings().isEmpty()) {
+      element.getVariables().mergeVariables(variables);
+      keepLoopResult(element, variables);
+    } else {
+      element.getVariables().setLocal(variables);
+    }
+  }
+
+  /**
+   * Keeps a local copy of what a loop's instance has merged. A concurrent instance may replace the
+   * merged values before the output element and the completion condition have read them.
+   */
+  private static void keepLoopResult(Element element, List<JsonVariable> variables) {
+    if (!(element.getNode().getFlowScope() instanceof MultiInstanceBody body)
+        || !isInParallelLoop(element)) {
+      return;
+    }
+    for (JsonVariable variable : variables) {
+      if (body.getLoop().readsResult(variable.name())) {
+        element.getVariables().setLocal(variable.name(), variable.value());
+      }
+    }
+  }
+
+  private static boolean isInParallelLoop(Element element) {
+    for (Element scope = element; !scope.isRoot(); scope = scope.getParent()) {
+      if (scope.getNode() instanceof MultiInstanceBody body && !body.getLoop().sequential()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Terminates the element and its descendants, which stop reacting at once. */
+  public void terminateElement(Element element) {
+    endElement(element, false);
+  }
+
+  /** Terminates the scope's present children and tokens, which stop reacting at once. */
+  public void terminateChildren(Element scope) {
+    scope.markChildrenTerminated();
+    scope.editDetails().clearJoinTokens();
+    removals.scheduleRemoval(scope);
+  }
+
+  public void takeFlows(Element source, List<SequenceFlow> flows) {
+    for (SequenceFlow flow : flows) {
+      execution.getState().getBudget().chargeStep();
+      if (Joins.acceptToken(execution, source, flow)) {
+        activateElement(source.getParent(), flow.getTarget());
+      }
+    }
+  }
+
+  /**
+   * Evaluates the joins in {@code element} and its enclosing scopes again. An earlier release may
+   * have stored tokens that the present rule lets pass, with no element left to resume their scope.
+   */
+  public void resumeJoins(Element element) {
+    for (Element scope = element; ; scope = scope.getParent()) {
+      if (scope.getDetails().getJoinTokensCount() > 0) {
+        scheduleElement(scope);
+      }
+      if (scope.isRoot()) {
+        return;
+      }
+    }
+  }
+
+  /** Makes {@link #runStepQueues} continue the steps of {@code instance}. */
+  public StepQueue resumeStepQueue(Instance instance) {
+    StepQueue stepQueue = findStepQueue(instance);
+    if (stepQueue == null) {
+      stepQueue = new StepQueue(execution, instance);
+      stepQueues.put(instance.getKey(), stepQueue);
+    }
+    lastStepQueue = stepQueue;
+    if (!stepQueue.isRunnable) {
+      stepQueue.isRunnable = true;
+      runnableStepQueues.add(stepQueue);
+    }
+    return stepQueue;
+  }
+
+  public void resumeRemoval(Element element) {
+    removals.scheduleRemoval(element);
+  }
+
+  /**
+   * Continues a step that version 0.1.0 deferred. If that was part of a termination, the nearest
+   * live scope still waits for it.
+   */
+  public void resumeElement(Element element) {
+    removals.scheduleRemoval(element);
+    Element scope = element;
+    while (!scope.isLive()) {
+      if (scope.isRoot()) {
+        return;
+      }
+      scope = scope.getParent();
+    }
+    scheduleElement(scope);
+  }
+
+  /** Takes steps until all step queues are empty or the budget is spent. */
+  public void runStepQueues() {
+    WorkBudget budget = execution.getState().getBudget();
+    removals.runRemovals();
+    while (!runnableStepQueues.isEmpty() && budget.allowsStep()) {
+      StepQueue stepQueue = runnableStepQueues.getFirst();
+      if (!stepQueue.isEmpty()) {
+        long earlierWork = budget.getRepeatableWork();
+        long earlierHash = budget.getWriteHash();
+        budget.chargeStep();
+        runStep(stepQueue.removeFirst());
+        stepQueue.addStep(
+            Math.ceilDiv(budget.getRepeatableWork() - earlierWork, WorkBudget.UNITS_PER_STEP),
+            budget.getWriteHash() - earlierHash);
+        // Removing early lets a following wait take a terminated one's subscription over.
+        removals.runRemovals();
+      }
+      if (stepQueue.isEmpty()) {
+        stepQueue.isRunnable = false;
+        stepQueue.endRun();
+        runnableStepQueues.remove(stepQueue);
+      }
+    }
+  }
+
+  /** Stores the steps and removals that the budget did not cover. */
+  public void saveRemainingWork() {
+    stepQueues.values().forEach(StepQueue::saveEntries);
+    removals.savePositions();
+  }
+
+  void releaseWaits(Element element) {
+    stopWaiting(element);
+    execution.getIncidents().deleteIncident(element);
+    if (element.getDetails().getFailedEventsCount() > 0) {
+      element.editDetails().clearFailedEvents();
+    }
+  }
+
+  private void stopWaiting(Element element) {
+    execution.getEvents().unsubscribeEvents(element, _ -> true);
+    execution.getJobs().deleteJob(element);
+  }
+
+  Behavior getBehavior(Element element) {
+    return execution.getServices().behaviors().apply(element.getNode());
+  }
+
+  private @Nullable StepQueue findStepQueue(Instance instance) {
+    return lastStepQueue == null || lastStepQueue.getInstance().equals(instance)
+        ? lastStepQueue
+        : stepQueues.get(instance.getKey());
+  }
+
+  private void runStep(@Nullable Element element) {
+    if (element == null || !element.isLive() || element.getDetails().getIncidentKey() != 0) {
+      return;
+    }
+    Behavior behavior = getBehavior(element);
+    stepElement = element;
+    try {
+      execution.getStepGuard().beginStep(execution, element);
+      switch (element.getState()) {
+        case ACTIVATING -> runActivation(element, behavior);
+        case COMPLETING, LEAVING -> runCompletion(element, behavior);
+        default -> behavior.resumeElement(execution, element);
+      }
+    } catch (StepFailure failure) {
+      execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
+    }
+    stepElement = null;
+    execution.getStepGuard().endStep();
+  }
+
+  private void runActivation(Element element, Behavior behavior) throws StepFailure {
+    if (element.getInstance().getElementCount() > MAX_ELEMENTS_PER_INSTANCE) {
+      throw new StepFailure(
+          ErrorType.UNKNOWN,
+          "Expected to activate %s, but the instance has more than %d active elements"
+              .formatted(element, MAX_ELEMENTS_PER_INSTANCE));
+    }
+    FlowNode node = element.getNode();
+    List<JsonVariable> inputs =
+        evaluateMappings(element, node.getInputMappings(), VariableLookup.EMPTY);
+    List<JsonVariable> shadowed = new ArrayList<>();
+    for (JsonVariable input : inputs) {
+      byte[] previous = element.getVariables().findLocal(input.name());
+      if (previous != null) {
+        shadowed.add(new JsonVariable(input.name(), previous));
+      }
+      element.getVariables().setLocal(input.name(), input.value());
+    }
+    try {
+      element.setState(ElementState.ACTIVE);
+      execution.getEvents().subscribeEvents(element, node.getBoundaryEvents());
+      behavior.start(execution, element);
+    } catch (StepFailure failure) {
+      // The retry must evaluate the input mappings against the variables that the user corrects.
+      releaseWaits(element);
+      inputs.forEach(input -> element.getVariables().removeLocal(input.name()));
+      element.getVariables().setLocal(shadowed);
+      element.setState(ElementState.ACTIVATING);
+      throw failure;
+    }
+  }
+
+  private void runCompletion(Element element, Behavior behavior) throws StepFailure {
+    if (!element.getDetails().getUnappliedResult().isEmpty()) {
+      setResultVariables(
+          element, Records.splitVariables(element.getDetails().getUnappliedResult()));
+      element.editDetails().clearUnappliedResult();
+    }
+    if (element.getState() == ElementState.COMPLETING) {
+      VariableMappings mappings = element.getNode().getOutputMappings();
+      if (!mappings.isEmpty()) {
+        // The outputs of a loop's instance must reach its own output element.
+        boolean isLoopInstance = element.getNode().getFlowScope() instanceof MultiInstanceBody;
+        VariableScope destination =
+            (isLoopInstance || element.isRoot() ? element : element.getParent()).getVariables();
+        List<JsonVariable> outputs = evaluateMappings(element, mappings, destination);
+        destination.mergeVariables(outputs);
+        keepLoopResult(element, outputs);
+      }
+      element.setState(ElementState.LEAVING);
+    }
+    if (!element.isRoot()) {
+      getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
+      behavior.leaveElement(execution, element);
+      Compensations.recordCompletion(element);
+      TokenTimes.recordCompletion(execution, element);
+    }
+    endElement(element, true);
+  }
+
+  private List<JsonVariable> evaluateMappings(
+      Element element, VariableMappings mappings, VariableLookup destination) throws StepFailure {
+    try {
+      return mappings.isEmpty()
+          ? List.of()
+          : mappings.evaluateMappings(
+              element.getVariables(), destination, execution.getCalendarMillis());
+    } catch (EvaluationException e) {
+      throw new StepFailure(ErrorType.IO_MAPPING_ERROR, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Takes the element out of its scope. Only the removal of its descendants may be left. */
+  private void endElement(Element element, boolean isCompleted) {
+    if (element.isRoot()) {
+      execution.getLifecycle().endInstance(element, isCompleted);
+      resumeStepQueue(element.getInstance()).clearEntries();
+    } else {
+      scheduleElement(element.getParent());
+    }
+    if (element.findFirstChild() == null) {
+      removals.removeElement(element);
+    } else {
+      releaseWaits(element);
+      element.markEnded();
+      removals.scheduleRemoval(element);
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.tierflow.engine.execution.flow;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.api.CostlyWorkSchedule;
+import io.tierflow.engine.codec.KeyBuilder;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.execution.DueTasks;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.StepQueuePage;
+import io.tierflow.engine.schema.StepQueueRecord;
+import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The FIFO queue of one instance's elements that have a step to take. An element is in it at most
+ * once. What a transaction leaves is stored in pages, and a later transaction continues with the
+ * same entry, so the order of steps does not depend on the work budget.
+ *
+ * <p>Once {@link Repetitions} finds an endless loop, the queue runs once per tick, and no longer
+ * delays the instance's inputs.
+ */
+public final class StepQueue {
+  /**
+   * Up to this work, about 30 ms, costly steps follow each other at once, as for a large request.
+   */
+  private static final long UNPAUSED_WORK = 20_000;
+
+  private static final int MAX_PAGE_KEY_COUNT = 256;
+
+  private final Execution execution;
+  private final Instance instance;
+  private final InstanceAttributes.Builder attributes;
+
+  /** The entries that follow the stored ones. */
+  private final Deque<Element> appended = new ArrayDeque<>(4);
+
+  private @Nullable StepQueuePage firstPage;
+  private Repetitions repetitions;
+  private boolean followsSignal;
+
+  /** The interpreter's queue of runnable step queues has this one. */
+  boolean isRunnable;
+
+  StepQueue(Execution execution, Instance instance) {
+    this.execution = execution;
+    this.instance = instance;
+    this.attributes = instance.getAttributes();
+    this.repetitions = new Repetitions(attributes.getStepQueue());
+    this.followsSignal = followsSignal(instance);
+    if (attributes.hasStepQueue()) {
+      execution.getSubscriptions().restoreDetached(instance);
+    }
+  }
+
+  /** Returns whether {@code instance} has stored entries, other than those of an endless loop. */
+  public static boolean hasStoredSteps(Instance instance) {
+    StepQueueRecord record = instance.getAttributes().getStepQueue();
+    return record.getFirstPage() < record.getEndPage() && !isEndless(record);
+  }
+
+  /** Returns when the stored steps of {@code instance} were due, or 0 without any or if endless. */
+  public static long getStartMillis(Instance instance) {
+    StepQueueRecord record = instance.getAttributes().getStepQueue();
+    return isEndless(record) ? 0 : record.getStartMillis();
+  }
+
+  /** Returns the time since the stored steps of {@code instance} were due, or 0 without any. */
+  public static long getAgeMillis(Instance instance, long nowMillis) {
+    long startMillis = instance.getAttributes().getStepQueue().getStartMillis();
+    return startMillis == 0 ? 0 : nowMillis - startMillis;
+  }
+
+  /**
+   * Returns whether the steps of {@code instance} have run for so long that a user may end them.
+   */
+  public static boolean isLongRunning(Instance instance) {
+    return instance.getAttributes().getStepQueue().getSpentWork() >= Repetitions.ENDLESS_LOOP_WORK;
+  }
+
+  /** Returns whether this transaction cannot make {@code instance} count as an endless loop. */
+  public static boolean isFarFromEndless(Instance instance, WorkBudget budget) {
+    long spentWork = instance.getAttributes().getStepQueue().getSpentWork() + budget.getSpentWork();
+    return spentWork < Repetitions.ENDLESS_LOOP_WORK / 2;
+  }
+
+  public static boolean isEndless(Instance instance) {
+    return isEndless(instance.getAttributes().getStepQueue());
+  }
+
+  /** Returns whether a signal caused some of the stored steps before they counted as endless. */
+  public static boolean followsSignal(Instance instance) {
+    return instance.getAttributes().getStepQueue().getFollowsSignal();
+  }
+
+  private static boolean isEndless(StepQueueRecord record) {
+    return record.getIsEndless();
+  }
+
+  /** Notes that the steps which remain follow from a message, and from no earlier input. */
+  public static void restartSteps(Instance instance, long startMillis) {
+    instance.getAttributes().getStepQueueBuilder().setStartMillis(startMillis).clearSpentWork();
+  }
+
+  Instance getInstance() {
+    return instance;
+  }
+
+  /** Returns whether entries remain, other than those of an endless loop. */
+  boolean hasSteps() {
+    return !isEmpty() && !isEndless(attributes.getStepQueue());
+  }
+
+  boolean isEmpty() {
+    return appended.isEmpty() && !hasPages();
+  }
+
+  void addElement(Element element) {
+    if (!element.isScheduled() && (!hasPages() || !element.getDetails().getInStepQueuePage())) {
+      element.setScheduled(true);
+      appended.add(element);
+    }
+  }
+
+  void countActivation(Element scope, FlowNode node) {
+    if (repetitions.countActivation(scope, node)) {
+      attributes.getStepQueueBuilder().setIsEndless(true);
+    }
+  }
+
+  void recordSignal() {
+    followsSignal |= !isEndless(instance);
+  }
+
+  void addStep(long work, long writeHash) {
+    repetitions.addStep(work, writeHash);
+  }
+
+  /** Notes that the queue is empty, so that the steps of the next input count from zero. */
+  void endRun() {
+    repetitions = new Repetitions(StepQueueRecord.getDefaultInstance());
+    followsSignal = false;
+    if (attributes.hasStepQueue()) {
+      attributes.getStepQueueBuilder().clearRunKey().clearIsEndless().clearSpentWork();
+    }
+  }
+
+  /** Removes the first entry. Returns its element, or null if that is no longer stored. */
+  @Nullable Element removeFirst() {
+    if (!hasPages()) {
+      Element first = appended.removeFirst();
+      first.setScheduled(false);
+      return first;
+    }
+    StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+    StepQueuePage page = firstPage == null ? readFirstPage() : firstPage;
+    long elementKey = page.getElementKeys(record.getFirstOffset());
+    record.setFirstOffset(record.getFirstOffset() + 1);
+    firstPage = page;
+    if (record.getFirstOffset() == page.getElementKeysCount()) {
+      execution.getTransaction().delete(createPageKey(record.getFirstPage()));
+      record.setFirstPage(record.getFirstPage() + 1).clearFirstOffset();
+      firstPage = null;
+    }
+    Element element = instance.findElement(elementKey);
+    if (element != null) {
+      element.editDetails().clearInStepQueuePage();
+    }
+    return element;
+  }
+
+  /** Removes all entries of an instance that has ended, in constant time. */
+  void clearEntries() {
+    appended.forEach(element -> element.setScheduled(false));
+    appended.clear();
+    if (hasPages()) {
+      StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+      execution
+          .getTransaction()
+          .deleteRange(createPageKey(record.getFirstPage()), createPageKey(record.getEndPage()));
+      record.setFirstPage(record.getEndPage());
+    }
+  }
+
+  /** Stores the remaining entries, with exactly one task that continues them. */
+  void saveEntries() {
+    DueTasks dueTasks = execution.getDueTasks();
+    if (attributes.hasStepQueue()) {
+      dueTasks.cancelStepQueueTask(instance, attributes.getStepQueue().getTaskDueMillis());
+    }
+    if (isEmpty()) {
+      attributes.clearStepQueue();
+      return;
+    }
+    StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+    if (record.getStartMillis() == 0) {
+      record.setStartMillis(execution.getTimeMillis());
+    }
+    if (record.getRunKey() == 0) {
+      record.setRunKey(execution.getTransaction().generateKey());
+    }
+    record.setFollowsSignal(followsSignal);
+    repetitions.saveCounts(record);
+    long pauseMillis = reservePause(record.getSpentWork());
+    List<Element> elements = List.copyOf(appended);
+    for (int start = 0; start < elements.size(); start += MAX_PAGE_KEY_COUNT) {
+      appendPage(elements.subList(start, Math.min(elements.size(), start + MAX_PAGE_KEY_COUNT)));
+    }
+    record
+        .setSpentWork(record.getSpentWork() + execution.getState().getBudget().getSpentWork())
+        .setTaskDueMillis(execution.getTimeMillis() + pauseMillis);
+    dueTasks.scheduleStepQueueTask(
+        instance, record.getTaskDueMillis(), pauseMillis == 0 && !record.getIsEndless());
+    if (isLongRunning(instance)) {
+      HeldInputs inputs = execution.getServices().holds().getInputs();
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> inputs.resumeCancellation(instance.getKey()));
+    }
+  }
+
+  /** Returns how long the instance waits for its next transaction. */
+  private long reservePause(long earlierWork) {
+    long work = execution.getState().getBudget().getSpentWork();
+    if (work < 2L * WorkBudget.DEFAULT_LIMIT || earlierWork + work < UNPAUSED_WORK) {
+      return 0;
+    }
+    CostlyWorkSchedule schedule = execution.getServices().host().getCostlyWorkSchedule();
+    long nowMillis = execution.getServices().host().getMonotonicMillis();
+    long pauseMillis = schedule.getDelayMillis(nowMillis, work * WorkBudget.UNITS_PER_STEP);
+    execution.getTransaction().runAfterSuccess(() -> schedule.addDelay(nowMillis, pauseMillis));
+    return Math.max(0, pauseMillis);
+  }
+
+  private boolean hasPages() {
+    return attributes.hasStepQueue()
+        && attributes.getStepQueueOrBuilder().getFirstPage()
+            < attributes.getStepQueueOrBuilder().getEndPage();
+  }
+
+  private StepQueuePage readFirstPage() {
+    StepQueueRecord record = attributes.getStepQueue();
+    ByteString key = createPageKey(record.getFirstPage());
+    StepQueuePage page =
+        requireNonNull(execution.getState().readRecord(key, StepQueuePage.parser()));
+    page.getElementKeysList().stream()
+        .skip(record.getFirstOffset())
+        .map(RecordKind.ELEMENT::createKey)
+        .forEach(execution.getTransaction()::prefetchKey);
+    return page;
+  }
+
+  private void appendPage(List<Element> elements) {
+    StepQueuePage.Builder page = StepQueuePage.newBuilder();
+    for (Element element : elements) {
+      element.editDetails().setInStepQueuePage(true);
+      page.addElementKeys(element.getKey());
+    }
+    StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
+    execution.getTransaction().put(createPageKey(record.getEndPage()), page.build().toByteString());
+    record.setEndPage(record.getEndPage() + 1);
+  }
+
+  private ByteString createPageKey(long pageNumber) {
+    KeyBuilder key = execution.getState().startKey(RecordKind.STEP_QUEUE_PAGE);
+    return key.addLong(instance.getKey()).addLong(pageNumber).build();
+  }
+}

@@ -1,0 +1,5 @@
+/** BPMN steps: tokens, scopes, events, joins and incidents. */
+@NullMarked
+package io.tierflow.engine.execution.flow;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,180 @@
+package io.tierflow.engine.execution.message;
+
+import io.tierflow.engine.execution.EngineServices;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.schema.ChannelAttributes;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.state.message.BufferedMessage;
+import io.tierflow.engine.state.message.Channel;
+import io.tierflow.engine.state.message.MessageLog;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Purges expired messages. A channel with a subscriber is purged by its next publish, at no extra
+ * mutation. Only a channel without one, or with much data, gets a cleanup task.
+ */
+public final class Retention {
+  /** Covers the usual lag of the purge watermark, so that most tasks succeed at once. */
+  static final long TASK_DELAY_MILLIS = 10_000;
+
+  private static final long MAX_LINGERING_KIBIBYTES = 32;
+
+  private final Execution execution;
+
+  public Retention(Execution execution) {
+    this.execution = execution;
+  }
+
+  /**
+   * Must precede any matching in the transaction, whose deliveries the limit does not yet cover.
+   */
+  void purgeMessages(Channel channel) {
+    long limitMillis = getPurgeLimitMillis(channel);
+    ExpiredMessages expired = new ExpiredMessages(execution, channel);
+    if (!channel
+        .getLog()
+        .purgeMessages(limitMillis, getUncountedPosition(channel), expired::onPurged)) {
+      scheduleCleanup(channel, execution.getTimeMillis());
+    }
+    channel.purgeRanges(limitMillis);
+
+    if (channel.getAttributes().getRequestRecordsUntilMillis() <= execution.getTimeMillis()) {
+      channel.getAttributes().clearRequestRecordsUntilMillis();
+    }
+  }
+
+  public void runCleanup(Channel channel, long dueMillis) {
+    if (channel.getAttributes().getCleanupDueMillis() == dueMillis) {
+      channel.getAttributes().clearCleanupDueMillis();
+      purgeMessages(channel);
+    }
+  }
+
+  public void expirePage(Channel channel, long page) {
+    List<BufferedMessage> messages = channel.getLog().readPage(page);
+    long purgeTimeMillis = channel.getLog().expireIndexedPage(page, getPurgeLimitMillis(channel));
+    if (purgeTimeMillis == 0) {
+      new ExpiredMessages(execution, channel).onPurged(messages);
+    } else {
+      schedulePageExpiry(channel, page, purgeTimeMillis);
+    }
+  }
+
+  public void expirePageRun(Channel channel, long id) {
+    long limitMillis = getPurgeLimitMillis(channel);
+
+    long purgeTimeMillis =
+        channel
+            .getLog()
+            .expireRun(
+                id,
+                limitMillis,
+                getUncountedPosition(channel),
+                new ExpiredMessages(execution, channel)::onPurged);
+    if (purgeTimeMillis != 0) {
+      scheduleRunExpiry(
+          channel,
+          id,
+          purgeTimeMillis < limitMillis
+              ? execution.getTimeMillis()
+              : computeDueMillis(purgeTimeMillis));
+    }
+  }
+
+  /** Seals a full tail and schedules the tasks that the channel needs. */
+  public void prepareForSave(Channel channel) {
+    MessageLog log = channel.getLog();
+    channel.completeUpgrade();
+    if (channel.hasNewRepair()) {
+      PageRepair.scheduleRepair(execution, channel);
+      scheduleExpiry(channel, log.sealHiddenTail());
+    }
+    LiveMessages.releaseHeldMessages(execution, channel);
+    UnconfirmedConsumers.removeSettled(execution, channel);
+    long expiryMillis = new ExpiredMessages(execution, channel).countExpired();
+    scheduleExpiry(channel, log.sealFullTail());
+
+    ChannelAttributes.Builder record = channel.getAttributes();
+    if (expiryMillis != 0
+        && (record.getCleanupDueMillis() == 0
+            || record.getCleanupDueMillis() > expiryMillis + 2 * TASK_DELAY_MILLIS)) {
+      scheduleCleanup(channel, expiryMillis + TASK_DELAY_MILLIS);
+    }
+    if (record.getCleanupDueMillis() != 0
+        || (channel.hasSubscribers() && log.getSummarizedKibibytes() <= MAX_LINGERING_KIBIBYTES)) {
+      return;
+    }
+    long purgeTimeMillis =
+        Math.max(log.getPurgeTimeMillis(), record.getRequestRecordsUntilMillis());
+    if (purgeTimeMillis != 0) {
+      scheduleCleanup(channel, computeDueMillis(purgeTimeMillis));
+    }
+  }
+
+  private static long getUncountedPosition(Channel channel) {
+    long position = channel.getAttributes().getUnconsumedPosition();
+    return position == 0 ? Long.MAX_VALUE : position;
+  }
+
+  private void scheduleExpiry(Channel channel, MessageLog.@Nullable ExpiryTask task) {
+    if (task != null && task.isRun()) {
+      scheduleRunExpiry(channel, task.id(), computeDueMillis(task.purgeTimeMillis()));
+    } else if (task != null) {
+      // A page without messages has no purge time.
+      long purgeTimeMillis =
+          task.purgeTimeMillis() == 0 ? execution.getTimeMillis() : task.purgeTimeMillis();
+      schedulePageExpiry(channel, task.id(), purgeTimeMillis);
+    }
+  }
+
+  /** An earlier task of the channel becomes stale. */
+  private void scheduleCleanup(Channel channel, long dueMillis) {
+    channel.getAttributes().setCleanupDueMillis(dueMillis);
+    DueTask.Builder task = DueTask.newBuilder().setCleanup(channel.getRef());
+    execution.getDueTasks().scheduleTask(dueMillis, task);
+  }
+
+  private void scheduleRunExpiry(Channel channel, long id, long dueMillis) {
+    DueTask.Builder task = DueTask.newBuilder().setPageRunExpiry(channel.getRef()).setIndex(id);
+    execution.getDueTasks().scheduleTask(dueMillis, task);
+  }
+
+  private void schedulePageExpiry(Channel channel, long page, long purgeTimeMillis) {
+    DueTask.Builder task = DueTask.newBuilder().setPageExpiry(channel.getRef()).setIndex(page);
+    execution.getDueTasks().scheduleTask(computeDueMillis(purgeTimeMillis), task);
+  }
+
+  /** While the watermark stands still, each attempt doubles the time since the purge was due. */
+  private long computeDueMillis(long purgeTimeMillis) {
+    long nowMillis = execution.getTimeMillis();
+    long dueMillis = Math.max(purgeTimeMillis, 2 * nowMillis - purgeTimeMillis) + TASK_DELAY_MILLIS;
+    return execution.getDueTasks().alignDeletion(dueMillis);
+  }
+
+  /**
+   * The partition's own bound applies as well, because the watermark may not yet reflect a delivery
+   * that has just become pending. A live or unanswered message never expires.
+   */
+  private long getPurgeLimitMillis(Channel channel) {
+    if (channel.getAttributes().getMatchScheduled()
+        || channel.getAttributes().getRepairPosition() != 0) {
+      return 0;
+    }
+    EngineServices services = execution.getServices();
+    long boundMillis =
+        Math.min(
+            services.outbox().getPurgeBoundMillis(), services.host().getPurgeWatermarkMillis());
+    BufferedMessage firstLive = LiveMessages.findFirstLive(channel);
+    long heldMillis =
+        firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis();
+    if (channel.getAttributes().getUnansweredStartsCount() > 0) {
+      heldMillis =
+          Math.min(
+              heldMillis,
+              Collections.min(channel.getAttributes().getUnansweredStartsMap().values()));
+    }
+    return Math.min(heldMillis, execution.toSlotTime(boundMillis));
+  }
+}

@@ -1,0 +1,309 @@
+package io.tierflow.engine.execution.message;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.barrier.SignalBarrier;
+import io.tierflow.engine.definition.Definitions;
+import io.tierflow.engine.execution.EngineServices;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.SlotCommands;
+import io.tierflow.engine.execution.SubscriptionBarrier;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.outbox.Outbox;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SignalRenewal;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.StartSubscription;
+import io.tierflow.engine.schema.ThrownSignal;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.message.BufferedMessage;
+import io.tierflow.engine.state.message.Channel;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Slots;
+
+/**
+ * Carries signals to the slot of their name and publishes them there. A signal is published after a
+ * round of the {@link SignalBarrier}, and matches exactly the subscribers registered by then.
+ */
+public final class Signals {
+  /** The least advance of a throw time, because each renewal rewrites the outbox entry. */
+  private static final long RENEWAL_INTERVAL_MILLIS = 30_000;
+
+  private final Execution execution;
+
+  /** The source of a held input that sends a thrown signal. */
+  private record UnsentSignal(long outboxId) {}
+
+  public Signals(Execution execution) {
+    this.execution = execution;
+  }
+
+  /**
+   * Broadcasts a signal exactly once, and completes {@code thrower} when it is acknowledged. It
+   * goes through the outbox even within one slot.
+   */
+  public void throwSignal(Element thrower, String name, ByteString variables) {
+    long outboxId = execution.getTransaction().generateKey();
+    sendSignal(
+        ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
+        variables);
+  }
+
+  /**
+   * A thrown signal shows its instance's step, so it leaves only while that instance is settled. If
+   * it cannot be held, its resend repeats this call.
+   */
+  public void sendOrHold(ThrownSignal signal, Runnable send, EngineHost.Task retry) {
+    Instance instance = execution.getState().findInstance(signal.getThrower().getInstance());
+    SubscriptionBarrier subscriptionBarrier = execution.getSubscriptionBarrier();
+    if (instance == null || subscriptionBarrier.isSettled(instance)) {
+      execution.getTransaction().runAfterSuccess(send);
+    } else {
+      subscriptionBarrier.tryHoldInput(
+          instance, new HeldInputs.Input(new UnsentSignal(signal.getOutboxId()), 0, retry));
+      requestRenewal(signal);
+    }
+  }
+
+  private void requestRenewal(ThrownSignal signal) {
+    if (isRenewalDue(signal, execution.getTimeMillis())) {
+      execution.sendSlotCommand(
+          Slots.getSlotOfCorrelationKey(signal.getName()),
+          SlotCommand.newBuilder().setHeldSignal(signal.toBuilder().clearVariables()));
+    }
+  }
+
+  /** The signal may have been sent and published before its instance became unsettled. */
+  public void answerHeldSignal(ThrownSignal signal) {
+    if (!isPublished(signal) && !mayBePurged(signal)) {
+      offerRenewal(signal);
+    }
+  }
+
+  /**
+   * Runs {@code task} in this slot after the next barrier round. Returns false, and has no effect,
+   * if too many signals are delayed.
+   */
+  public boolean tryDelaySignal(
+      SignalBarrier.NamedSource source, int sizeBytes, EngineHost.Task task) {
+    SignalBarrier barrier = execution.getServices().signalBarrier();
+    if (barrier.isFull()) {
+      return false;
+    }
+    Transaction transaction = execution.getTransaction();
+    var signal =
+        new SignalBarrier.DelayedSignal(source, transaction.generateKey(), sizeBytes, task);
+    transaction.runAfterSuccess(() -> barrier.addSignal(signal));
+    return true;
+  }
+
+  /**
+   * Publishes a signal that has passed the barrier, and returns its key.
+   *
+   * @param outboxId the thrower's outbox entry, or 0 for a request
+   */
+  public long publishSignal(String name, BufferedMessage signal, long outboxId) {
+    Channel channel = getChannel(name);
+    long position = channel.getLog().getEndPosition();
+
+    long key = execution.getCorrelator().publishMessage(channel, signal);
+    PendingSignals.addSignal(channel, key, position, outboxId);
+    return key;
+  }
+
+  public Channel getChannel(String name) {
+    return execution.getState().getMailbox(name).getChannel(Channel.SIGNAL_NAME);
+  }
+
+  /**
+   * Starts an instance exactly once in a pseudo-random slot. All messages without a correlation key
+   * share one slot, and their instances must not. The start travels as a signal whose name no model
+   * can contain, and which therefore needs no barrier.
+   */
+  public void startInOtherSlot(StartSubscription start, long messageKey, ByteString variables) {
+    long outboxId = execution.getTransaction().generateKey();
+    sendSignal(
+        ThrownSignal.newBuilder()
+            .setOutboxId(outboxId)
+            .setName("\0" + outboxId)
+            .setStart(start)
+            .setStartMessageKey(messageKey),
+        variables);
+  }
+
+  /**
+   * A signal that the barrier or its channel has no room for, and a start whose deployment has not
+   * reached this partition, get no answer and are resent.
+   */
+  public void receiveSignal(ThrownSignal signal, boolean hasPassedBarrier) {
+    if (isPublished(signal)) {
+      acknowledgeUnlessPending(signal);
+      return;
+    }
+    if (mayBePurged(signal)) {
+      return;
+    }
+    if (signal.hasStart()) {
+      long definitionKey = signal.getStart().getDefinitionKey();
+      Definitions definitions = execution.getState().getDefinitions();
+      if (definitions.isSealed(definitionKey)) {
+        acknowledgeSignal(signal.getOutboxId());
+      } else if (definitions.findByKey(definitionKey) != null) {
+        long key = publishThrown(signal, ByteString.EMPTY);
+        Channel channel = getChannel(signal.getName());
+        execution
+            .getEventStarts()
+            .startInstance(signal.getStart(), channel.getRef(), key, signal.getVariables());
+      }
+    } else if (hasPassedBarrier) {
+      if (PendingSignals.hasCapacity(getChannel(signal.getName()))) {
+        publishThrown(signal, signal.getVariables());
+      }
+    } else {
+      EngineHost.Task task = createPublishTask(execution.getServices(), signal);
+      tryDelaySignal(
+          new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
+          signal.getSerializedSize(),
+          task);
+      offerRenewal(signal);
+    }
+  }
+
+  /** Requires that {@code signal} is unpublished, so no dedup record needs its purge bound. */
+  private void offerRenewal(ThrownSignal signal) {
+    if (isRenewalDue(signal, execution.getTimeMillis())) {
+      SignalRenewal.Builder renewal =
+          SignalRenewal.newBuilder()
+              .setOutboxId(signal.getOutboxId())
+              .setTimeMillis(execution.getTimeMillis());
+      execution.sendSlotCommand(
+          Keys.getSlot(signal.getOutboxId()), SlotCommand.newBuilder().setSignalRenewal(renewal));
+    }
+  }
+
+  /** Advances the throw time and the purge bound, but never beyond the time of the publication. */
+  public void renewSignal(SignalRenewal renewal) {
+    Outbox outbox = execution.getServices().signalOutbox();
+    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), renewal.getOutboxId());
+    long timeMillis = Math.min(renewal.getTimeMillis(), execution.getTimeMillis());
+    if (entry != null && isRenewalDue(entry.getCommand().getSignal(), timeMillis)) {
+      putOutboxEntry(entry.getCommand().getSignal().toBuilder(), timeMillis);
+    }
+  }
+
+  private static boolean isRenewalDue(ThrownSignal signal, long timeMillis) {
+    return timeMillis - signal.getThrowTimeMillis() >= RENEWAL_INTERVAL_MILLIS;
+  }
+
+  public void onAcknowledged(long outboxId) {
+    Outbox outbox = execution.getServices().signalOutbox();
+    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), outboxId);
+    if (entry == null) {
+      return;
+    }
+    ThrownSignal signal = entry.getCommand().getSignal();
+    if (signal.hasThrower() && tryHoldAcknowledgement(signal)) {
+      return;
+    }
+    outbox.removeEntry(execution.getTransaction(), outboxId);
+    if (signal.getStartMessageKey() != 0) {
+      execution.getPendingStarts().removeStart(signal.getStartMessageKey());
+    }
+    Element thrower =
+        signal.hasThrower() ? execution.getState().findElement(signal.getThrower()) : null;
+    if (thrower != null && thrower.isLive()) {
+      execution.getInterpreter().completeElement(thrower);
+    }
+  }
+
+  void acknowledgeSignal(long outboxId) {
+    execution.sendSlotCommand(
+        Keys.getSlot(outboxId), SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId));
+  }
+
+  /** Completing the thrower is an input. If it cannot be held, the signal's resend repeats it. */
+  private boolean tryHoldAcknowledgement(ThrownSignal signal) {
+    Long outboxId = signal.getOutboxId();
+    Instance instance = execution.getState().findInstance(signal.getThrower().getInstance());
+    if (instance == null || execution.getSubscriptionBarrier().acceptsInput(instance, outboxId)) {
+      return false;
+    }
+    SlotCommand command = SlotCommand.newBuilder().setAcknowledgedSignalOutboxId(outboxId).build();
+    EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
+    execution
+        .getSubscriptionBarrier()
+        .tryHoldInput(instance, new HeldInputs.Input(outboxId, 0, task));
+    return true;
+  }
+
+  private static EngineHost.Task createPublishTask(EngineServices services, ThrownSignal signal) {
+    return transaction ->
+        Execution.executeAction(
+            services, transaction, delayed -> new Signals(delayed).receiveSignal(signal, true));
+  }
+
+  private void sendSignal(ThrownSignal.Builder signal, ByteString variables) {
+    putOutboxEntry(signal.setVariables(variables), execution.getTimeMillis());
+  }
+
+  private void putOutboxEntry(ThrownSignal.Builder signal, long throwTimeMillis) {
+    signal.setThrowTimeMillis(throwTimeMillis);
+    OutboxRecord entry =
+        OutboxRecord.newBuilder()
+            .setTargetSlot(Slots.getSlotOfCorrelationKey(signal.getName()))
+            .setCommand(SlotCommand.newBuilder().setSignal(signal))
+            .setPurgeBoundMillis(throwTimeMillis)
+            .build();
+    execution.getState().getBudget().chargeBytes(signal.getVariables().size());
+    execution
+        .getServices()
+        .signalOutbox()
+        .putEntry(execution.getTransaction(), signal.getOutboxId(), entry);
+  }
+
+  /**
+   * The sender's outbox holds the watermark at the throw time until it is acknowledged. A signal
+   * far below the watermark is a late duplicate, which needs no answer, or comes from a partition
+   * whose clock was corrected first. That one is resent until the watermark has followed.
+   */
+  private boolean mayBePurged(ThrownSignal signal) {
+    return getRetainedUntilMillis(signal)
+        < execution.toSlotTime(execution.getServices().host().getPurgeWatermarkMillis());
+  }
+
+  /** The signal's log entry is its dedup record. */
+  private boolean isPublished(ThrownSignal signal) {
+    BufferedMessage record = createLogEntry(signal, ByteString.EMPTY);
+    return getChannel(signal.getName()).getLog().findDuplicateCandidates(record).stream()
+        .anyMatch(candidate -> candidate.getRequestId().equals(record.getRequestId()));
+  }
+
+  private long publishThrown(ThrownSignal signal, ByteString variables) {
+    return publishSignal(signal.getName(), createLogEntry(signal, variables), signal.getOutboxId());
+  }
+
+  private void acknowledgeUnlessPending(ThrownSignal signal) {
+    if (!PendingSignals.containsOutboxId(getChannel(signal.getName()), signal.getOutboxId())) {
+      acknowledgeSignal(signal.getOutboxId());
+    }
+  }
+
+  /** The sender may have renewed the throw time up to now, so an earlier one counts as now. */
+  private BufferedMessage createLogEntry(ThrownSignal signal, ByteString variables) {
+    long remainingMillis = getRetainedUntilMillis(signal) - execution.getTimeMillis();
+    BufferedMessage entry =
+        new BufferedMessage(execution.getTimeMillis(), 0, ByteString.EMPTY, variables);
+    entry.setRequest(
+        ByteString.copyFromUtf8(Long.toString(signal.getOutboxId())),
+        Math.max(Limits.REQUEST_RETENTION_MILLIS, remainingMillis)
+            + Limits.REQUEST_RETENTION_MILLIS);
+    return entry;
+  }
+
+  private static long getRetainedUntilMillis(ThrownSignal signal) {
+    return signal.getThrowTimeMillis() + Limits.REQUEST_RETENTION_MILLIS;
+  }
+}

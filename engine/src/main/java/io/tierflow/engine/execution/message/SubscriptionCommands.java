@@ -1,0 +1,362 @@
+package io.tierflow.engine.execution.message;
+
+import io.tierflow.engine.execution.EngineServices;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.SlotCommands;
+import io.tierflow.engine.execution.SubscriptionBarrier;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.outbox.Outbox;
+import io.tierflow.engine.schema.DeliveredMessage;
+import io.tierflow.engine.schema.Delivery;
+import io.tierflow.engine.schema.DrainingKey;
+import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.Subscription;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Executes a command that a channel has sent to one of this slot's subscriptions. */
+public final class SubscriptionCommands {
+  private final Execution execution;
+  private final SlotCommand command;
+  private final SubscriptionAddress address;
+  private final Outbox outbox;
+
+  /** Equal for the repeats of one delivery. */
+  private record DeliverySource(long subscriptionKey, long firstMessageKey) {}
+
+  public SubscriptionCommands(Execution execution, SlotCommand command) {
+    this.execution = execution;
+    this.command = command;
+    address = command.getSubscription();
+    outbox = execution.getServices().outbox();
+  }
+
+  /**
+   * Marks the subscription as drained, or removes the subscriber that a late open has recreated.
+   */
+  public void confirmOpen() {
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    Subscription subscription = findSubscription(instance);
+    if (instance == null || subscription == null) {
+      answerUnknown(instance);
+      return;
+    }
+    markDrained(instance, subscription);
+    sendAnswer(
+        SlotCommand.newBuilder()
+            .setConfirmed(true)
+            .setIsUnsettled(!execution.getSubscriptionBarrier().isSettled(instance))
+            .setHasConsumed(subscription.getLastAppliedMessageKey() != 0)
+            .setRegistrationKey(command.getRegistrationKey()));
+  }
+
+  /** Ends the open of a set, and returns the delivery that has waited for it. */
+  public void confirmSet() {
+    outbox.removeEntry(execution.getTransaction(), address.getKey());
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    DrainingKey.Builder draining =
+        instance == null
+            ? null
+            : SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
+    if (instance == null
+        || draining == null
+        || !SiblingOrder.confirmOpen(draining, address.getKey(), command.getRegisteredKey())
+        || draining.getPendingOpenIdsCount() > 0
+        || !draining.hasBlockedSubscription()) {
+      return;
+    }
+    SubscriptionAddress blocked = draining.getBlockedSubscription();
+    Subscription subscription = instance.findSubscription(blocked.getKey());
+    if (subscription != null) {
+      returnDelivery(blocked, subscription, draining.getBlockedSelectionKey());
+    }
+    draining.clearBlockedSubscription().clearBlockedSelectionKey();
+  }
+
+  /** Sends the open again, with the delay that it has now. */
+  public void refreshOpen() {
+    OutboxRecord entry = findOpenEntry();
+    if (entry != null) {
+      SlotCommand.Builder open = entry.getCommand().toBuilder();
+      open.setSentAtMillis(execution.getTimeMillis()).getOpenBuilder().setIsRefreshed(true);
+      sendAnswer(open);
+    }
+  }
+
+  public void applyDelivery() {
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    Subscription subscription = findSubscription(instance);
+    if (instance == null || subscription == null) {
+      answerEnded(instance);
+    } else if (command.getDelivery().getIsLive()) {
+      applyLive(instance, subscription);
+    } else {
+      applyBuffered(instance, subscription);
+    }
+  }
+
+  /**
+   * Applies and answers buffered messages at once, because settling waits for that answer. Only a
+   * delivery that a new sibling has outdated waits, for an answer of the channel's own slot.
+   */
+  private void applyBuffered(Instance instance, Subscription subscription) {
+    long selectionKey = command.getDelivery().getSelectionKey();
+    for (DeliveredMessage message : listUnapplied(subscription)) {
+      if (isOutdated(instance, subscription)) {
+        break;
+      }
+      SiblingOrder.getDrainingKey(instance, address.getCorrelationKey());
+      if (!applyMessage(instance, subscription, message)
+          || !execution.getState().getBudget().allowsDelivery()) {
+        break;
+      }
+    }
+    if (findSubscription(instance) == null) {
+      execution.runUntilIdle();
+      answerEnded(instance);
+    } else if (listUnapplied(subscription).isEmpty()) {
+      answerAccepted(subscription);
+    } else if (isOpeningSibling(instance, subscription)) {
+      SiblingOrder.getDrainingKey(instance, address.getCorrelationKey())
+          .setBlockedSubscription(address)
+          .setBlockedSelectionKey(selectionKey);
+    } else if (isOutdated(instance, subscription)) {
+      returnDelivery(address, subscription, selectionKey);
+    } else if (execution.getInterpreter().hasDeferredSteps(instance)) {
+      repeatDelivery();
+    } else if (listUnapplied(subscription).size() == command.getDelivery().getMessagesCount()) {
+      // A timer or deferred steps came first. Accepting nothing would cost a resend timeout.
+      returnDelivery(address, subscription, selectionKey);
+    } else {
+      answerAccepted(subscription);
+    }
+  }
+
+  /** Returns whether the channel has chosen the delivery without one of the siblings. */
+  private boolean isOutdated(Instance instance, Subscription subscription) {
+    long selectionKey = command.getDelivery().getSelectionKey();
+    DrainingKey.Builder draining =
+        SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
+    return subscription.hasReturned(selectionKey)
+        || (draining != null && selectionKey < draining.getMinSelectionKey())
+        || isOpeningSibling(instance, subscription);
+  }
+
+  private boolean isOpeningSibling(Instance instance, Subscription subscription) {
+    DrainingKey.Builder draining =
+        SiblingOrder.findDrainingKey(instance, address.getCorrelationKey());
+    return (draining != null && draining.getPendingOpenIdsCount() > 0)
+        || execution.getSubscriptions().hasNewSibling(instance, subscription);
+  }
+
+  private void returnDelivery(
+      SubscriptionAddress returning, Subscription subscription, long selectionKey) {
+    subscription.markReturned(selectionKey);
+    SlotCommand.Builder answer = SlotCommand.newBuilder().setSubscription(returning);
+    answer
+        .getReturnedBuilder()
+        .setSelectionKey(selectionKey)
+        .setLastAppliedMessageKey(subscription.getLastAppliedMessageKey());
+    execution.sendSlotCommand(Subscriptions.getChannelSlot(returning), answer);
+  }
+
+  /** Each repeat advances the deferred steps. An answer would cost a resend timeout per message. */
+  private void repeatDelivery() {
+    EngineServices services = execution.getServices();
+    int slot = execution.getTransaction().getSlot();
+    execution
+        .getTransaction()
+        .runAfterSuccess(
+            () -> services.host().submitTask(slot, SlotCommands.createTask(services, command)));
+  }
+
+  /** Applies each message to a settled instance, and answers only while it is settled. */
+  private void applyLive(Instance instance, Subscription subscription) {
+    SubscriptionBarrier subscriptionBarrier = execution.getSubscriptionBarrier();
+    List<DeliveredMessage> unapplied = listUnapplied(subscription);
+    // These messages are older than the wait, and a held input could end it as it has the last one.
+    boolean precedesHeldInputs = isReturned() && !subscription.isDrained();
+    if (!subscription.isDrained()) {
+      // A channel delivers its buffered messages first, so `opened` was lost or is on its way.
+      markDrained(instance, subscription);
+      execution.runUntilIdle();
+    }
+    if (findSubscription(instance) == null) {
+      return;
+    }
+    if (precedesHeldInputs
+        ? !subscriptionBarrier.isSettled(instance)
+        : !subscriptionBarrier.acceptsInput(instance, getSource())) {
+      holdDelivery(instance);
+      return;
+    }
+    boolean hasApplied = unapplied.size() < command.getDelivery().getMessagesCount();
+    if (hasApplied && !mayConfirmDelivery(instance)) {
+      // A held delivery would block the loop's task. The channel repeats it instead.
+      answerDeferred();
+      return;
+    }
+    if (hasApplied && !unapplied.isEmpty()) {
+      // The next message may leave the instance unsettled, which must not delay this answer.
+      answerAccepted(subscription);
+    }
+    for (DeliveredMessage message : unapplied) {
+      applyMessage(instance, subscription, message);
+      execution.runUntilIdle();
+      if (findSubscription(instance) == null) {
+        answerDeferred();
+        return;
+      }
+      if (!subscriptionBarrier.isSettled(instance)) {
+        holdDelivery(instance);
+        return;
+      }
+      if (!mayConfirmDelivery(instance)) {
+        answerDeferred();
+        return;
+      }
+      if (!execution.getState().getBudget().allowsDelivery()
+          || subscriptionBarrier.hasEarlierTimer(instance, getSource())) {
+        break;
+      }
+    }
+    answerAccepted(subscription);
+  }
+
+  /** The delivery's own age counts too, since each of its repeats may find a new loop. */
+  private boolean mayConfirmDelivery(Instance settledInstance) {
+    long ageMillis =
+        command.getSentAtMillis() - command.getDelivery().getMessages(0).getMatchTimeMillis();
+    return ageMillis >= SubscriptionBarrier.QUIESCENCE_TIMEOUT_MILLIS
+        || execution
+            .getSubscriptionBarrier()
+            .mayConfirmMessages(settledInstance, address.getName());
+  }
+
+  /** Returns whether the message was applied and the subscription is still open. */
+  private boolean applyMessage(
+      Instance instance, Subscription subscription, DeliveredMessage message) {
+    Delivery delivery = command.getDelivery();
+    // The next message of release 0.1.0 did not wait for this one, and may have no TTL.
+    boolean isAcknowledgedEarly =
+        delivery.getIsAcknowledgedEarly()
+            || (!delivery.getIsLive() && delivery.getSelectionKey() == 0);
+    long startMillis =
+        isAcknowledgedEarly
+            ? message.getMatchTimeMillis()
+            : DeliveryDelayEstimator.estimateStartMillis(
+                message.getMatchTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
+    long publishMillis =
+        DeliveryDelayEstimator.estimateEarliestMillis(
+            message.getPublishTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
+    DeliveredMessage converted = message.toBuilder().setPublishTimeMillis(publishMillis).build();
+    return execution.getSubscriptions().applyMessage(instance, subscription, converted, startMillis)
+        && findSubscription(instance) != null;
+  }
+
+  /** Beyond the limit of held inputs the delivery is dropped, and the channel repeats it. */
+  private void holdDelivery(Instance instance) {
+    answerDeferred();
+    execution
+        .getSubscriptionBarrier()
+        .tryHoldInput(
+            instance,
+            new HeldInputs.Input(
+                getSource(),
+                command.getSerializedSize(),
+                SlotCommands.createTask(execution.getServices(), command)));
+  }
+
+  private boolean isReturned() {
+    return command.getDelivery().getReturnedAtMillis() != 0;
+  }
+
+  private void answerDeferred() {
+    if (isReturned()) {
+      sendAnswer(SlotCommand.newBuilder().setDeferred(true));
+    }
+  }
+
+  private DeliverySource getSource() {
+    return new DeliverySource(address.getKey(), command.getDelivery().getMessages(0).getKey());
+  }
+
+  private List<DeliveredMessage> listUnapplied(Subscription subscription) {
+    return command.getDelivery().getMessagesList().stream()
+        .filter(message -> message.getKey() > subscription.getLastAppliedMessageKey())
+        .toList();
+  }
+
+  private void markDrained(Instance instance, Subscription subscription) {
+    instance.markDrained(subscription);
+    if (findOpenEntry() != null) {
+      outbox.removeEntry(execution.getTransaction(), address.getKey());
+    }
+  }
+
+  private @Nullable OutboxRecord findOpenEntry() {
+    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), address.getKey());
+    return entry != null && entry.getCommand().hasOpen() ? entry : null;
+  }
+
+  private @Nullable Subscription findSubscription(@Nullable Instance instance) {
+    return instance == null ? null : instance.findSubscription(address.getKey());
+  }
+
+  private void answerAccepted(Subscription subscription) {
+    sendAnswer(
+        SlotCommand.newBuilder().setAcceptedMessageKey(subscription.getLastAppliedMessageKey()));
+  }
+
+  /** A buffered delivery must not wait for a held close, because that waits for draining. */
+  private void answerEnded(@Nullable Instance instance) {
+    HeldClose close = Subscriptions.findHeldClose(instance, address.getKey());
+    if (close != null && !command.getDelivery().getIsLive()) {
+      sendAnswer(
+          SlotCommand.newBuilder().setEndedAfterMessageKey(close.getLastAppliedMessageKey()));
+    } else if (instance != null && close != null && isReturned()) {
+      answerReturned(instance, close.getLastAppliedMessageKey());
+    } else {
+      answerUnknown(instance);
+    }
+  }
+
+  /** Frees unapplied live messages if the instance waits only for this channel's draining. */
+  private void answerReturned(Instance instance, long lastAppliedKey) {
+    boolean awaitsOneDraining =
+        instance.getAttributes().getUndrainedSubscriptionCount() == 1
+            && !instance.getAttributes().hasSuccession()
+            && !execution.getInterpreter().hasDeferredSteps(instance)
+            && lastAppliedKey < command.getDelivery().getMessages(0).getKey();
+    for (Subscription next : instance.getLoadedSubscriptions()) {
+      if (awaitsOneDraining
+          && !next.isDrained()
+          && next.getName().equals(address.getName())
+          && next.getCorrelationKey().equals(address.getCorrelationKey())) {
+        sendAnswer(
+            SlotCommand.newBuilder()
+                .setEndedAfterMessageKey(lastAppliedKey)
+                .setNextSubscriptionKey(next.getKey()));
+        return;
+      }
+    }
+    answerDeferred();
+  }
+
+  /** While the close is held or in the outbox it is the answer, and it names what was applied. */
+  private void answerUnknown(@Nullable Instance instance) {
+    if (Subscriptions.findHeldClose(instance, address.getKey()) == null
+        && outbox.findEntry(execution.getTransaction(), address.getKey()) == null) {
+      sendAnswer(SlotCommand.newBuilder().setUnknown(true));
+    }
+  }
+
+  private void sendAnswer(SlotCommand.Builder answer) {
+    execution.sendSlotCommand(
+        Subscriptions.getChannelSlot(address), answer.setSubscription(address));
+  }
+}

@@ -1,0 +1,420 @@
+package io.tierflow.engine.execution.message;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.SubscriptionBarrier;
+import io.tierflow.engine.execution.flow.StepQueue;
+import io.tierflow.engine.execution.flow.TokenTimes;
+import io.tierflow.engine.execution.timer.TimerEntries;
+import io.tierflow.engine.execution.timer.TimerSteps;
+import io.tierflow.engine.hold.HeldInputs;
+import io.tierflow.engine.schema.DeliveredMessage;
+import io.tierflow.engine.schema.DetachedRecord;
+import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.OpenSubscription;
+import io.tierflow.engine.schema.OutboxRecord;
+import io.tierflow.engine.schema.SlotCommand;
+import io.tierflow.engine.schema.StepQueueRecord;
+import io.tierflow.engine.schema.SubscriptionAddress;
+import io.tierflow.engine.schema.TimerId;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.Subscription;
+import io.tierflow.engine.state.message.Channel;
+import io.tierflow.protocol.Slots;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instance's side of message and signal subscriptions.
+ *
+ * <p>A subscription whose element leaves is first only detached. If the same steps wait for the
+ * same name and key again, the new element takes it over, so a loop changes nothing in the channel
+ * and sends no command to another slot. A signal subscription is never taken over, because it would
+ * bring the signals that are on their way to the earlier wait.
+ *
+ * <p>An open leaves at once. A close shows the instance's step, so it waits for {@link
+ * SubscriptionBarrier}.
+ */
+public final class Subscriptions {
+  /** Beyond this many held closes, that of a subscription which no client has seen is not held. */
+  private static final int MAX_OPTIONAL_HELD_CLOSES = 64;
+
+  /** Per transaction. Any further one is closed, and a later wait opens a new subscription. */
+  private static final int MAX_KEPT_DETACHED = 16;
+
+  private final Execution execution;
+  private final List<DetachedSubscription> detached = new ArrayList<>();
+
+  /** By subscription key: this transaction's opens in its own slot that are not drained yet. */
+  private final Map<Long, SlotCommand.Builder> localOpens = new LinkedHashMap<>(2);
+
+  /** By subscription key: this transaction's opens in other slots. */
+  private final Map<Long, SlotCommand.Builder> remoteOpens = new LinkedHashMap<>(2);
+
+  /** While a delivery's steps run, its match time; otherwise 0. */
+  private long matchTimeMillis;
+
+  private record DetachedSubscription(Element process, Subscription record) {}
+
+  public Subscriptions(Execution execution) {
+    this.execution = execution;
+  }
+
+  static int getChannelSlot(SubscriptionAddress address) {
+    return Slots.getSlotOfCorrelationKey(address.getCorrelationKey());
+  }
+
+  static @Nullable HeldClose findHeldClose(@Nullable Instance instance, long subscriptionKey) {
+    return instance == null
+        ? null
+        : instance.getAttributes().getHeldClosesList().stream()
+            .filter(close -> close.getSubscription().getKey() == subscriptionKey)
+            .findFirst()
+            .orElse(null);
+  }
+
+  public void openSubscription(Element owner, FlowNode event, String name, String correlationKey) {
+    Element process = owner.getProcess();
+    Subscription subscription =
+        name.equals(Channel.SIGNAL_NAME) ? null : takeDetached(process, name, correlationKey);
+    assignSubscription(
+        owner,
+        event,
+        subscription == null ? createSubscription(owner, name, correlationKey) : subscription);
+  }
+
+  private Subscription createSubscription(Element owner, String name, String correlationKey) {
+    Subscription subscription =
+        new Subscription(execution.getTransaction().generateKey(), name, correlationKey);
+    owner.getInstance().addSubscription(subscription);
+    registerSubscription(owner, subscription);
+    return subscription;
+  }
+
+  private static void assignSubscription(Element owner, FlowNode event, Subscription subscription) {
+    subscription.setOwner(owner.getKey(), event.getIndex());
+    owner.addSubscriptionKey(subscription.getKey());
+  }
+
+  /** Notes that the channel, which is in this slot, has no buffered message for a subscription. */
+  void drainLocalSubscription(Instance instance, Subscription subscription) {
+    if (!subscription.isDrained()) {
+      instance.markDrained(subscription);
+      withdrawLocalOpen(subscription.getKey());
+    }
+  }
+
+  /** A local open that its own transaction did not drain continues like one to another slot. */
+  public void storeOpens() {
+    if (!localOpens.isEmpty()) {
+      localOpens.values().forEach(this::putOutboxEntry);
+    }
+    if (!remoteOpens.isEmpty()) {
+      SiblingOrder.createSetOpens(execution, remoteOpens.values()).forEach(this::putOutboxEntry);
+      remoteOpens.values().forEach(this::putOutboxEntry);
+    }
+  }
+
+  /** Returns whether this transaction has opened a sibling of {@code subscription}. */
+  boolean hasNewSibling(Instance instance, Subscription subscription) {
+    return SiblingOrder.hasSibling(remoteOpens.values(), instance, subscription);
+  }
+
+  public void detachSubscriptions(Element owner, Predicate<FlowNode> filter) {
+    for (long key : owner.takeSubscriptionKeys()) {
+      Subscription record = requireNonNull(owner.getInstance().findSubscription(key));
+      if (filter.test(owner.getDefinition().getNode(record.getEventIndex()))) {
+        detached.add(new DetachedSubscription(owner.getProcess(), record));
+        // Closing it will read the mailbox, which the budget must cover before more steps run.
+        execution.getState().getBudget().chargeRead();
+      } else {
+        owner.addSubscriptionKey(key);
+      }
+    }
+  }
+
+  /** Stores the detached subscriptions that {@link #closeDetached} has kept. */
+  public void storeDetached() {
+    for (DetachedSubscription subscription : detached) {
+      subscription
+          .process()
+          .getInstance()
+          .getAttributes()
+          .getStepQueueBuilder()
+          .addDetachedSubscriptionsBuilder()
+          .setSubscriptionKey(subscription.record().getKey())
+          .setProcessKey(subscription.process().getKey());
+    }
+  }
+
+  /** Loads what {@link #storeDetached} stored, before {@code instance} takes its next step. */
+  public void restoreDetached(Instance instance) {
+    StepQueueRecord.Builder stepQueue = instance.getAttributes().getStepQueueBuilder();
+    for (DetachedRecord stored : stepQueue.getDetachedSubscriptionsList()) {
+      detached.add(
+          new DetachedSubscription(
+              requireNonNull(instance.findElement(stored.getProcessKey())),
+              requireNonNull(instance.findSubscription(stored.getSubscriptionKey()))));
+    }
+    stepQueue.clearDetachedSubscriptions();
+  }
+
+  /** Ends the subscriptions that no element has taken over, and that no deferred step can. */
+  public void closeDetached() {
+    if (detached.isEmpty()) {
+      return;
+    }
+    List<DetachedSubscription> kept = new ArrayList<>(0);
+    for (DetachedSubscription subscription : detached) {
+      if (kept.size() < MAX_KEPT_DETACHED && mayBeTakenOverLater(subscription)) {
+        kept.add(subscription);
+        continue;
+      }
+      Subscription record = subscription.record();
+      Instance instance = subscription.process().getInstance();
+      instance.removeSubscription(record);
+      if (!record.isDrained() && isLocal(record)) {
+        withdrawLocalOpen(record.getKey());
+      }
+      if (remoteOpens.remove(record.getKey()) != null) {
+        continue;
+      }
+      HeldClose close =
+          HeldClose.newBuilder()
+              .setSubscription(createAddress(subscription.process(), record))
+              .setLastAppliedMessageKey(record.getLastAppliedMessageKey())
+              .build();
+      if (record.isDrained() || shouldHoldUndrained(instance, close.getSubscription())) {
+        instance.getAttributes().addHeldCloses(close);
+      } else {
+        sendClose(close, false);
+      }
+    }
+    detached.clear();
+    detached.addAll(kept);
+  }
+
+  /** Sends the held closes of the instances that are settled. A close confirms its messages. */
+  public void releaseCloses() {
+    SubscriptionBarrier subscriptionBarrier = execution.getSubscriptionBarrier();
+    for (Instance instance : execution.getState().getLoadedInstances()) {
+      InstanceAttributes.Builder attributes = instance.getAttributes();
+      if (attributes.getHeldClosesCount() > 0 && subscriptionBarrier.isSettled(instance)) {
+        List<HeldClose> kept = new ArrayList<>(0);
+        for (HeldClose close : attributes.getHeldClosesList()) {
+          if (close.getLastAppliedMessageKey() == 0
+              || subscriptionBarrier.mayConfirmMessages(
+                  instance, close.getSubscription().getName())) {
+            sendClose(close, true);
+          } else {
+            kept.add(close);
+          }
+        }
+        attributes.clearHeldCloses().addAllHeldCloses(kept);
+      }
+    }
+  }
+
+  /**
+   * Triggers the subscription's event and runs the resulting steps. If its element is terminated
+   * but not yet removed, closes the subscription instead and returns false. If the instance has
+   * deferred steps or a timer, which precede the message, takes those instead and returns false.
+   *
+   * @param startMillis when the waits that the message causes begin, in this slot's time
+   */
+  boolean applyMessage(
+      Instance instance, Subscription subscription, DeliveredMessage message, long startMillis) {
+    if (execution.getInterpreter().hasDeferredSteps(instance)
+        || tryFireEarlierTimer(instance, subscription, message.getPublishTimeMillis())) {
+      execution.getInterpreter().resumeStepQueue(instance);
+      execution.runSteps();
+      return false;
+    }
+    Element owner = requireNonNull(instance.findElement(subscription.getElementKey()));
+    boolean isLive = owner.isLive();
+    if (isLive) {
+      subscription.setLastAppliedMessageKey(message.getKey());
+      TimerSteps.recordMessage(execution, owner, startMillis);
+      FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
+      execution.getState().getBudget().chargeBytes(message.getVariables().size());
+      execution.getEvents().receiveMessage(owner, event, message.getVariables());
+    } else {
+      detachSubscriptions(owner, _ -> true);
+    }
+    matchTimeMillis = startMillis;
+    execution.runSteps();
+    matchTimeMillis = 0;
+    if (execution.getInterpreter().hasDeferredSteps(instance)) {
+      StepQueue.restartSteps(instance, startMillis);
+    }
+    return isLive;
+  }
+
+  /**
+   * A delayed wait can find a message buffered that was published after a timer was due. That timer
+   * must not overtake an earlier held input, or the unknown buffered messages of another key.
+   */
+  private boolean tryFireEarlierTimer(
+      Instance instance, Subscription subscription, long publishMillis) {
+    TimerEntries entries = new TimerEntries(execution, instance);
+    if (publishMillis <= 0 || entries.findTimerBefore(publishMillis, subscription) == null) {
+      return false;
+    }
+    long sameKeyCount =
+        instance.getLoadedElements().stream()
+            .flatMap(element -> element.listSubscriptionKeys().stream())
+            .map(key -> requireNonNull(instance.findSubscription(key)))
+            .filter(other ->
+                !other.isDrained()
+                    && other.getCorrelationKey().equals(subscription.getCorrelationKey()))
+            .count();
+    HeldInputs inputs = execution.getServices().holds().getInputs();
+    TimerId timer =
+        entries.findTimerBefore(
+            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())), subscription);
+    if (timer == null || sameKeyCount < instance.getAttributes().getUndrainedSubscriptionCount()) {
+      return false;
+    }
+    execution.getSubscriptionBarrier().setTimerDueMillis(timer.getDueMillis());
+    entries.fireBeforeEntry(timer);
+    return true;
+  }
+
+  /**
+   * No client has seen an undrained subscription. Its subscriber stays only to keep new messages
+   * live, without which a loop over busy keys would never settle. One per channel suffices.
+   */
+  private static boolean shouldHoldUndrained(Instance instance, SubscriptionAddress address) {
+    List<HeldClose> closes = instance.getAttributes().getHeldClosesList();
+    return closes.size() < MAX_OPTIONAL_HELD_CLOSES
+        && closes.stream()
+            .map(HeldClose::getSubscription)
+            .noneMatch(other -> other.toBuilder().setKey(address.getKey()).build().equals(address));
+  }
+
+  /** A kept subscription has no element, which is safe because deferred steps block messages. */
+  private boolean mayBeTakenOverLater(DetachedSubscription subscription) {
+    Instance instance = subscription.process().getInstance();
+    return execution.getInterpreter().hasDeferredSteps(instance)
+        && StepQueue.isFarFromEndless(instance, execution.getState().getBudget())
+        && subscription.process().isLive()
+        && !subscription.record().getName().equals(Channel.SIGNAL_NAME);
+  }
+
+  public void sendClose(HeldClose close, boolean isSettled) {
+    SubscriptionAddress address = close.getSubscription();
+    if (execution.getState().ownsCorrelationKey(address.getCorrelationKey())) {
+      execution.getCorrelator().removeSubscriber(address, close.getLastAppliedMessageKey());
+    } else {
+      putOutboxEntry(
+          SlotCommand.newBuilder()
+              .setSubscription(address)
+              .setIsUnsettled(!isSettled)
+              .setCloseAfterMessageKey(close.getLastAppliedMessageKey()));
+    }
+  }
+
+  private @Nullable Subscription takeDetached(Element process, String name, String correlationKey) {
+    for (int index = 0; index < detached.size(); index++) {
+      Subscription record = detached.get(index).record();
+      if (detached.get(index).process().equals(process)
+          && record.getName().equals(name)
+          && record.getCorrelationKey().equals(correlationKey)) {
+        detached.remove(index);
+        return record;
+      }
+    }
+    return null;
+  }
+
+  private void registerSubscription(Element owner, Subscription subscription) {
+    Element process = owner.getProcess();
+    SubscriptionAddress address = createAddress(process, subscription);
+    OpenSubscription open =
+        OpenSubscription.newBuilder()
+            .setWaitStartMillis(getWaitStartMillis(owner, subscription))
+            .setCalledInstanceKey(process.isRoot() ? 0 : process.getKey())
+            .build();
+    SlotCommand.Builder command = SlotCommand.newBuilder().setSubscription(address).setOpen(open);
+    if (!isLocal(subscription)) {
+      remoteOpens.put(subscription.getKey(), command);
+      return;
+    }
+    execution.getCorrelator().addSubscriber(address, open);
+    if (!subscription.isDrained()) {
+      localOpens.put(subscription.getKey(), command);
+    }
+  }
+
+  private void withdrawLocalOpen(long subscriptionKey) {
+    if (localOpens.remove(subscriptionKey) == null) {
+      execution.getServices().outbox().removeEntry(execution.getTransaction(), subscriptionKey);
+    }
+  }
+
+  /**
+   * A wait that a delivery causes began when that delivery was matched, however late it arrived,
+   * and one that a timer causes began when that timer was due. A wait for a signal matches by log
+   * position alone, so its time is later than any expiry.
+   */
+  private long getWaitStartMillis(Element owner, Subscription subscription) {
+    if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
+      return Long.MAX_VALUE;
+    }
+    long nowMillis = execution.getTimeMillis();
+    long startMillis = getStepStartMillis(owner.getInstance());
+    return startMillis == nowMillis
+        ? nowMillis
+        : Math.clamp(TokenTimes.getMinStartMillis(owner), startMillis, nowMillis);
+  }
+
+  /** Returns the time from which the running step of {@code instance} counts. */
+  public long getStepStartMillis(Instance instance) {
+    long nowMillis = execution.getTimeMillis();
+    long startMillis =
+        matchTimeMillis == 0 ? instance.getAttributes().getTimerWaitStartMillis() : matchTimeMillis;
+    if (startMillis == 0) {
+      startMillis = StepQueue.getStartMillis(instance);
+    }
+    return startMillis == 0 ? nowMillis : Math.min(nowMillis, startMillis);
+  }
+
+  private boolean isLocal(Subscription subscription) {
+    return execution.getState().ownsCorrelationKey(subscription.getCorrelationKey());
+  }
+
+  private void putOutboxEntry(SlotCommand.Builder command) {
+    SubscriptionAddress address = command.getSubscription();
+    OutboxRecord.Builder entry =
+        OutboxRecord.newBuilder().setTargetSlot(getChannelSlot(address)).setCommand(command);
+    if (command.hasOpen()) {
+      entry.setPurgeBoundMillis(command.getOpen().getWaitStartMillis());
+    }
+    execution
+        .getServices()
+        .outbox()
+        .putEntry(execution.getTransaction(), address.getKey(), entry.build());
+  }
+
+  private static SubscriptionAddress createAddress(Element process, Subscription subscription) {
+    // These subscribers do not compete, so one group serves all processes.
+    boolean hasOneGroup =
+        subscription.getName().equals(Channel.SIGNAL_NAME)
+            || subscription.getName().equals(MainKeys.CHANNEL_NAME);
+    return SubscriptionAddress.newBuilder()
+        .setKey(subscription.getKey())
+        .setName(subscription.getName())
+        .setCorrelationKey(subscription.getCorrelationKey())
+        .setProcessId(hasOneGroup ? "" : process.getDefinition().getProcessId())
+        .setInstance(process.getInstance().getRef())
+        .build();
+  }
+}

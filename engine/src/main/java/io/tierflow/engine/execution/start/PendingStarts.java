@@ -1,0 +1,152 @@
+package io.tierflow.engine.execution.start;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.execution.message.LiveMessages;
+import io.tierflow.engine.hold.HeldAnswers;
+import io.tierflow.engine.schema.ChannelAttributes;
+import io.tierflow.engine.schema.ChannelRef;
+import io.tierflow.engine.schema.PendingStartRecord;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.message.BufferedMessage;
+import io.tierflow.engine.state.message.Channel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts, for a message or signal, the instances that it started and that are not settled. Its
+ * answer waits for them. An instance that settles in the starting transaction costs no record.
+ */
+public final class PendingStarts {
+  /** Bounds a channel's record. Only the empty key, which has no start lock, can have more. */
+  private static final int MAX_UNANSWERED_COUNT = 64;
+
+  private final Execution execution;
+  private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
+
+  private final Map<Long, BufferedMessage> unansweredMessagesByKey = new HashMap<>(0);
+
+  /** Until this transaction writes a record, the message that it published has none. */
+  private boolean hasWrittenRecord;
+
+  private record LocalStart(ChannelRef channel, long messageKey, Instance instance) {}
+
+  public PendingStarts(Execution execution) {
+    this.execution = execution;
+  }
+
+  /** Must follow {@link Execution#runUntilIdle}. */
+  public boolean isPending(long messageKey) {
+    countLocalStarts();
+    return findRecord(messageKey) != null;
+  }
+
+  /** Notes that the TTL of {@code message} must not start before its instances have settled. */
+  void recordUnanswered(BufferedMessage message) {
+    if (message.getTimeToLiveMillis() > 0) {
+      unansweredMessagesByKey.put(message.getKey(), message);
+    }
+  }
+
+  void addLocalStart(ChannelRef channel, long messageKey, Instance instance) {
+    uncountedStarts.add(new LocalStart(channel, messageKey, instance));
+  }
+
+  /** Counts an instance, or all deferred starts, until {@link #removeStart}. */
+  void addStart(ChannelRef channel, long messageKey) {
+    PendingStartRecord stored = findRecord(messageKey);
+    PendingStartRecord.Builder record =
+        stored == null ? PendingStartRecord.newBuilder().setChannel(channel) : stored.toBuilder();
+    BufferedMessage message = unansweredMessagesByKey.get(messageKey);
+    if (message != null) {
+      record.setUnansweredPosition(message.getPosition());
+      ChannelAttributes.Builder attributes =
+          execution.getState().getChannel(channel).getAttributes();
+      if (!channel.getName().equals(Channel.SIGNAL_NAME)
+          && attributes.getUnansweredStartsCount() < MAX_UNANSWERED_COUNT) {
+        attributes.putUnansweredStarts(message.getPosition(), message.getPublishTimeMillis());
+      }
+    }
+    putRecord(messageKey, record.setInstanceCount(record.getInstanceCount() + 1));
+  }
+
+  public void removeStart(long messageKey) {
+    PendingStartRecord stored = requireNonNull(findRecord(messageKey));
+    if (stored.getInstanceCount() > 1) {
+      putRecord(messageKey, stored.toBuilder().setInstanceCount(stored.getInstanceCount() - 1));
+      return;
+    }
+    execution.getTransaction().delete(RecordKind.PENDING_START.createKey(messageKey));
+    // The end of the transaction answers the pending correlations and signals of a loaded channel.
+    Channel channel = execution.getState().getChannel(stored.getChannel());
+    if (stored.hasUnansweredPosition()) {
+      long position = stored.getUnansweredPosition();
+      LiveMessages.startTimeToLive(execution, channel.getLog(), position, position + 1);
+      channel.getAttributes().removeUnansweredStarts(position);
+    }
+    HeldAnswers answers = execution.getServices().holds().getAnswers();
+    execution
+        .getTransaction()
+        .runAfterSuccess(() -> answers.releaseCondition(new HeldAnswers.StartsSettled(messageKey)));
+  }
+
+  /** Must follow {@link Execution#runUntilIdle}. */
+  public void countLocalStarts() {
+    for (LocalStart start : uncountedStarts) {
+      if (!execution
+          .getSubscriptionBarrier()
+          .mayConfirmMessages(start.instance(), start.channel().getName())) {
+        start.instance().getAttributes().setStartMessageKey(start.messageKey());
+        addStart(start.channel(), start.messageKey());
+        extendHeldAnswers(start);
+      }
+    }
+    uncountedStarts.clear();
+  }
+
+  /** A live message starts an instance if it loses its last subscriber, after its publication. */
+  private void extendHeldAnswers(LocalStart start) {
+    HeldAnswers answers = execution.getServices().holds().getAnswers();
+    HeldAnswers.ChannelId channelId =
+        new HeldAnswers.ChannelId(start.channel().getName(), start.channel().getCorrelationKey());
+    execution
+        .getTransaction()
+        .runAfterSuccess(() ->
+            answers.addCondition(
+                new HeldAnswers.MessageResolved(channelId, start.messageKey()),
+                new HeldAnswers.StartsSettled(start.messageKey())));
+  }
+
+  public void onInstanceSettled(Instance instance) {
+    long messageKey = instance.getAttributes().getStartMessageKey();
+    if (messageKey == 0) {
+      return;
+    }
+    String channelName = requireNonNull(findRecord(messageKey)).getChannel().getName();
+    if (execution.getSubscriptionBarrier().mayConfirmMessages(instance, channelName)) {
+      instance.getAttributes().clearStartMessageKey();
+      removeStart(messageKey);
+    }
+  }
+
+  private @Nullable PendingStartRecord findRecord(long messageKey) {
+    return !hasWrittenRecord && messageKey == execution.getCorrelator().getPublishedKey()
+        ? null
+        : execution
+            .getState()
+            .readRecord(
+                RecordKind.PENDING_START.createKey(messageKey), PendingStartRecord.parser());
+  }
+
+  private void putRecord(long messageKey, PendingStartRecord.Builder record) {
+    hasWrittenRecord = true;
+    execution
+        .getTransaction()
+        .put(RecordKind.PENDING_START.createKey(messageKey), record.build().toByteString());
+  }
+}

@@ -1,0 +1,68 @@
+package io.tierflow.engine.execution.start;
+
+import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.execution.EngineServices;
+import io.tierflow.engine.execution.Execution;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Brings the {@link StartTimers} of a process up to date with its latest version. No instance
+ * exists for an incident, so a failure is repeated, which keeps it in the host's status and
+ * metrics.
+ */
+public final class StartTimerTasks {
+  private static final long RETRY_INTERVAL_MILLIS = 10_000;
+
+  private final EngineServices services;
+  private final Set<String> failedProcessIds = new LinkedHashSet<>();
+  private long nextRetryMillis;
+
+  public StartTimerTasks(EngineServices services) {
+    this.services = services;
+  }
+
+  /** Does nothing unless this partition owns the slot of {@code processId}. */
+  public void reconcileTimers(String processId) {
+    int slot = StartTimers.getSlot(processId);
+    if (!services.host().ownsSlot(slot)) {
+      return;
+    }
+    EngineHost.Task task =
+        new EngineHost.Task() {
+          @Override
+          public void executeTransaction(Transaction transaction) {
+            Execution.executeAction(
+                services, transaction, execution -> updateTimers(execution, processId));
+          }
+
+          @Override
+          public void onFailure(RuntimeException failure) {
+            failedProcessIds.add(processId);
+          }
+        };
+    services.host().submitTask(slot, task);
+  }
+
+  public void onTick() {
+    long nowMillis = services.host().getMonotonicMillis();
+    if (!failedProcessIds.isEmpty() && nowMillis >= nextRetryMillis) {
+      nextRetryMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+      List<String> processIds = List.copyOf(failedProcessIds);
+      failedProcessIds.clear();
+      processIds.forEach(this::reconcileTimers);
+    }
+  }
+
+  private void updateTimers(Execution execution, String processId) {
+    StartTimers timers = new StartTimers(execution, processId);
+    if (!timers.reconcileTimers()) {
+      timers.retryInvalidTimer();
+    }
+    if (timers.hasInvalidTimer()) {
+      execution.getTransaction().runAfterSuccess(() -> failedProcessIds.add(processId));
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package io.tierflow.engine.execution.timer;
+
+import io.tierflow.engine.execution.Execution;
+import io.tierflow.engine.schema.DueTask;
+import io.tierflow.engine.schema.ElementRef;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.RetainedTimerEntry;
+import io.tierflow.engine.schema.TimerId;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.Subscription;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index entries of an instance's timers. A loop that restarts a timer would delete one entry
+ * and put another in each iteration. Instead, an instance retains one entry of a cancelled timer,
+ * and a later timer reuses it. When that entry is due, it moves to the timer's own due time.
+ *
+ * <p>An entry is retained and reused only while it covers half of the wait, so a timer that is
+ * restarted in time costs one replacement per half of its duration, and no task.
+ */
+public final class TimerEntries {
+  /** The order of the index. */
+  private static final Comparator<TimerId> FIRING_ORDER =
+      Comparator.comparingLong(TimerId::getDueMillis)
+          .thenComparingLong(TimerId::getOwnerKey)
+          .thenComparingInt(TimerId::getEventIndex);
+
+  /** A timer whose time has come. */
+  private record DueTimer(
+      TimerId id, long readyMillis, long dateMillis, long waitEndMillis, boolean isDuration) {
+    /** Past dates become ready together, with the input that began their waits. */
+    static final Comparator<DueTimer> ORDER =
+        Comparator.comparingLong(DueTimer::readyMillis)
+            .thenComparingLong(DueTimer::dateMillis)
+            .thenComparing(DueTimer::id, FIRING_ORDER);
+  }
+
+  private final Execution execution;
+  private final Instance instance;
+  private final InstanceAttributes.Builder attributes;
+
+  public TimerEntries(Execution execution, Instance instance) {
+    this.execution = execution;
+    this.instance = instance;
+    this.attributes = instance.getAttributes();
+  }
+
+  public static TimerId createId(long ownerKey, TimerRecord timer) {
+    return createId(timer.getDueMillis(), ownerKey, timer.getEventIndex());
+  }
+
+  public static TimerId createId(long dueMillis, long ownerKey, int eventIndex) {
+    return TimerId.newBuilder()
+        .setDueMillis(dueMillis)
+        .setOwnerKey(ownerKey)
+        .setEventIndex(eventIndex)
+        .build();
+  }
+
+  public void addTimer(Element owner, TimerRecord timer) {
+    TimerId id = createId(owner.getKey(), timer);
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    TimerId entry = retained.getEntry();
+    if (retained.hasTimer() && entry.equals(id)) {
+      // The new timer's own entry replaces the retained one.
+      attributes.clearRetainedTimerEntry();
+      putEntry(retained.getTimer());
+    } else if (retained.hasEntry() && !retained.hasTimer()) {
+      boolean isEarlier = FIRING_ORDER.compare(entry, id) <= 0;
+      if (isEarlier && coversHalfOfWait(entry, timer)) {
+        attributes.setRetainedTimerEntry(retained.toBuilder().setTimer(id));
+        return;
+      }
+      if (isEarlier || entry.getEventIndex() == id.getEventIndex()) {
+        deleteRetainedEntry();
+      }
+    }
+    putEntry(id);
+  }
+
+  public void cancelTimer(Element owner, TimerRecord timer) {
+    TimerId id = createId(owner.getKey(), timer);
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && retained.getTimer().equals(id)) {
+      if (coversHalfOfWait(retained.getEntry(), timer)) {
+        attributes.setRetainedTimerEntry(retained.toBuilder().clearTimer());
+      } else {
+        deleteRetainedEntry();
+      }
+      return;
+    }
+    // Only a repeated cancellation indicates a loop. An entry that is never reused costs a task.
+    int eventBit = 1 << (timer.getEventIndex() % Integer.SIZE);
+    boolean isRepeated = (attributes.getCancelledTimerMask() & eventBit) != 0;
+    attributes.setCancelledTimerMask(attributes.getCancelledTimerMask() | eventBit);
+    if (isRepeated && !retained.hasEntry() && coversHalfOfWait(id, timer)) {
+      attributes.setRetainedTimerEntry(RetainedTimerEntry.newBuilder().setEntry(id));
+    } else {
+      execution.getDueTasks().cancelTimer(id);
+    }
+  }
+
+  /** Must follow the cancellation of the instance's last timer. */
+  public void deleteRetainedEntry() {
+    if (attributes.hasRetainedTimerEntry()) {
+      execution.getDueTasks().cancelTimer(attributes.getRetainedTimerEntry().getEntry());
+      attributes.clearRetainedTimerEntry();
+    }
+  }
+
+  /**
+   * Fires the first timer that precedes the due {@code entry}, and returns whether there was one.
+   * The order of the index is not enough: a past date has no entry at that date, and a scan can
+   * return a later entry before the retained one has moved.
+   */
+  public boolean tryFireEarlierTimer(TimerId entry) {
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    Element owner = instance.findElement(entry.getOwnerKey());
+    if (owner != null
+        && owner.getDetails().getTimersList().stream()
+            .anyMatch(timer -> timer.getOverdueMillis() > 0)) {
+      instance.tryLoadDueElements();
+    }
+    if (retained.hasTimer() && FIRING_ORDER.compare(retained.getTimer(), entry) < 0) {
+      instance.findElement(retained.getTimer().getOwnerKey());
+    }
+    List<DueTimer> timers = listDueTimers();
+    long dueMillis = entry.getDueMillis();
+    DueTimer own =
+        timers.stream()
+            .filter(timer -> timer.id().equals(entry))
+            .findFirst()
+            .orElse(new DueTimer(entry, dueMillis, dueMillis, dueMillis, false));
+    DueTimer first = timers.stream().min(DueTimer.ORDER).orElse(own);
+    if (DueTimer.ORDER.compare(first, own) >= 0) {
+      return false;
+    }
+    fireBeforeEntry(first.id());
+    return true;
+  }
+
+  /**
+   * Returns the first timer that precedes a message of {@code subscription} published at {@code
+   * millis}, unless there are too many. A duration that began with an undrained subscription does
+   * so only together with another timer: calls see that step only after its buffered messages.
+   */
+  public @Nullable TimerId findTimerBefore(long millis, Subscription subscription) {
+    if (!instance.tryLoadDueElements()) {
+      return null;
+    }
+    long newOwnerKey = subscription.isDrained() ? 0 : subscription.getElementKey();
+    List<DueTimer> timers = listDueTimers();
+    timers.removeIf(timer -> timer.waitEndMillis() >= millis);
+    return timers.stream()
+            .allMatch(timer -> timer.isDuration() && timer.id().getOwnerKey() == newOwnerKey)
+        ? null
+        : Collections.min(timers, DueTimer.ORDER).id();
+  }
+
+  /** Fires a due timer whose entry has not run, and deletes that entry. */
+  public void fireBeforeEntry(TimerId timer) {
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && retained.getTimer().equals(timer)) {
+      deleteRetainedEntry();
+    } else {
+      execution.getDueTasks().cancelTimer(timer);
+    }
+    fireTimer(timer);
+  }
+
+  /**
+   * Returns, in order, the entries through which the due timers of the loaded elements fire, except
+   * for those whose date follows {@code boundMillis}.
+   */
+  public List<TimerId> listDueEntries(long boundMillis) {
+    List<DueTimer> timers = listDueTimers();
+    timers.removeIf(timer -> timer.dateMillis() > boundMillis);
+    if (timers.isEmpty()) {
+      return List.of();
+    }
+    List<TimerId> entries = new ArrayList<>(timers.stream().map(DueTimer::id).toList());
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && entries.contains(retained.getTimer())) {
+      entries.add(retained.getEntry());
+    }
+    return entries.stream().distinct().sorted(FIRING_ORDER).toList();
+  }
+
+  private List<DueTimer> listDueTimers() {
+    List<DueTimer> timers = new ArrayList<>(0);
+    // Checking whether an element is live may load others.
+    for (Element owner : List.copyOf(instance.getLoadedElements())) {
+      for (TimerRecord timer : owner.getDetails().getTimersList()) {
+        long dueMillis = timer.getDueMillis();
+        if (dueMillis <= execution.getTimeMillis() && owner.isLive()) {
+          long delayMillis = Timers.getStartDelayMillis(timer);
+          timers.add(
+              new DueTimer(
+                  createId(owner.getKey(), timer),
+                  dueMillis - (delayMillis == 0 ? timer.getDeferredMillis() : delayMillis),
+                  dueMillis - Math.max(timer.getOverdueMillis(), timer.getInheritedDelayMillis()),
+                  new Timers(execution.getTransaction()).getWaitEndMillis(timer),
+                  timer.getWaitMillis() > 0 && !timer.getHasDates()));
+        }
+      }
+    }
+    return timers;
+  }
+
+  /** Handles a due {@code entry} that the caller has deleted. */
+  public void runEntry(TimerId entry) {
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (!retained.hasEntry() || !retained.getEntry().equals(entry)) {
+      fireTimer(entry);
+    } else if (retained.hasTimer() && !retained.getTimer().equals(entry)) {
+      // It stays retained, so that tryFireEarlierTimer still knows the timer.
+      attributes.setRetainedTimerEntry(retained.toBuilder().setEntry(retained.getTimer()));
+      putEntry(retained.getTimer());
+    } else {
+      attributes.clearRetainedTimerEntry();
+      if (retained.hasTimer()) {
+        fireTimer(entry);
+      }
+    }
+  }
+
+  private void fireTimer(TimerId timer) {
+    Element owner = instance.findElement(timer.getOwnerKey());
+    if (owner != null && owner.isLive()) {
+      execution.getEvents().fireTimer(owner, timer.getEventIndex(), timer.getDueMillis());
+    }
+  }
+
+  private boolean coversHalfOfWait(TimerId entry, TimerRecord timer) {
+    long remainingMillis = entry.getDueMillis() - execution.getTimeMillis();
+    return remainingMillis > 0 && remainingMillis >= timer.getWaitMillis() / 2;
+  }
+
+  private void putEntry(TimerId timer) {
+    ElementRef.Builder owner =
+        ElementRef.newBuilder().setInstance(instance.getRef()).setElementKey(timer.getOwnerKey());
+    execution.getDueTasks().scheduleTimer(timer, DueTask.newBuilder().setTimer(owner));
+  }
+}

@@ -1,0 +1,221 @@
+package io.tierflow.engine.execution.timer;
+
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.model.CatchEvent;
+import io.tierflow.bpmn.model.EventDefinition;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.timer.TimerDefinition;
+import io.tierflow.bpmn.timer.TimerSchedule;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.execution.flow.StepQueue;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.protocol.schema.TimeOffset;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes timer records. A due time of {@link TimerSchedule#NEVER} means no further firing.
+ * Schedules work in calendar time and the index in slot time; the two differ only after a clock
+ * error. See journal/clock-errors.md.
+ */
+public final class Timers {
+  private static final Logger LOG = LoggerFactory.getLogger(Timers.class);
+  private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** A loop must not keep one due time, or it would take old messages and stop their purge. */
+  private static final int MAX_INHERITANCE_COUNT = 16;
+
+  private final long slotMillis;
+  private final long calendarMillis;
+  private final TimeOffset offset;
+
+  public Timers(Transaction transaction) {
+    slotMillis = transaction.getTimeMillis();
+    calendarMillis = transaction.getCalendarMillis();
+    offset = transaction.getTimeOffset();
+  }
+
+  public TimerRecord createTimer(FlowNode event, TimerSchedule schedule) {
+    TimerRecord.Builder timer =
+        TimerRecord.newBuilder()
+            .setEventIndex(event.getIndex())
+            .setCycle(Objects.requireNonNullElse(schedule.getCycleText(calendarMillis), ""));
+    return startWait(timer, schedule, schedule.getFirstDueMillis(calendarMillis));
+  }
+
+  /**
+   * Returns null if {@code timer}, whose slot time has come, must fire. Otherwise the slot's time
+   * has skipped a part of the wait, and the result replaces the timer.
+   */
+  public @Nullable TimerRecord tryPostpone(
+      TimerRecord stored, FlowNode event, VariableLookup variables) {
+    long dueMillis = getCalendarDueMillis(stored);
+    if (dueMillis <= calendarMillis) {
+      return null;
+    }
+    TimerRecord timer = lacksWait(stored) ? restoreWait(stored, event, variables) : stored;
+    if (timer.getWaitMillis() == 0) {
+      return null;
+    }
+    long startMillis = dueMillis - timer.getWaitMillis();
+    TimerSchedule cycle = parseCycle(timer);
+    if (timer.getHasDates() && cycle != null && startMillis > calendarMillis) {
+      // This occurrence was chosen while the calendar was ahead.
+      long nextMillis =
+          cycle.getNextDueMillis(calendarMillis, timer.getFiredCount(), calendarMillis);
+      return startWait(timer.toBuilder(), cycle, nextMillis);
+    }
+    boolean beganBeforeError = startMillis <= offset.getCorrectedAtMillis();
+    return timer.getHasDates() || beganBeforeError
+        ? setDueTime(timer.toBuilder(), dueMillis, true)
+        : null;
+  }
+
+  /**
+   * Returns the replacement of a date timer that a larger offset has scheduled too late, or null.
+   */
+  public @Nullable TimerRecord tryMoveToDate(TimerRecord timer, FlowNode event) {
+    boolean hasDates = lacksWait(timer) ? hasDates(timer, event) : timer.getHasDates();
+    if (!hasDates || timer.getCalendarOffsetMillis() <= offset.getMillis()) {
+      return null;
+    }
+    // The index orders only positive times.
+    long dueMillis = Math.max(getCalendarDueMillis(timer), 1 - offset.getMillis());
+    return setDueTime(timer.toBuilder(), dueMillis, true);
+  }
+
+  /** Returns the slot time from which {@code timer} was due both in slot and in calendar time. */
+  public long getWaitEndMillis(TimerRecord timer) {
+    return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis())
+        - getStartDelayMillis(timer);
+  }
+
+  /** Returns by how much the timer before {@code timer} has delayed its index entry. */
+  public static long getStartDelayMillis(TimerRecord timer) {
+    return timer.getIsStartedLate() ? timer.getOverdueMillis() : timer.getInheritedDelayMillis();
+  }
+
+  /** Adds to a timer that is due at once how the step that starts it was delayed. */
+  public TimerRecord recordStartDelay(Instance instance, TimerRecord timer) {
+    boolean isPastDate = timer.getOverdueMillis() != 0;
+    boolean isZeroDuration = lacksWait(timer) && timer.getFiredCount() == 0;
+    if (!isPastDate && !isZeroDuration) {
+      return timer;
+    }
+    TimerRecord.Builder delayed = timer.toBuilder();
+    long waitStartMillis = instance.getAttributes().getTimerWaitStartMillis();
+    if (isPastDate) {
+      long runStartMillis = StepQueue.getStartMillis(instance);
+      long dateMillis = timer.getDueMillis() - timer.getOverdueMillis();
+      delayed
+          .setDeferredMillis(runStartMillis == 0 ? 0 : slotMillis - runStartMillis)
+          .setIsStartedLate(waitStartMillis != 0 && dateMillis > waitStartMillis);
+    }
+    int count = instance.getAttributes().getTimerInheritanceCount();
+    if (waitStartMillis != 0 && !delayed.getIsStartedLate() && count < MAX_INHERITANCE_COUNT) {
+      delayed
+          .setInheritedDelayMillis(Math.max(0, timer.getDueMillis() - waitStartMillis))
+          .setInheritanceCount(count + 1);
+    }
+    return delayed.build();
+  }
+
+  /** Returns the timer after the firing that was due. */
+  public TimerRecord advanceTimer(TimerRecord timer) {
+    TimerRecord.Builder next = timer.toBuilder().setFiredCount(timer.getFiredCount() + 1);
+    TimerSchedule cycle = parseCycle(timer);
+    if (cycle == null) {
+      return next.setDueMillis(TimerSchedule.NEVER).build();
+    }
+    // A cycle without dates is a series of durations, so it continues in slot time.
+    long dueMillis =
+        cycle.hasDates() ? getCalendarDueMillis(timer) : timer.getDueMillis() - offset.getMillis();
+    // A due time in the future was computed during a clock error.
+    long previousMillis = Math.min(dueMillis, calendarMillis);
+    return startWait(
+        next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
+  }
+
+  /** Release 0.1.0 stored neither the length nor the kind of a wait. */
+  private static boolean lacksWait(TimerRecord timer) {
+    return timer.getWaitMillis() == 0 && !timer.getHasDates();
+  }
+
+  /** Derives both from the timer's definition. The due time stays as it is. */
+  private TimerRecord restoreWait(TimerRecord timer, FlowNode event, VariableLookup variables) {
+    TimerSchedule cycle = parseCycle(timer);
+    // Without a schedule, the wait counts from the epoch, so that it never ends early.
+    long endMillis = calendarMillis + getCalendarDueMillis(timer);
+    if (cycle != null) {
+      endMillis = cycle.getNextDueMillis(calendarMillis, timer.getFiredCount(), calendarMillis);
+    } else if (getDefinition(event).kind() == TimerDefinition.Kind.DURATION) {
+      try {
+        TimerSchedule schedule = getDefinition(event).evaluateSchedule(variables, calendarMillis);
+        endMillis = schedule.getFirstDueMillis(calendarMillis);
+      } catch (EvaluationException e) {
+        LOG.debug("The duration of {} can no longer be evaluated", event, e);
+      }
+    }
+    return timer.toBuilder()
+        .setWaitMillis(Math.max(0, endMillis - calendarMillis))
+        .setHasDates(hasDates(timer, event))
+        .build();
+  }
+
+  private static boolean hasDates(TimerRecord timer, FlowNode event) {
+    TimerSchedule cycle = parseCycle(timer);
+    return cycle == null
+        ? getDefinition(event).kind() == TimerDefinition.Kind.DATE
+        : cycle.hasDates();
+  }
+
+  private static TimerDefinition getDefinition(FlowNode event) {
+    return ((EventDefinition.Timer) ((CatchEvent) event).getDefinition()).timer();
+  }
+
+  private TimerRecord startWait(TimerRecord.Builder timer, TimerSchedule schedule, long dueMillis) {
+    if (dueMillis == TimerSchedule.NEVER) {
+      return timer.setDueMillis(dueMillis).build();
+    }
+    // A past date fires now, so that no index entry is ever placed behind a scan's cursor.
+    long waitMillis = Math.max(0, dueMillis - calendarMillis);
+    timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
+    timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis)).clearDeferredMillis();
+    timer.clearIsStartedLate().clearInheritedDelayMillis().clearInheritanceCount();
+    return setDueTime(timer, calendarMillis + waitMillis, schedule.hasDates());
+  }
+
+  /**
+   * An offset shrinks again when clocks that were behind are corrected. A timer that follows the
+   * calendar is therefore checked after as long as the offset has existed, which bounds its delay.
+   */
+  private TimerRecord setDueTime(
+      TimerRecord.Builder timer, long dueMillis, boolean followsCalendar) {
+    long delayMillis = dueMillis - calendarMillis;
+    if (followsCalendar && offset.getMillis() > 0) {
+      long offsetAgeMillis = calendarMillis - offset.getCorrectedAtMillis();
+      delayMillis = Math.min(delayMillis, Math.max(MIN_CHECK_INTERVAL_MILLIS, offsetAgeMillis));
+    }
+    long checkMillis = slotMillis + delayMillis;
+    return timer.setDueMillis(checkMillis).setCalendarOffsetMillis(checkMillis - dueMillis).build();
+  }
+
+  private static long getCalendarDueMillis(TimerRecord timer) {
+    return timer.getDueMillis() - timer.getCalendarOffsetMillis();
+  }
+
+  /** Returns null unless the timer repeats. */
+  private static @Nullable TimerSchedule parseCycle(TimerRecord timer) {
+    try {
+      return timer.getCycle().isEmpty() ? null : TimerSchedule.parseCycle(timer.getCycle());
+    } catch (EvaluationException e) {
+      // Version 0.1.0 accepted some malformed cron expressions.
+      LOG.error("A stored timer cycle is invalid, and does not repeat", e);
+      return null;
+    }
+  }
+}

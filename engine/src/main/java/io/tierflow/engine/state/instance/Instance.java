@@ -1,0 +1,442 @@
+package io.tierflow.engine.state.instance;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.bpmn.model.FlowNode;
+import io.tierflow.bpmn.model.JobTask;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.RecordWriter;
+import io.tierflow.engine.codec.Records;
+import io.tierflow.engine.definition.Definition;
+import io.tierflow.engine.schema.InstanceAttributes;
+import io.tierflow.engine.schema.InstanceRef;
+import io.tierflow.engine.schema.KeyRecord;
+import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.WorkflowState;
+import io.tierflow.engine.state.message.Mailbox;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A root process instance with its element tree, which includes called instances. It is stored in
+ * the mailbox of its placement key if that was free at creation, and otherwise under its own key.
+ * An ended instance that waits for its successor is stored under its own key, without elements.
+ */
+public final class Instance {
+  /**
+   * An instance's key starts an aligned block of this many keys. A job with a key from the block
+   * resolves through the instance's key record, and needs none of its own. Later jobs get their
+   * keys from further blocks, which have one key record each.
+   */
+  private static final int KEY_BLOCK_SIZE = 64;
+
+  private static final int MAX_INLINE_ELEMENTS = 16;
+  private static final int MAX_INLINE_SUBSCRIPTIONS = 8;
+  private static final int MAX_SEARCHED_ELEMENTS = 256;
+  private static final int SPARE_BYTES = 96;
+  private static final int PREFETCH_KEY_COUNT = 128;
+
+  private static final SpillMap.Layout<Instance, Element> ELEMENTS =
+      new SpillMap.Layout<>(
+          MAX_INLINE_ELEMENTS,
+          (_, element) -> element.getKey(),
+          (_, key) -> RecordKind.ELEMENT.createKey(key),
+          (instance, reader) -> new Element(instance, StoredElement.decode(reader), false),
+          (_, element, writer) -> element.saveElement(writer));
+  private static final SpillMap.Layout<Instance, Subscription> SUBSCRIPTIONS =
+      new SpillMap.Layout<>(
+          MAX_INLINE_SUBSCRIPTIONS,
+          (_, subscription) -> subscription.getKey(),
+          (_, key) -> RecordKind.SUBSCRIPTION.createKey(key),
+          (instance, reader) -> Subscription.decode(reader, instance.getMailboxKey()),
+          (instance, subscription, writer) ->
+              subscription.encode(writer, instance.getMailboxKey()));
+
+  private final WorkflowState state;
+  private final long key;
+  private final RecordSection stored;
+  private final InstanceAttributes.Builder attributes;
+  private final @Nullable Mailbox embeddingMailbox;
+  private final SpillMap<Instance, Element> elements;
+  private final SpillMap<Instance, Subscription> subscriptions;
+
+  /** How many of the keys that follow the current block's first have been given to jobs. */
+  private int usedBlockKeyCount;
+
+  private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
+  private boolean hasEnded;
+
+  /** A key of the previous block may belong to a removal that no client may see yet. */
+  private boolean mayHideRemoval;
+
+  /** The aligned block of keys that was prefetched last. */
+  private long prefetchedBlockStart;
+
+  public Instance(
+      WorkflowState state, long key, RecordSection stored, @Nullable Mailbox embeddingMailbox) {
+    this.state = state;
+    this.key = key;
+    this.stored = stored;
+    this.embeddingMailbox = embeddingMailbox;
+    RecordReader reader = new RecordReader(stored, key);
+    this.usedBlockKeyCount = reader.readInt();
+    ByteString attributeBytes = reader.readByteString();
+    this.attributes =
+        attributeBytes.isEmpty()
+            ? InstanceAttributes.newBuilder()
+            : Records.mergeRecord(InstanceAttributes.newBuilder(), attributeBytes);
+    if (reader.getVersion() < 3 && attributes.getStoreResult()) {
+      // Versions 1 and 2 do not record whether the creation had an idempotency key.
+      attributes.setHasIdempotentResult(true);
+    }
+    for (int index = attributes.getCompletionsCount() - 1; index >= 0; index--) {
+      if (attributes.getCompletions(index).getExpiryMillis()
+          <= state.getTransaction().getTimeMillis()) {
+        attributes.removeCompletions(index);
+      }
+    }
+    mayHideRemoval = attributes.getUndrainedSubscriptionCount() > 0 || attributes.hasStepQueue();
+    this.elements = new SpillMap<>(state, this, ELEMENTS, reader);
+    this.subscriptions = new SpillMap<>(state, this, SUBSCRIPTIONS, reader);
+  }
+
+  /** The elements' own keys are relative to the unknown instance key, and therefore invalid. */
+  public static List<StoredElement> parseInlineElements(RecordSection stored) {
+    RecordReader reader = new RecordReader(stored);
+    reader.readInt();
+    reader.readSection();
+    int inlineCount = reader.readInt();
+    return Stream.generate(() -> StoredElement.decode(reader)).limit(inlineCount).toList();
+  }
+
+  /** Reserves a block of keys and returns its first. */
+  public static long generateInstanceKey(Transaction transaction) {
+    long key = transaction.generateKey();
+    while (key != getBlockStart(key)) {
+      key = transaction.generateKey();
+    }
+    for (int offset = 1; offset < KEY_BLOCK_SIZE; offset++) {
+      transaction.generateKey();
+    }
+    return key;
+  }
+
+  /** Returns the key of the only instance whose block can contain {@code key}. */
+  public static long getBlockStart(long key) {
+    return key & -KEY_BLOCK_SIZE;
+  }
+
+  public static Instance create(
+      WorkflowState state, long key, Definition definition, @Nullable Mailbox mailbox) {
+    Mailbox embedding = mailbox != null && mailbox.getInstanceKey() == 0 ? mailbox : null;
+    Instance instance = new Instance(state, key, RecordSection.EMPTY, embedding);
+    if (embedding != null) {
+      embedding.embedInstance(key, RecordSection.EMPTY);
+      instance.indexKey(key);
+    } else if (mailbox != null) {
+      instance.attributes.setIndexedPlacementKey(mailbox.getCorrelationKey());
+      state.getTransaction().put(instance.createPlacementKey(), ByteString.EMPTY);
+    }
+    instance.addElement(key, 0).initializeProcess(definition);
+    return instance;
+  }
+
+  public long getKey() {
+    return key;
+  }
+
+  public InstanceAttributes.Builder getAttributes() {
+    return attributes;
+  }
+
+  public InstanceRef getRef() {
+    return InstanceRef.newBuilder().setInstanceKey(key).setMailboxKey(getMailboxKey()).build();
+  }
+
+  /** Returns the correlation key that placed the instance, or the empty string. */
+  public String getPlacementKey() {
+    return embeddingMailbox == null
+        ? attributes.getIndexedPlacementKey()
+        : embeddingMailbox.getCorrelationKey();
+  }
+
+  public boolean isInKeyBlock(long publicKey) {
+    long blockStart = getBlockStart(publicKey);
+    return blockStart == key
+        || (blockStart != 0
+            && (blockStart == attributes.getJobKeyBlock()
+                || blockStart == attributes.getPreviousJobKeyBlock()));
+  }
+
+  /** Returns whether the job keys are used up, and {@link #startKeyBlock} is possible. */
+  public boolean needsKeyBlock() {
+    return usedBlockKeyCount == KEY_BLOCK_SIZE - 1
+        && areAllElementsLoaded()
+        && (attributes.getPreviousJobKeyBlock() == 0 || !mayHideRemoval);
+  }
+
+  /** The keys of the previous block no longer resolve, except for those of its stored elements. */
+  public void startKeyBlock() {
+    long releasedBlock = attributes.getPreviousJobKeyBlock();
+    attributes
+        .setPreviousJobKeyBlock(attributes.getJobKeyBlock())
+        .setJobKeyBlock(generateInstanceKey(state.getTransaction()));
+    usedBlockKeyCount = 0;
+    // The block that is now the previous one may have lost a job in this transaction.
+    mayHideRemoval = true;
+    indexKey(attributes.getJobKeyBlock());
+    if (releasedBlock != 0) {
+      state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(releasedBlock));
+      for (Element element : elements.getLoadedEntries()) {
+        if (getBlockStart(element.getKey()) == releasedBlock) {
+          element.indexKey();
+        }
+      }
+    }
+  }
+
+  public Element getRoot() {
+    return getElement(key);
+  }
+
+  /** A spilled element's record does not name its instance, so only a key record can tell that. */
+  public boolean hasLoadedElement(long elementKey) {
+    for (Element element : elements.getLoadedEntries()) {
+      if (element.getKey() == elementKey) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** {@code elementKey} must not belong to another instance. */
+  public @Nullable Element findElement(long elementKey) {
+    return elements.findEntry(elementKey);
+  }
+
+  public int getElementCount() {
+    return elements.getSize();
+  }
+
+  /** Returns a live view of the inline elements and the spilled ones that this transaction used. */
+  public Collection<Element> getLoadedElements() {
+    return elements.getLoadedEntries();
+  }
+
+  /**
+   * Loads the elements that may have a due timer. Returns false if the instance has too many
+   * elements to search them.
+   */
+  public boolean tryLoadDueElements() {
+    if (hasUnsearchableTimers(state.getTransaction().getTimeMillis())) {
+      return false;
+    }
+    if (mayHaveUnloadedTimers(state.getTransaction().getTimeMillis())) {
+      getRoot().loadDescendants();
+    }
+    return true;
+  }
+
+  /** Returns whether only the index can tell which timers are due by {@code millis}. */
+  public boolean hasUnsearchableTimers(long millis) {
+    return getElementCount() > MAX_SEARCHED_ELEMENTS && mayHaveUnloadedTimers(millis);
+  }
+
+  private boolean mayHaveUnloadedTimers(long millis) {
+    return !areAllElementsLoaded() && attributes.getTimerBoundMillis() <= millis;
+  }
+
+  public boolean areAllElementsLoaded() {
+    return elements.getSize() == elements.getLoadedEntries().size();
+  }
+
+  public @Nullable Subscription findSubscription(long subscriptionKey) {
+    return subscriptions.findEntry(subscriptionKey);
+  }
+
+  public void addSubscription(Subscription subscription) {
+    subscriptions.addEntry(subscription.getKey(), subscription);
+    countUndrained(subscription, 1);
+  }
+
+  public void markDrained(Subscription subscription) {
+    countUndrained(subscription, -1);
+    subscription.isDrained = true;
+  }
+
+  public void removeSubscription(Subscription subscription) {
+    subscriptions.removeEntry(subscription.getKey());
+    countUndrained(subscription, -1);
+  }
+
+  /** Returns the inline subscriptions and the spilled ones that this transaction has used. */
+  public Collection<Subscription> getLoadedSubscriptions() {
+    return subscriptions.getLoadedEntries();
+  }
+
+  /** Notes the end of an incident, whose key has no key record. */
+  public void retireIncidentKey(long incidentKey) {
+    retiredIncidentKeys.add(incidentKey);
+  }
+
+  /**
+   * Keeps the keys of removed elements and incidents resolvable until the instance is settled, so
+   * that a command for one waits instead of showing the removal.
+   */
+  public void saveRetiredKeys(boolean isSettled) {
+    if (!isSettled) {
+      retiredIncidentKeys.forEach(this::indexKey);
+      attributes.addAllRetiredKeys(retiredIncidentKeys);
+    } else if (attributes.getRetiredKeysCount() > 0) {
+      for (long retiredKey : attributes.getRetiredKeysList()) {
+        state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(retiredKey));
+      }
+      attributes.clearRetiredKeys();
+    }
+  }
+
+  /** Returns whether this transaction created the instance. */
+  public boolean isNew() {
+    return stored.isEmpty();
+  }
+
+  WorkflowState getState() {
+    return state;
+  }
+
+  Element getElement(long elementKey) {
+    Element element = findElement(elementKey);
+    if (element == null) {
+      throw new IllegalStateException("Instance " + key + " lacks element " + elementKey);
+    }
+    return element;
+  }
+
+  /**
+   * Makes the next miss load the elements, and optionally the subscriptions, whose keys are near
+   * {@code elementKey}. Elements that were created together have such keys, and following their
+   * links would otherwise cost one round of reads each.
+   */
+  void prefetchElements(long elementKey, boolean includesSubscriptions) {
+    long blockStart = elementKey & -PREFETCH_KEY_COUNT;
+    if (blockStart == prefetchedBlockStart || getElementCount() <= MAX_INLINE_ELEMENTS) {
+      return;
+    }
+    prefetchedBlockStart = blockStart;
+    for (long nearKey = blockStart; nearKey < blockStart + PREFETCH_KEY_COUNT; nearKey++) {
+      state.getTransaction().prefetchKey(RecordKind.ELEMENT.createKey(nearKey));
+      if (includesSubscriptions) {
+        state.getTransaction().prefetchKey(RecordKind.SUBSCRIPTION.createKey(nearKey));
+      }
+    }
+  }
+
+  long generateElementKey(FlowNode node) {
+    int offset = usedBlockKeyCount + 1;
+    if (node instanceof JobTask && offset < KEY_BLOCK_SIZE) {
+      usedBlockKeyCount = offset;
+      return (attributes.getJobKeyBlock() == 0 ? key : attributes.getJobKeyBlock()) + offset;
+    }
+    return state.getTransaction().generateKey();
+  }
+
+  Element addElement(long elementKey, int index) {
+    StoredElement element = new StoredElement();
+    element.key = elementKey;
+    element.index = index;
+    Element added = new Element(this, element, true);
+    elements.addEntry(elementKey, added);
+    return added;
+  }
+
+  void removeElement(long elementKey) {
+    elements.removeEntry(elementKey);
+    if (elementKey != key) {
+      mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
+      return;
+    }
+    hasEnded = true;
+    if (attributes.getJobKeyBlock() != 0) {
+      attributes.addRetiredKeys(attributes.getJobKeyBlock());
+    }
+    if (attributes.getPreviousJobKeyBlock() != 0) {
+      attributes.addRetiredKeys(attributes.getPreviousJobKeyBlock());
+    }
+    state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
+    if (embeddingMailbox != null) {
+      embeddingMailbox.embedInstance(0, RecordSection.EMPTY);
+    } else if (!attributes.getIndexedPlacementKey().isEmpty()) {
+      state.getTransaction().delete(createPlacementKey());
+    }
+  }
+
+  /** Makes {@code publicKey} resolve to this instance. */
+  void indexKey(long publicKey) {
+    putKeyRecord(publicKey, KeyRecord.newBuilder().setRef(getRef()));
+  }
+
+  public void saveInstance() {
+    // Saving the elements invalidates their count.
+    boolean hadEnded = getElementCount() == 0;
+    updateTimerBound();
+    RecordWriter writer = new RecordWriter(stored.length + SPARE_BYTES, key);
+    writer.writeLong(usedBlockKeyCount);
+    writer.writeMessage(attributes.build());
+    elements.saveEntries(writer);
+    subscriptions.saveEntries(writer);
+    RecordSection updated = writer.toSection();
+    if (hasEnded) {
+      if (attributes.hasSuccession()) {
+        putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
+      }
+    } else if (hadEnded && !attributes.hasSuccession()) {
+      state.getTransaction().delete(RecordKind.PUBLIC_KEY.createKey(key));
+    } else if (embeddingMailbox != null) {
+      embeddingMailbox.embedInstance(key, updated);
+    } else if (!updated.hasSameBytes(stored)) {
+      putKeyRecord(key, KeyRecord.newBuilder().setInstance(updated.asByteString()));
+    }
+  }
+
+  private void updateTimerBound() {
+    if (!elements.maySpill()) {
+      attributes.clearTimerBoundMillis();
+      return;
+    }
+    long boundMillis = areAllElementsLoaded() ? Long.MAX_VALUE : attributes.getTimerBoundMillis();
+    for (Element element : elements.getLoadedEntries()) {
+      for (TimerRecord timer : element.getDetails().getTimersList()) {
+        boundMillis = Math.min(boundMillis, timer.getDueMillis());
+      }
+    }
+    attributes.setTimerBoundMillis(boundMillis);
+  }
+
+  private void countUndrained(Subscription subscription, int delta) {
+    if (!subscription.isDrained) {
+      attributes.setUndrainedSubscriptionCount(attributes.getUndrainedSubscriptionCount() + delta);
+    }
+  }
+
+  private String getMailboxKey() {
+    return embeddingMailbox == null ? "" : embeddingMailbox.getCorrelationKey();
+  }
+
+  private void putKeyRecord(long publicKey, KeyRecord.Builder keyRecord) {
+    ByteString storageKey = RecordKind.PUBLIC_KEY.createKey(publicKey);
+    state.getTransaction().put(storageKey, keyRecord.build().toByteString());
+  }
+
+  private ByteString createPlacementKey() {
+    return state
+        .startKey(RecordKind.PLACED_INSTANCE)
+        .addString(attributes.getIndexedPlacementKey())
+        .addLong(key)
+        .build();
+  }
+}

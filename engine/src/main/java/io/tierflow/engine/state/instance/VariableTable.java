@@ -1,0 +1,178 @@
+package io.tierflow.engine.state.instance;
+
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.codec.RecordReader;
+import io.tierflow.engine.codec.RecordSection;
+import io.tierflow.engine.codec.RecordWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Variables in the order of their creation. Every message decodes, searches and encodes a few, for
+ * which arrays cost less than a hash map.
+ *
+ * <p>The stored form is their count, then the name and value of each. A name that the process's
+ * expressions use is stored as 1 plus its index among them; any other as 0 and its text.
+ */
+final class VariableTable {
+  private static final int MAX_LINEAR_SEARCH_COUNT = 24;
+  private static final int SPARE_COUNT = 4;
+  private static final int UNKNOWN_CODE = -1;
+
+  /** The bytes of a small code and a small length. */
+  private static final int FIELD_BYTES = 4;
+
+  private final ExecutableProcess process;
+  private String[] names;
+
+  /** Null where a variable was removed. */
+  private byte[] @Nullable [] values;
+
+  /** The stored form of each name. */
+  private int[] codes;
+
+  private int length;
+  private int removedCount;
+  private @Nullable Map<String, Integer> indexesByName;
+
+  VariableTable(RecordSection packed, ExecutableProcess process) {
+    this.process = process;
+    RecordReader reader = new RecordReader(packed);
+    length = reader.readInt();
+    names = new String[length + SPARE_COUNT];
+    values = new byte[names.length][];
+    codes = new int[names.length];
+    for (int index = 0; index < length; index++) {
+      int code = reader.readInt();
+      codes[index] = code;
+      names[index] = code == 0 ? reader.readString() : process.getReferencedVariableName(code - 1);
+      values[index] = reader.readByteArray();
+    }
+  }
+
+  int getVariableCount() {
+    return length - removedCount;
+  }
+
+  /** Returns the exclusive bound of the indexes, which include those of removed variables. */
+  int getEndIndex() {
+    return length;
+  }
+
+  String getName(int index) {
+    return names[index];
+  }
+
+  /** Returns null if the variable was removed. */
+  byte @Nullable [] getValue(int index) {
+    return values[index];
+  }
+
+  /** Returns whether an expression of the process reads the variable. */
+  boolean isReferenced(int index) {
+    return getCode(index) > 0;
+  }
+
+  byte @Nullable [] findValue(String name) {
+    int index = findIndex(name);
+    return index < 0 ? null : values[index];
+  }
+
+  /** Returns the replaced value. A null {@code value} removes the variable. */
+  byte @Nullable [] putValue(String name, byte @Nullable [] value) {
+    int index = findIndex(name);
+    return setValue(index < 0 ? addName(name) : index, value);
+  }
+
+  /** Like {@link #putValue}. */
+  byte @Nullable [] setValue(int index, byte @Nullable [] value) {
+    byte[] previous = values[index];
+    values[index] = value;
+    removedCount += (value == null ? 1 : 0) - (previous == null ? 1 : 0);
+    return previous;
+  }
+
+  void copyTo(Map<String, byte[]> target) {
+    for (int index = 0; index < length; index++) {
+      byte[] value = values[index];
+      if (value != null) {
+        target.put(names[index], value);
+      }
+    }
+  }
+
+  RecordSection packVariables() {
+    if (getVariableCount() == 0) {
+      return RecordSection.EMPTY;
+    }
+    int capacityBytes = RecordWriter.MAX_VARINT_BYTES;
+    for (int index = 0; index < length; index++) {
+      byte[] value = values[index];
+      if (value != null) {
+        capacityBytes +=
+            FIELD_BYTES + value.length + (isReferenced(index) ? 0 : names[index].length());
+      }
+    }
+    RecordWriter writer = new RecordWriter(capacityBytes);
+    writer.writeLong(getVariableCount());
+    for (int index = 0; index < length; index++) {
+      byte[] value = values[index];
+      if (value != null) {
+        writer.writeLong(codes[index]);
+        if (codes[index] == 0) {
+          writer.writeString(names[index]);
+        }
+        writer.writeByteArray(value);
+      }
+    }
+    return writer.toSection();
+  }
+
+  private int getCode(int index) {
+    if (codes[index] == UNKNOWN_CODE) {
+      codes[index] = process.getReferencedVariableIndex(names[index]) + 1;
+    }
+    return codes[index];
+  }
+
+  private int findIndex(String name) {
+    if (length > MAX_LINEAR_SEARCH_COUNT) {
+      return getIndexesByName().getOrDefault(name, -1);
+    }
+    int hash = name.hashCode();
+    for (int index = 0; index < length; index++) {
+      if (names[index].hashCode() == hash && names[index].equals(name)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private Map<String, Integer> getIndexesByName() {
+    if (indexesByName == null) {
+      indexesByName = HashMap.newHashMap(length);
+      for (int index = 0; index < length; index++) {
+        indexesByName.put(names[index], index);
+      }
+    }
+    return indexesByName;
+  }
+
+  /** Adds a variable in the removed state, and returns its index. */
+  private int addName(String name) {
+    if (length == names.length) {
+      names = Arrays.copyOf(names, 2 * length);
+      values = Arrays.copyOf(values, 2 * length);
+      codes = Arrays.copyOf(codes, 2 * length);
+    }
+    names[length] = name;
+    codes[length] = UNKNOWN_CODE;
+    if (indexesByName != null) {
+      indexesByName.put(name, length);
+    }
+    removedCount++;
+    return length++;
+  }
+}

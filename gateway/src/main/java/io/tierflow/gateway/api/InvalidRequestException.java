@@ -1,8 +1,0 @@
-package io.tierflow.gateway.api;
-
-/** A request is malformed or exceeds a limit. The message is for the client. */
-public final class InvalidRequestException extends RuntimeException {
-  public InvalidRequestException(String message) {
-    super(message, null, false, false);
-  }
-}

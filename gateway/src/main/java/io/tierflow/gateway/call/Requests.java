@@ -1,0 +1,63 @@
+package io.tierflow.gateway.call;
+
+import io.tierflow.gateway.placement.InstancePlacement;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.RequestOrBuilder;
+
+/** Addresses commands to slots. Thread-safe. */
+public final class Requests {
+  private static final int LIST_ITEM_OVERHEAD_BYTES = 64;
+
+  private Requests() {}
+
+  /** Returns what a budget charges for {@code request}, besides a fixed overhead per call. */
+  public static int estimateHeapBytes(Request request) {
+    return request.getSerializedSize() + estimateListOverheadBytes(request.getCreateInstance());
+  }
+
+  /** Returns the memory that the items of lists need beyond their serialized size. */
+  public static int estimateListOverheadBytes(CreateInstance creation) {
+    return LIST_ITEM_OVERHEAD_BYTES * (creation.getFetchVariablesCount() + creation.getTagsCount());
+  }
+
+  /** Sets the slot that the command belongs to. {@link InstancePlacement} addresses creations. */
+  public static Request addressToSlot(Request.Builder request) {
+    int slot =
+        switch (request.getCommandCase()) {
+          case PUBLISH_MESSAGE ->
+              Slots.getSlotOfCorrelationKey(request.getPublishMessage().getCorrelationKey());
+          case FIND_INSTANCES ->
+              Slots.getSlotOfCorrelationKey(request.getFindInstances().getCorrelationKey());
+          case LIST_MESSAGES ->
+              Slots.getSlotOfCorrelationKey(request.getListMessages().getCorrelationKey());
+          case BROADCAST_SIGNAL ->
+              Slots.getSlotOfCorrelationKey(request.getBroadcastSignal().getName());
+          default -> Keys.getSlot(getTargetKey(request));
+        };
+    return request.setSlot(slot).build();
+  }
+
+  public static long getTargetKey(RequestOrBuilder request) {
+    return switch (request.getCommandCase()) {
+      case COMPLETE_JOB -> request.getCompleteJob().getJobKey();
+      case FAIL_JOB -> request.getFailJob().getJobKey();
+      case THROW_ERROR -> request.getThrowError().getJobKey();
+      case UPDATE_JOB -> request.getUpdateJob().getJobKey();
+      case RETURN_JOB -> request.getReturnJob().getJobKey();
+      case AWAIT_RESULT -> request.getAwaitResult().getInstanceKey();
+      case CANCEL_INSTANCE -> request.getCancelInstance().getInstanceKey();
+      case GET_INSTANCE -> request.getGetInstance().getInstanceKey();
+      case SET_VARIABLES -> request.getSetVariables().getElementInstanceKey();
+      case RESOLVE_INCIDENT -> request.getResolveIncident().getIncidentKey();
+      case COMPLETE_USER_TASK -> request.getCompleteUserTask().getUserTaskKey();
+      case CONFIRM_HIT -> request.getConfirmHit().getKey();
+      case LIST_INCIDENTS -> request.getListIncidents().getStartKey();
+      case LIST_USER_TASKS -> request.getListUserTasks().getStartKey();
+      default ->
+          throw new IllegalArgumentException(request.getCommandCase() + " has no target key");
+    };
+  }
+}

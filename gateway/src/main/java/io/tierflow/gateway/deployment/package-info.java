@@ -1,0 +1,5 @@
+/** Compiles a deployment and submits it to the control group. */
+@NullMarked
+package io.tierflow.gateway.deployment;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,171 @@
+package io.tierflow.gateway.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.ResultCallback;
+import io.tierflow.protocol.CallIds;
+import io.tierflow.protocol.CreditGrants;
+import io.tierflow.protocol.schema.Request;
+import java.util.Comparator;
+
+/** One client call across its attempts. */
+final class Call {
+  static final Comparator<Call> SEND_ORDER =
+      Comparator.comparingLong(call ->
+          call.priority == Priority.COMPLETION ? Long.MIN_VALUE + call.number : call.number);
+
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(2);
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
+
+  /** Grows in submission order, from 1. */
+  final long number;
+
+  final Priority priority;
+  final int sizeBytes;
+  final long submittedNanos;
+  final long deadlineNanos;
+  final ResultCallback callback;
+  PartitionChannel channel;
+  boolean isInFlight;
+
+  /** The attempt in flight counts toward its channel's window and its concurrency limit. */
+  boolean isInWindow;
+
+  /** When the attempt in flight was sent, or the leader was last asked about it. */
+  long lastContactNanos;
+
+  long notBeforeNanos;
+
+  /** The attempts that the leader has reported as unknown. */
+  int lostAttemptCount;
+
+  /** Reported if the deadline passes and no attempt went unanswered. */
+  Outcome refusalOutcome = Outcome.UNAVAILABLE;
+
+  /** The instance for which a leader last held an attempt, or 0. */
+  long awaitedInstanceKey;
+
+  private final Request.Builder request;
+  private long attempt;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+
+  /** The first attempt that went unanswered, or 0. Every later attempt has is_retry set. */
+  private long firstAbandonedAttempt;
+
+  Call(
+      long number,
+      Request.Builder request,
+      int sizeBytes,
+      long submittedNanos,
+      long deadlineNanos,
+      ResultCallback callback,
+      PartitionChannel channel) {
+    this.number = number;
+    this.request = request;
+    this.priority = Priority.getPriority(request);
+    this.sizeBytes = sizeBytes;
+    this.submittedNanos = submittedNanos;
+    this.deadlineNanos = deadlineNanos;
+    this.callback = callback;
+    this.channel = channel;
+  }
+
+  Request.CommandCase getCommand() {
+    return request.getCommandCase();
+  }
+
+  int getSlot() {
+    return request.getSlot();
+  }
+
+  /** Returns whether the answer comes only when an instance ends, however late that is. */
+  boolean isResultWait() {
+    return request.hasAwaitResult();
+  }
+
+  boolean isSearch() {
+    return priority == Priority.SEARCH;
+  }
+
+  /**
+   * Returns the time after which the leader may drop an attempt, or 0 for a command that ends
+   * accepted work. Dropping a completion would make a worker repeat the job.
+   */
+  int getTimeoutMillis(long nowNanos) {
+    return priority == Priority.COMPLETION
+        ? 0
+        : (int) NANOSECONDS.toMillis(deadlineNanos - nowNanos) + 1;
+  }
+
+  /** A command that ends accepted work runs even if its client has gone. */
+  boolean isCancelled() {
+    return priority != Priority.COMPLETION && callback.isCancelled();
+  }
+
+  /**
+   * Returns whether a backlog should skip this call: its client has gone, it has used most of its
+   * time and would miss its deadline in the leader's queue, or it has never been sent and has
+   * waited for longer than {@code maxWaitNanos}.
+   */
+  boolean isObsolete(long nowNanos, long maxWaitNanos) {
+    long waitNanos = nowNanos - submittedNanos;
+    return priority != Priority.COMPLETION
+        && (deadlineNanos - nowNanos < Math.min(waitNanos, 3 * CreditGrants.TARGET_DELAY_NANOS)
+            || (waitNanos > maxWaitNanos && !hasAttempts() && !isResultWait())
+            || (waitNanos >= RequestRouter.TICK_NANOS && callback.isCancelled()));
+  }
+
+  boolean hasAttempts() {
+    return attempt > 0;
+  }
+
+  Request startAttempt(long partitionTimeMillis) {
+    attempt = isResultWait() ? 1 : attempt + 1;
+    // The issue time is part of the record's key. It stays the same after a refusal too, so that a
+    // duplicate of the refused attempt cannot apply the command a second time.
+    if (request.getIssuedAtMillis() == 0) {
+      request.setIssuedAtMillis(partitionTimeMillis);
+    }
+    request.setIsRetry(mayBeApplied());
+    return request.setCallId(getLatestCallId()).build();
+  }
+
+  /** The partition refuses this issue time permanently, so the next attempt takes a new one. */
+  void discardIssueTime() {
+    request.clearIssuedAtMillis();
+  }
+
+  /** Records that the attempt in flight will not be waited for, although it may still execute. */
+  void abandonAttempt() {
+    if (firstAbandonedAttempt == 0) {
+      firstAbandonedAttempt = attempt;
+    }
+  }
+
+  /** Returns whether an abandoned attempt may have changed state. */
+  boolean mayBeApplied() {
+    return firstAbandonedAttempt != 0 && request.hasRequestId();
+  }
+
+  long getLatestCallId() {
+    return CallIds.createCallId(number, attempt);
+  }
+
+  /**
+   * Returns whether no other attempt can succeed after this rejection. Only the rejection of a
+   * retry is recorded, so that of the first abandoned attempt does not bind the attempts sent after
+   * it.
+   */
+  boolean isFinalRejection(long callId) {
+    return callId == getLatestCallId()
+        || !request.hasRequestId()
+        || callId > CallIds.createCallId(number, firstAbandonedAttempt);
+  }
+
+  void delayNextAttempt(long nowNanos) {
+    notBeforeNanos = nowNanos + backoffNanos;
+    backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+  }
+}

@@ -1,0 +1,62 @@
+package io.tierflow.gateway.routing;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.TimeOffsetRange;
+import java.util.List;
+
+/**
+ * Estimates the time of a partition's slots from the samples in responses and the monotonic clock.
+ * A delayed response understates the time, so the estimate uses the largest offset of the last two
+ * sample windows.
+ */
+public final class PartitionClock {
+  private static final long WINDOW_NANOS = SECONDS.toNanos(1);
+  private static final long NO_OFFSET = Long.MIN_VALUE;
+
+  private long currentOffsetMillis = NO_OFFSET;
+  private long previousOffsetMillis = NO_OFFSET;
+  private long windowEndNanos;
+
+  private TimeOffsets slotOffsets = TimeOffsets.NONE;
+
+  void addSample(long partitionTimeMillis, List<TimeOffsetRange> offsetRanges, long nowNanos) {
+    if (!offsetRanges.equals(slotOffsets.ranges())) {
+      // The calendar time may have gone back.
+      slotOffsets = new TimeOffsets(offsetRanges);
+      currentOffsetMillis = NO_OFFSET;
+      previousOffsetMillis = NO_OFFSET;
+    }
+    if (nowNanos >= windowEndNanos) {
+      previousOffsetMillis = currentOffsetMillis;
+      currentOffsetMillis = NO_OFFSET;
+      windowEndNanos = nowNanos + WINDOW_NANOS;
+    }
+    currentOffsetMillis =
+        Math.max(currentOffsetMillis, partitionTimeMillis - NANOSECONDS.toMillis(nowNanos));
+  }
+
+  public boolean hasSample() {
+    return currentOffsetMillis != NO_OFFSET;
+  }
+
+  /** Requires a sample. */
+  long getSlotMillis(int slot, long nowNanos) {
+    return getMillis(nowNanos) + slotOffsets.getOffsetMillis(slot);
+  }
+
+  /** Returns a time that no slot is behind. Requires a sample. */
+  public long getEarliestSlotMillis(long nowNanos) {
+    return getMillis(nowNanos)
+        + slotOffsets.ranges().stream()
+            .mapToLong(range -> range.getOffset().getMillis())
+            .reduce(0, Math::min);
+  }
+
+  /** Returns the calendar time. Requires a sample. */
+  public long getMillis(long nowNanos) {
+    return Math.max(currentOffsetMillis, previousOffsetMillis) + NANOSECONDS.toMillis(nowNanos);
+  }
+}

@@ -1,0 +1,64 @@
+package io.tierflow.gateway.routing;
+
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+
+/** The results of calls that no partition has answered. */
+public final class RoutingFailures {
+  // Messages of outcomes that are safe to retry avoid the word "partition", which makes the Node.js
+  // SDK give up.
+  public static final CallResult OVERLOADED =
+      CallResult.createFailure(
+          Outcome.OVERLOADED,
+          "The cluster is overloaded. The request was not applied; retry later");
+  public static final CallResult TOO_MANY_LARGE_CALLS =
+      CallResult.createFailure(
+          Outcome.OVERLOADED,
+          "The node queues at most %d MiB of requests over %d KiB. This one was not applied; retry later"
+              .formatted(
+                  LargeCallQueue.MAX_WAITING_BYTES >> 20, LargeCallQueue.MIN_CALL_BYTES >> 10));
+  static final CallResult DISK_FULL =
+      CallResult.createFailure(
+          Outcome.OVERLOADED, "A node's disk is nearly full. The request was not applied");
+  static final CallResult UNAVAILABLE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "No leader answered before the timeout. The request was not applied");
+  static final CallResult UNKNOWN =
+      CallResult.createFailure(
+          Outcome.UNKNOWN,
+          "The outcome is unknown: the partition did not confirm the request in time, and may have"
+              + " applied it. A retry is safe only if both calls have the same idempotency-key");
+
+  public static final CallResult NOT_JOINED =
+      CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
+
+  static final CallResult UNREACHABLE =
+      CallResult.createFailure(
+          Outcome.UNAVAILABLE,
+          "This node cannot reach the replicas for this request. It was not applied; try another node");
+
+  private RoutingFailures() {}
+
+  /** Returns {@link #UNKNOWN}, with {@code awaitedInstanceKey} in its message unless that is 0. */
+  static CallResult createUnknownOutcome(long awaitedInstanceKey) {
+    return awaitedInstanceKey == 0
+        ? UNKNOWN
+        : CallResult.createFailure(
+            Outcome.UNKNOWN,
+            UNKNOWN.response().getErrorMessage() + ". " + describeHold(awaitedInstanceKey));
+  }
+
+  /** Returns {@link #UNAVAILABLE} if {@code awaitedInstanceKey} is 0, or else reports that key. */
+  static CallResult createUnavailable(long awaitedInstanceKey) {
+    return awaitedInstanceKey == 0
+        ? UNAVAILABLE
+        : CallResult.createFailure(
+            Outcome.UNAVAILABLE,
+            "The request timed out and was not applied. " + describeHold(awaitedInstanceKey));
+  }
+
+  private static String describeHold(long instanceKey) {
+    return "The request waited for an unfinished step of process instance " + instanceKey;
+  }
+}

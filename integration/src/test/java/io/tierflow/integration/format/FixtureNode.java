@@ -1,0 +1,146 @@
+package io.tierflow.integration.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.camunda.client.CamundaClient;
+import io.tierflow.cli.ClientOptions;
+import io.tierflow.cli.Main;
+import io.tierflow.integration.support.ChildProcess;
+import io.tierflow.integration.support.ClockOffsetAgent;
+import io.tierflow.integration.support.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/** A single node process whose wall clock starts at a given time. Closing kills it. */
+public final class FixtureNode implements AutoCloseable {
+  public final CamundaClient client;
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final ChildProcess child;
+  private final URI restAddress;
+
+  public FixtureNode(Path dataDirectory, Instant startTime) throws IOException {
+    this(dataDirectory, startTime, System.getProperty("java.class.path"));
+  }
+
+  FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
+    int grpcPort = TestCluster.findFreeBasePort();
+    restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
+    child =
+        ChildProcess.start(
+            dataDirectory.getParent(),
+            Map.of(),
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + Path.of(System.getProperty("tierflow.home"), "config", "node-jvm.options"),
+                "-XX:ActiveProcessorCount=2",
+                ClockOffsetAgent.createJvmOption(dataDirectory.getParent(), startTime),
+                "-cp",
+                classPath,
+                Main.class.getName(),
+                "node",
+                "start",
+                "--data-dir=" + dataDirectory,
+                "--grpc-port=" + grpcPort,
+                "--http-port=" + (grpcPort + 1),
+                "--cluster-port=" + (grpcPort + 2),
+                "--partitions=2",
+                "--state-memory=128MiB",
+                "--min-free-disk=1MiB",
+                "--warm-up=0s"));
+    client =
+        CamundaClient.newClientBuilder()
+            .applyEnvironmentVariableOverrides(false)
+            .grpcAddress(URI.create("http://127.0.0.1:" + grpcPort))
+            .restAddress(restAddress)
+            .preferRestOverGrpc(false)
+            .defaultRequestTimeout(TestCluster.TIMEOUT)
+            .build();
+  }
+
+  /** The property {@code fixture.release} is the directory of an unpacked release. */
+  static String getReleaseClassPath() {
+    return Path.of(System.getProperty("fixture.release"), "lib", "*")
+        + File.pathSeparator
+        + Path.of(System.getProperty("tierflow.home"), "integration/target/test-classes");
+  }
+
+  /** Fails if the node exits or quarantines its disk. */
+  public void waitUntilServing() throws Exception {
+    TestCluster.waitUntil(
+        "the node serves",
+        () -> {
+          assertThat(child.readOutput()).doesNotContain("is damaged");
+          assertThat(child.process().isAlive()).as(child.readOutput()).isTrue();
+          try {
+            String probe = "{\"name\":\"probe\",\"correlationKey\":\"probe\",\"timeToLive\":0}";
+            return sendRequest(createPost("/messages/publication", probe)).statusCode() == 200;
+          } catch (IOException notListening) {
+            return false;
+          }
+        });
+  }
+
+  /** Returns the key of the instance. */
+  long createInstance(String body, String idempotencyKey) throws Exception {
+    HttpRequest.Builder request =
+        createPost("/process-instances", body).header("idempotency-key", idempotencyKey);
+    return parseSuccess(sendRequest(request)).path("processInstanceKey").asLong();
+  }
+
+  public JsonNode getInstance(long instanceKey) throws Exception {
+    return parseSuccess(requestInstance(instanceKey));
+  }
+
+  JsonNode searchItems(String resource, String filter) throws Exception {
+    String body = "{\"filter\":%s}".formatted(filter);
+    return parseSuccess(sendRequest(createPost("/" + resource + "/search", body))).path("items");
+  }
+
+  public boolean hasEnded(long instanceKey) throws Exception {
+    return requestInstance(instanceKey).statusCode() == 404;
+  }
+
+  /** Sends SIGTERM, on which the node flushes its state to tables. */
+  void stopGracefully() {
+    child.process().destroy();
+    child.process().onExit().join();
+  }
+
+  @Override
+  public void close() {
+    child.close();
+    client.close();
+    http.close();
+  }
+
+  private HttpResponse<String> requestInstance(long instanceKey) throws Exception {
+    return sendRequest(
+        HttpRequest.newBuilder(restAddress.resolve("/v2/process-instances/" + instanceKey)));
+  }
+
+  private HttpRequest.Builder createPost(String path, String body) {
+    return HttpRequest.newBuilder(restAddress.resolve("/v2" + path))
+        .POST(HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  private HttpResponse<String> sendRequest(HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static JsonNode parseSuccess(HttpResponse<String> response) throws IOException {
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return ClientOptions.parseJson(response.body());
+  }
+}

@@ -1,0 +1,71 @@
+package io.tierflow.integration.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.integration.support.ChildProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("process")
+class PackagingTest {
+  private static final Path HOME =
+      Path.of(System.getProperty("tierflow.home")).toAbsolutePath().normalize();
+  private static final Pattern INCLUDE = Pattern.compile("<include>(.*?)</include>");
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([\\w./-]+)(#[^)]*)?\\)");
+
+  @TempDir Path directory;
+
+  @Test
+  void tarballContainsEveryFileThatTheManualLinksTo() throws IOException {
+    List<PathMatcher> includes =
+        INCLUDE
+            .matcher(Files.readString(HOME.resolve("packaging/tarball.xml")))
+            .results()
+            .map(match ->
+                HOME.getFileSystem()
+                    .getPathMatcher("glob:" + match.group(1).replace("/**", "{,/**}")))
+            .toList();
+    List<Path> pages;
+    try (Stream<Path> docs = Files.list(HOME.resolve("docs"))) {
+      pages =
+          Stream.concat(
+                  docs.filter(file -> file.toString().endsWith(".md")),
+                  Stream.of("README.md", "CHANGELOG.md", "examples/README.md").map(HOME::resolve))
+              .toList();
+    }
+
+    for (Path page : pages) {
+      Stream<Path> targets =
+          RELATIVE_LINK
+              .matcher(Files.readString(page))
+              .results()
+              .map(match -> page.resolveSibling(match.group(1)).normalize());
+      assertThat(Stream.concat(Stream.of(page), targets).map(HOME::relativize))
+          .as("%s and its links", page)
+          .allMatch(file -> includes.stream().anyMatch(include -> include.matches(file)));
+    }
+  }
+
+  @Test
+  void nodeOptionsAllowASmallerHeap() throws IOException {
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin/java").toString(),
+            "@" + HOME.resolve("config/node-jvm.options"),
+            "-Xmx256m",
+            "-Xlog:gc+init",
+            "-version");
+    try (ChildProcess java = ChildProcess.start(directory, Map.of(), command)) {
+      assertThat(java.awaitSuccess()).contains("Heap Initial Capacity: 256M");
+    }
+  }
+}

@@ -1,0 +1,435 @@
+package io.tierflow.node.core;
+
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.control.ControlPlane;
+import io.tierflow.control.state.Groups;
+import io.tierflow.engine.WorkflowEngine;
+import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.node.health.HealthMonitor;
+import io.tierflow.node.relay.RelayNetwork;
+import io.tierflow.node.replica.CoreSettings;
+import io.tierflow.node.replica.NodeDisk;
+import io.tierflow.node.replica.ReplicaLoop;
+import io.tierflow.node.replica.ReplicaLoops;
+import io.tierflow.node.status.ClusterHealthTracker;
+import io.tierflow.node.status.StatusCollector;
+import io.tierflow.partition.host.PartitionObserver;
+import io.tierflow.protocol.schema.ClusterView;
+import io.tierflow.protocol.schema.ClusterViewRequest;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Group;
+import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.StatusQuery;
+import io.tierflow.protocol.schema.Traffic;
+import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.raft.api.MetadataConfirmation;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.host.ReplicaHost;
+import io.tierflow.raft.policy.SnapshotRateLimiter;
+import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.Network;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * All deterministic components of one node, and the dispatch of messages and metadata among them.
+ * Confined to the main event loop. The process and the simulator both run this class.
+ */
+public final class NodeCore implements Network.Listener {
+  /** Recovered replicas wait this long for the stored metadata, which balances the loops. */
+  private static final long METADATA_TIMEOUT_NANOS = 200_000_000;
+
+  private static final long CATCH_UP_POLL_NANOS = 200_000_000;
+  private static final long HEARD_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** These change nothing on the sender's word, or are filtered by the control plane. */
+  private static final Set<Envelope.BodyCase> ACCEPTED_FROM_ANY_NODE =
+      EnumSet.of(
+          Envelope.BodyCase.CONTROL, Envelope.BodyCase.REQUESTS, Envelope.BodyCase.STATUS_QUERY);
+
+  private final LoopContext context;
+  private final RelayNetwork relay;
+  private final ReplicaLoops replicaLoops;
+  private final ControlPlane control;
+  private final GatewayCore gateway;
+  private final StatusCollector statusCollector;
+  private final ClusterHealthTracker clusterHealth;
+  private final HealthMonitor healthMonitor;
+  private final RecoveryCommands recoveryCommands;
+  private final long diskId;
+  private final String grpcAddress;
+  private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
+  private Metadata metadata = Metadata.getDefaultInstance();
+  private Set<Integer> nearlyFullNodeIds = Set.of();
+  private boolean diskNearlyFull;
+  private boolean warmingUp;
+  private boolean hasLedPartition;
+  private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
+  private Supplier<List<String>> damageSource = List::of;
+
+  /** The first of {@code contexts} is the main loop. {@code observer} runs on any of them. */
+  public NodeCore(
+      List<LoopContext> contexts,
+      CoreSettings settings,
+      NodeDisk disk,
+      ProcessCache processes,
+      PartitionObserver observer) {
+    relay = new RelayNetwork(contexts.getFirst(), this::dispatchEnvelope);
+    context = contexts.getFirst().withNetwork(relay);
+    grpcAddress = settings.control().localMember().getGrpcAddress();
+    gateway = new GatewayCore(context, settings.gateway());
+    control =
+        new ControlPlane(
+            context,
+            settings.control(),
+            disk.metadataFiles(),
+            disk.log().getDiskId(),
+            disk.origin(),
+            this::onMetadata,
+            gateway::updateRouting,
+            this::onRecordConfirmed);
+    SnapshotRateLimiter snapshotRate =
+        new SnapshotRateLimiter(settings.raft().snapshotBytesPerSecond());
+    List<ReplicaLoop> loops = new ArrayList<>();
+    for (LoopContext loopContext : contexts) {
+      loops.add(
+          new ReplicaLoop(
+              loopContext.withNetwork(relay),
+              context.loop(),
+              settings,
+              disk,
+              snapshotRate,
+              host ->
+                  new WorkflowEngine(
+                      host,
+                      processes,
+                      control.getDeploymentReader(),
+                      settings.failedGatewayLeaseMillis()),
+              observer,
+              new ReplicaEvents()));
+    }
+    replicaLoops =
+        new ReplicaLoops(context.nodeId(), List.copyOf(loops), disk.log().getRecoveredGroupIds());
+    clusterHealth = new ClusterHealthTracker(context);
+    healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
+    diskId = disk.log().getDiskId();
+    statusCollector = new StatusCollector(context, control, this::getMetadata);
+    recoveryCommands = new RecoveryCommands(context, statusCollector, control, replicaLoops);
+  }
+
+  public void start() {
+    relay.start();
+    healthMonitor.start();
+    control.start(() -> context.loop().schedule(METADATA_TIMEOUT_NANOS, replicaLoops::start));
+  }
+
+  /** From now on, the node asks for its share of the workers whenever it becomes ready. */
+  public void startBalancingWorkers(BooleanSupplier isReady) {
+    ClusterViewRequest request = ClusterViewRequest.getDefaultInstance();
+    new WorkerBalancer(context, isReady, callback -> collectClusterView(request, callback))
+        .checkReadiness();
+  }
+
+  public GatewayCore getGateway() {
+    return gateway;
+  }
+
+  public ControlPlane getControlPlane() {
+    return control;
+  }
+
+  public RecoveryCommands getRecoveryCommands() {
+    return recoveryCommands;
+  }
+
+  public ClusterHealthTracker getClusterHealth() {
+    return clusterHealth;
+  }
+
+  /** Whether the metadata lists this node with its current disk. */
+  public boolean isRecordedMember() {
+    return metadata.getMembersList().stream()
+        .anyMatch(member -> member.getNodeId() == context.nodeId() && member.getDiskId() == diskId);
+  }
+
+  public ReplicaLoops getReplicaLoops() {
+    return replicaLoops;
+  }
+
+  /** Whether this process has been the leader of any partition. */
+  public boolean hasLedPartition() {
+    return hasLedPartition;
+  }
+
+  /** Has cluster id 0 until the node has joined a cluster. */
+  public Metadata getMetadata() {
+    return metadata;
+  }
+
+  /**
+   * While the disk is nearly full, the partitions on this node refuse new instances and messages.
+   */
+  public void setDiskUsage(long usableBytes, long totalBytes, boolean nearlyFull) {
+    diskNearlyFull = nearlyFull;
+    control.setDiskUsage(usableBytes, totalBytes);
+    control.setDiskNearlyFull(nearlyFull);
+    clusterHealth.setDiskNearlyFull(nearlyFull);
+    replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setDiskNearlyFull(nearlyFull));
+  }
+
+  void setRewriteDiskBytes(long byteCount) {
+    clusterHealth.setRewriteDiskBytes(byteCount);
+    Map<Integer, Long> peerBytesByNode = clusterHealth.getRewriteDiskBytesByNode();
+    replicaLoops.runOnPartitionLoops(loop -> {
+      loop.getPartitions().setRewriteDiskBytes(byteCount);
+      loop.getPartitions().setPeerRewriteDiskBytes(peerBytesByNode);
+    });
+  }
+
+  public HealthMonitor getHealthMonitor() {
+    return healthMonitor;
+  }
+
+  /** During the warm-up, the node serves calls but reports that it is not ready. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    warmingUp = isWarmingUp;
+    gateway.setWarmingUp(warmingUp);
+  }
+
+  public boolean isWarmingUp() {
+    return warmingUp;
+  }
+
+  public void setDamageSource(Supplier<List<String>> source) {
+    damageSource = source;
+  }
+
+  public void setTrafficSource(Supplier<Traffic> source) {
+    trafficSource = source;
+  }
+
+  public void collectClusterView(ClusterViewRequest request, Consumer<ClusterView> callback) {
+    statusCollector.collectClusterView(request, callback);
+  }
+
+  @Override
+  public void onMessage(int fromNodeId, Envelope envelope) {
+    relay.onMessage(fromNodeId, envelope);
+  }
+
+  private void dispatchEnvelope(int fromNodeId, Envelope envelope) {
+    if (!ACCEPTED_FROM_ANY_NODE.contains(envelope.getBodyCase())
+        && !control.acceptSender(fromNodeId)) {
+      return;
+    }
+    switch (envelope.getBodyCase()) {
+      case RAFT ->
+          replicaLoops.runOnOwner(
+              envelope.getRaft().getGroupId(),
+              loop -> loop.getReplicas().onRaftMessage(fromNodeId, envelope.getRaft()));
+      case HEARTBEAT ->
+          replicaLoops.runOnAll(
+              loop -> loop.getReplicas().onHeartbeat(fromNodeId, envelope.getHeartbeat()));
+      case HEALTH_PROBE -> {
+        lastProbeNanosByNode.put(fromNodeId, context.loop().getMonotonicNanos());
+        healthMonitor.onProbe(fromNodeId, envelope.getHealthProbe());
+      }
+      case REQUESTS ->
+          sendToPartition(envelope.getRequests().getPartitionId(), fromNodeId, envelope);
+      case SLOT_COMMANDS ->
+          sendToPartition(envelope.getSlotCommands().getPartitionId(), fromNodeId, envelope);
+      case HANDOFF ->
+          sendToPartition(envelope.getHandoff().getToPartitionId(), fromNodeId, envelope);
+      case RESPONSES -> gateway.onResponses(fromNodeId, envelope.getResponses());
+      case LEADER -> onLeaderHint(envelope.getLeader());
+      case SLOT_OWNER ->
+          replicaLoops.runOnPartitionLoops(
+              loop -> loop.getPartitions().onSlotOwner(envelope.getSlotOwner()));
+      case CONTROL -> control.onMessage(fromNodeId, envelope.getControl());
+      case STATUS_QUERY ->
+          replicaLoops.collectStatus(
+              local -> answerStatusQuery(fromNodeId, envelope.getStatusQuery(), local));
+      case NODE_STATUS -> onNodeStatus(envelope.getNodeStatus());
+      case RELOCATE_WORKERS -> gateway.relocateWorkers(envelope.getRelocateWorkers());
+      case LINK_REPORT, RELAYED, PROCESS_CHECK, BODY_NOT_SET -> {}
+    }
+  }
+
+  @Override
+  public void onConnectionReset(int nodeId) {
+    lastProbeNanosByNode.remove(nodeId);
+    replicaLoops.runOnAll(loop -> {
+      loop.getReplicas().onConnectionReset(nodeId);
+      loop.getPartitions().onConnectionReset(nodeId);
+    });
+    control.onConnectionReset(nodeId);
+    gateway.onConnectionReset(nodeId);
+  }
+
+  private void sendToPartition(int partitionId, int fromNodeId, Envelope envelope) {
+    replicaLoops.runOnOwner(
+        partitionId, loop -> loop.getPartitions().onMessage(partitionId, fromNodeId, envelope));
+  }
+
+  private void onNodeStatus(NodeStatus status) {
+    if (status.getQueryId() == ClusterHealthTracker.ANNOUNCEMENT_QUERY_ID) {
+      clusterHealth.onAnnouncement(status);
+      updateNearlyFullNodes();
+      forwardLeaderHints(status);
+    } else {
+      statusCollector.onNodeStatus(status);
+    }
+  }
+
+  /**
+   * A partition sends only to the leader that it knows, and a dead one gives no hint. The node may
+   * have missed {@link #announceLeadership}, and the record changes only with a control quorum.
+   */
+  private void forwardLeaderHints(NodeStatus announcement) {
+    List<LeaderHint> hints =
+        announcement.getEnginesList().stream()
+            .map(engine ->
+                LeaderHint.newBuilder()
+                    .setGroupId(engine.getPartitionId())
+                    .setTerm(engine.getTerm())
+                    .setNodeId(announcement.getNodeId())
+                    .build())
+            .toList();
+    replicaLoops.runOnPartitionLoops(loop -> hints.forEach(loop.getPartitions()::onLeaderHint));
+  }
+
+  private void onLeaderHint(LeaderHint hint) {
+    if (hint.getGroupId() == Groups.CONTROL_GROUP_ID) {
+      control.onLeaderHint(hint);
+    } else {
+      replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().onLeaderHint(hint));
+      gateway.onLeaderHint(hint);
+      clusterHealth.recordEngine(hint.getGroupId());
+    }
+  }
+
+  private void onMetadata(Metadata updated) {
+    metadata = updated;
+    relay.onMetadata(updated);
+    gateway.onMetadata(updated);
+    updateNearlyFullNodes();
+    replicaLoops.onMetadata(updated);
+    healthMonitor.onMetadata(updated);
+  }
+
+  private void updateNearlyFullNodes() {
+    Set<Integer> nodeIds = clusterHealth.findNearlyFullNodeIds(metadata);
+    if (!nodeIds.equals(nearlyFullNodeIds)) {
+      nearlyFullNodeIds = nodeIds;
+      replicaLoops.runOnPartitionLoops(loop -> loop.getPartitions().setNearlyFullNodeIds(nodeIds));
+    }
+  }
+
+  private void onRecordConfirmed(MetadataConfirmation evidence) {
+    replicaLoops.onRecordConfirmed(evidence);
+    if (evidence == MetadataConfirmation.CONTROL_QUORUM) {
+      acceptDiskAfterCatchUp();
+    }
+  }
+
+  private void acceptDiskAfterCatchUp() {
+    replicaLoops.collectStatus(local -> {
+      Set<Integer> caughtUpGroupIds =
+          local.replicas().stream()
+              .filter(replica -> replica.admitted() && replica.catchUp().caughtUp())
+              .map(ReplicaStatus::groupId)
+              .collect(Collectors.toSet());
+      if (caughtUpGroupIds.containsAll(getAssignedGroupIds())) {
+        control.acceptDisk();
+      } else {
+        context.loop().schedule(CATCH_UP_POLL_NANOS, this::acceptDiskAfterCatchUp);
+      }
+    });
+  }
+
+  /** Failover does not wait for the control tier: a new leader notifies every node directly. */
+  private void announceLeadership(LeaderHint leader) {
+    Envelope announcement = Envelope.newBuilder().setLeader(leader).build();
+    for (Member member : metadata.getMembersList()) {
+      context.network().send(member.getNodeId(), announcement);
+    }
+  }
+
+  private void answerStatusQuery(int fromNodeId, StatusQuery query, ReplicaLoops.Status local) {
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder()
+            .setQueryId(query.getQueryId())
+            .setNodeId(context.nodeId())
+            .setDiskNearlyFull(diskNearlyFull)
+            .addAllDiskDamages(damageSource.get())
+            .setWarmingUp(warmingUp)
+            .setHealth(healthMonitor.getHealth())
+            .setDelayNanos(healthMonitor.getDelayNanos())
+            .setWallClockMillis(context.loop().getWallClockMillis())
+            .setIgnoredClockStepMillis(context.loop().getWallClock().getIgnoredStepMillis())
+            .setDiskId(diskId)
+            .setGrpcAddress(grpcAddress)
+            .setDiskOutdated(control.isDiskOutdated())
+            .addAllDivergedNodeIds(control.getDivergedNodeIds())
+            .addAllUnlinkedNodeIds(relay.getUnlinkedNodeIds())
+            .setTraffic(trafficSource.get());
+    lastProbeNanosByNode.forEach((nodeId, nanos) -> {
+      if (context.loop().getMonotonicNanos() - nanos < HEARD_TIMEOUT_NANOS) {
+        status.addHeardNodeIds(nodeId);
+      }
+    });
+    if (!warmingUp && !gateway.isJobDeliveryStopped()) {
+      status.setWorkers(gateway.getWorkerCounts());
+    }
+    StatusCollector.addStatuses(status, local.replicas(), local.engines());
+    context.network().send(fromNodeId, Envelope.newBuilder().setNodeStatus(status).build());
+  }
+
+  private final class ReplicaEvents implements ReplicaLoop.Listener {
+    @Override
+    public void onLeadershipStarted(LeaderHint leader) {
+      hasLedPartition |= leader.getGroupId() != Groups.CONTROL_GROUP_ID;
+      announceLeadership(leader);
+    }
+
+    @Override
+    public void onLeaderLearned(LeaderHint leader) {
+      onLeaderHint(leader);
+    }
+
+    @Override
+    public LeaderSession.Listener onControlSessionStarted(LeaderSession session) {
+      return control.onSessionStarted(session);
+    }
+
+    @Override
+    public void reportGroup(GroupReport report) {
+      control.reportGroup(report);
+    }
+
+    @Override
+    public void withdrawReport(int groupId) {
+      control.withdrawReport(groupId);
+    }
+  }
+
+  /** Returns the groups in which the metadata gives this node a replica, on any of its disks. */
+  public List<Integer> getAssignedGroupIds() {
+    return getMetadata().getGroupsList().stream()
+        .filter(group -> !group.getRetired() && ReplicaHost.hasReplicaOn(group, context.nodeId()))
+        .map(Group::getGroupId)
+        .toList();
+  }
+}

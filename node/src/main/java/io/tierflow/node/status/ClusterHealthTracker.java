@@ -1,0 +1,130 @@
+package io.tierflow.node.status;
+
+import io.tierflow.gateway.call.ClusterHealth;
+import io.tierflow.partition.EngineStatus;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.runtime.LoopContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Tracks which nodes and engines run, from announcements that every node sends to every member. The
+ * control group's records cannot tell, because an outage usually stops that group too, and they
+ * then keep their last values. Confined to the main loop.
+ */
+public final class ClusterHealthTracker implements ClusterHealth {
+  /** The {@code query_id} of a {@link NodeStatus} that answers no query. */
+  public static final long ANNOUNCEMENT_QUERY_ID = 0;
+
+  private static final long INTERVAL_NANOS = 750_000_000;
+
+  /** Longer than an interval and a failover together, so that an election changes nothing. */
+  private static final long TIMEOUT_NANOS = 3_000_000_000L;
+
+  private final LoopContext context;
+  private final long startNanos;
+  private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
+  private final Map<Integer, Long> announcedNanosByPartition = new HashMap<>();
+  private final Map<Integer, Boolean> isDiskNearlyFullByNode = new HashMap<>();
+  private final Map<Integer, Long> rewriteDiskBytesByNode = new HashMap<>();
+  private boolean isDiskNearlyFull;
+  private long rewriteDiskBytes;
+  private long nextAnnouncementNanos;
+  private volatile long lastEngineNanos;
+
+  public ClusterHealthTracker(LoopContext context) {
+    this.context = context;
+    startNanos = context.loop().getMonotonicNanos();
+    nextAnnouncementNanos = startNanos;
+    lastEngineNanos = startNanos - TIMEOUT_NANOS;
+  }
+
+  /** Call several times a second with the local engines. */
+  public void announceEngines(Metadata metadata, List<EngineStatus> engines) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    engines.forEach(engine -> recordEngine(engine.partitionId()));
+    announcedNanosByPartition.values().removeIf(nanos -> !isRecent(nanos));
+    if (nowNanos - nextAnnouncementNanos < 0) {
+      return;
+    }
+    nextAnnouncementNanos = nowNanos + INTERVAL_NANOS;
+    NodeStatus.Builder status =
+        NodeStatus.newBuilder()
+            .setQueryId(ANNOUNCEMENT_QUERY_ID)
+            .setNodeId(context.nodeId())
+            .setDiskNearlyFull(isDiskNearlyFull)
+            .setRewriteDiskBytes(rewriteDiskBytes);
+    StatusCollector.addStatuses(status, List.of(), engines);
+    Envelope envelope = Envelope.newBuilder().setNodeStatus(status).build();
+    metadata
+        .getMembersList()
+        .forEach(member -> context.network().send(member.getNodeId(), envelope));
+  }
+
+  @Override
+  public boolean hasAnyEngine() {
+    return isRecent(lastEngineNanos);
+  }
+
+  @Override
+  public boolean hasEngine(int partitionId) {
+    Long announcedNanos = announcedNanosByPartition.get(partitionId);
+    return announcedNanos != null && isRecent(announcedNanos);
+  }
+
+  @Override
+  public boolean isNodeReachable(int nodeId) {
+    return isRecent(announcedNanosByNode.getOrDefault(nodeId, startNanos));
+  }
+
+  public void setDiskNearlyFull(boolean isNearlyFull) {
+    isDiskNearlyFull = isNearlyFull;
+  }
+
+  /** Returns the running nodes with a nearly full disk. The record serves until an announcement. */
+  public Set<Integer> findNearlyFullNodeIds(Metadata metadata) {
+    return metadata.getMembersList().stream()
+        .filter(member -> member.getState() != Member.State.DOWN && hasNearlyFullDisk(member))
+        .map(Member::getNodeId)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** A member's silence counts only once announcements arrive, if only this node's own. */
+  private boolean hasNearlyFullDisk(Member member) {
+    return isDiskNearlyFullByNode.getOrDefault(member.getNodeId(), member.getDiskNearlyFull())
+        && (announcedNanosByNode.isEmpty() || isNodeReachable(member.getNodeId()));
+  }
+
+  public void setRewriteDiskBytes(long byteCount) {
+    rewriteDiskBytes = byteCount;
+  }
+
+  /** Returns the announced space for optional rewrites of each reachable node. */
+  public Map<Integer, Long> getRewriteDiskBytesByNode() {
+    return rewriteDiskBytesByNode.entrySet().stream()
+        .filter(entry -> isNodeReachable(entry.getKey()))
+        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  public void onAnnouncement(NodeStatus status) {
+    rewriteDiskBytesByNode.put(status.getNodeId(), status.getRewriteDiskBytes());
+    isDiskNearlyFullByNode.put(status.getNodeId(), status.getDiskNearlyFull());
+    announcedNanosByNode.put(status.getNodeId(), context.loop().getMonotonicNanos());
+    status.getEnginesList().forEach(engine -> recordEngine(engine.getPartitionId()));
+  }
+
+  public void recordEngine(int partitionId) {
+    lastEngineNanos = context.loop().getMonotonicNanos();
+    announcedNanosByPartition.put(partitionId, lastEngineNanos);
+  }
+
+  private boolean isRecent(long nanos) {
+    return context.loop().getMonotonicNanos() - nanos < TIMEOUT_NANOS;
+  }
+}

@@ -1,0 +1,294 @@
+package io.tierflow.partition.command;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.engine.api.StateMiss;
+import io.tierflow.engine.api.Transaction;
+import io.tierflow.engine.api.WorkMeter;
+import io.tierflow.partition.commit.PartitionCounters;
+import io.tierflow.partition.commit.PendingEntry;
+import io.tierflow.partition.commit.StateOverlay;
+import io.tierflow.partition.host.CommandResources;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.Mutations;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.schema.Mutation;
+import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a command. Nothing outside it changes before {@link #commitTo}. */
+final class OverlayTransaction implements Transaction {
+  /** Bounds the time for which one attempt reads the store; further records load on the pool. */
+  private static final int MAX_READS_ON_LOOP = 64;
+
+  private record RecordSizes(List<Integer> byteCounts) {}
+
+  private final StateOverlay overlay;
+  private final DecodedRecordCache decodedRecords;
+  private final PartitionCounters counters;
+  private final Command command;
+  private final int slot;
+  private final Runnable onMissResolved;
+  private final @Nullable Supplier<CommandResources> resources;
+  private final List<StateOverlay.Cell> readCells = new ArrayList<>(4);
+
+  /** In the order of their last writes. A range deletion is its own map key. */
+  private final Map<Object, Mutation> lastMutationByKey = new LinkedHashMap<>();
+
+  private final List<ByteString> prefetchKeys = new ArrayList<>(0);
+  private final List<Runnable> successActions = new ArrayList<>(4);
+  private final WorkMeter workMeter = new WorkMeter();
+  private long nextKeyCounter;
+  private long writtenBytes;
+  private int computationCount;
+  private boolean missed;
+
+  /**
+   * @param onMissResolved called once, in a later task, if the transaction misses a record
+   * @param resources null for an attempt that only prefetches, and stops where it would need them
+   */
+  OverlayTransaction(
+      StateOverlay overlay,
+      DecodedRecordCache decodedRecords,
+      PartitionCounters counters,
+      Command command,
+      Runnable onMissResolved,
+      @Nullable Supplier<CommandResources> resources) {
+    this.resources = resources;
+    this.overlay = overlay;
+    this.decodedRecords = decodedRecords;
+    this.counters = counters;
+    this.command = command;
+    this.slot = command.slot;
+    this.onMissResolved = onMissResolved;
+    this.nextKeyCounter = counters.nextKeyCounter;
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return counters.timeMillis + getTimeOffset().getMillis();
+  }
+
+  @Override
+  public TimeOffset getTimeOffset() {
+    return counters.timeOffsets.getOffset(slot);
+  }
+
+  @Override
+  public UnverifiedDowntime getUnverifiedDowntime() {
+    return counters.unverifiedDowntime;
+  }
+
+  @Override
+  public long generateKey() {
+    return Keys.createKey(slot, nextKeyCounter++);
+  }
+
+  @Override
+  public @Nullable ByteString get(ByteString key) {
+    Mutation written = lastMutationByKey.get(key);
+    if (written != null) {
+      return countRead(written.hasValue() ? written.getValue() : null);
+    }
+    if (StorageKeys.getSlotOrNamespace(key) != StorageKeys.DEFINITION_NAMESPACE) {
+      checkSlot(key);
+    }
+    StateOverlay.Cell cell = readCell(key);
+    if (!cell.isLoaded()) {
+      registerMiss(cell::awaitLoad);
+      throw new StateMiss();
+    }
+    return countRead(cell.getValue());
+  }
+
+  @Override
+  public boolean tryLoad(ByteString key) {
+    checkSlot(key);
+    StateOverlay.Cell cell = readCell(key);
+    if (!cell.isLoaded()) {
+      registerMiss(cell::awaitLoad);
+    }
+    return cell.isLoaded();
+  }
+
+  @Override
+  public void prefetchKey(ByteString key) {
+    prefetchKeys.add(key);
+  }
+
+  @Override
+  public <T> T getDecoded(ByteString key, Class<T> type, Function<ByteString, T> decoder) {
+    Object decoded = decodedRecords.getDecoded(key, command.pinnedDecodedRecords);
+    if (decoded != null) {
+      return type.cast(decoded);
+    }
+    registerMiss(waiter ->
+        decodedRecords.decodeRecord(
+            key,
+            overlay.createReader(key),
+            decoder,
+            result -> {
+              command.pinDecodedRecord(key, result);
+              waiter.run();
+            }));
+    throw new StateMiss();
+  }
+
+  /** A record can be deleted during the read. The next attempt then asks for other keys. */
+  @Override
+  public List<Integer> measureRecords(List<ByteString> keys) {
+    List<Supplier<@Nullable ByteString>> readers = new ArrayList<>(keys.size());
+    keys.forEach(key -> readers.add(overlay.createReader(key)));
+    return computeInBackground(
+            keys,
+            RecordSizes.class,
+            _ -> new RecordSizes(readers.stream().map(OverlayTransaction::readSize).toList()))
+        .byteCounts();
+  }
+
+  private static int readSize(Supplier<@Nullable ByteString> reader) {
+    ByteString value = reader.get();
+    return value == null ? 0 : value.size();
+  }
+
+  @Override
+  public void put(ByteString key, ByteString value) {
+    addMutation(Mutation.newBuilder().setKey(key).setValue(value).build());
+  }
+
+  @Override
+  public void delete(ByteString key) {
+    addMutation(Mutations.createDelete(key));
+  }
+
+  @Override
+  public void deleteRange(ByteString start, ByteString end) {
+    checkSlot(end);
+    addMutation(Mutation.newBuilder().setKey(start).setRangeEnd(end).build());
+  }
+
+  @Override
+  public void runAfterSuccess(Runnable action) {
+    successActions.add(action);
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    if (missed
+        || resources == null
+        || !resources.get().tryReserveMemory(workMeter.getReadBytes() + byteCount)) {
+      missed = true;
+      throw new StateMiss();
+    }
+  }
+
+  @Override
+  public <T> T computeInBackground(Object key, Class<T> type, LongFunction<T> computation) {
+    Object result =
+        missed || resources == null
+            ? null
+            : resources.get().findOrCompute(computationCount++, key, computation);
+    if (result == null) {
+      missed = true;
+      throw new StateMiss();
+    }
+    return type.cast(result);
+  }
+
+  @Override
+  public WorkMeter getWorkMeter() {
+    return workMeter;
+  }
+
+  @Override
+  public int getSuccessActionCount() {
+    return successActions.size();
+  }
+
+  @Override
+  public void discardChanges(int keptActionCount) {
+    lastMutationByKey.clear();
+    successActions.subList(keptActionCount, successActions.size()).clear();
+    nextKeyCounter = counters.nextKeyCounter;
+    writtenBytes = 0;
+    computationCount = 0;
+    workMeter.resetReadBytes();
+  }
+
+  /** True even if the command has caught the miss, whose result would rest on a missing record. */
+  boolean hasMissed() {
+    return missed;
+  }
+
+  List<StateOverlay.Cell> getReadCells() {
+    return readCells;
+  }
+
+  void commitTo(PendingEntry entry) {
+    for (Mutation mutation : lastMutationByKey.values()) {
+      overlay.writeMutation(mutation, entry);
+    }
+    counters.nextKeyCounter = nextKeyCounter;
+    successActions.forEach(Runnable::run);
+  }
+
+  private @Nullable ByteString countRead(@Nullable ByteString value) {
+    workMeter.addRead(value == null ? 0 : value.size());
+    if (workMeter.getReadBytes() > Limits.MAX_TRANSACTION_READ_BYTES
+        && slot != StorageKeys.DEFINITION_NAMESPACE) {
+      throw new IllegalStateException(
+          "The step reads more than " + Limits.MAX_TRANSACTION_READ_BYTES + " bytes");
+    }
+    return value;
+  }
+
+  private StateOverlay.Cell readCell(ByteString key) {
+    StateOverlay.Cell cell = overlay.getOrLoadCell(key, readCells.size() < MAX_READS_ON_LOOP);
+    readCells.add(cell);
+    return cell;
+  }
+
+  private void registerMiss(Consumer<Runnable> awaitResolution) {
+    if (!missed) {
+      missed = true;
+      awaitResolution.accept(onMissResolved);
+      prefetchKeys.forEach(this::readCell);
+    }
+  }
+
+  private void addMutation(Mutation mutation) {
+    checkSlot(mutation.getKey());
+    Object mapKey = mutation.hasRangeEnd() ? mutation : mutation.getKey();
+    Mutation replaced = lastMutationByKey.remove(mapKey);
+    writtenBytes +=
+        mutation.getSerializedSize() - (replaced == null ? 0 : replaced.getSerializedSize());
+    if (writtenBytes > Limits.MAX_TRANSACTION_BYTES) {
+      throw new IllegalStateException(
+          "The step writes more than " + Limits.MAX_TRANSACTION_BYTES + " bytes");
+    }
+    workMeter.addMutation(mutation.getSerializedSize());
+    lastMutationByKey.put(mapKey, mutation);
+  }
+
+  private void checkSlot(ByteString key) {
+    int keySlot = StorageKeys.getSlotOrNamespace(key);
+    if (keySlot != slot) {
+      throw new IllegalArgumentException(
+          "A transaction on slot " + slot + " used a key of slot " + keySlot);
+    }
+  }
+}

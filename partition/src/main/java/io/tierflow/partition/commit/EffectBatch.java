@@ -1,0 +1,133 @@
+package io.tierflow.partition.commit;
+
+import io.tierflow.engine.api.GatewayId;
+import io.tierflow.partition.host.PartitionEnvironment;
+import io.tierflow.protocol.Limits;
+import io.tierflow.protocol.RoutingTable;
+import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.JobEvent;
+import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.ResponseBatch;
+import io.tierflow.protocol.schema.SlotCommand;
+import io.tierflow.protocol.schema.SlotCommandBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntBinaryOperator;
+import java.util.function.Supplier;
+
+/** The effects that wait for one commit. */
+public final class EffectBatch {
+  /** The part of a gateway's effects that goes into one envelope. */
+  private static final class GatewayEffects {
+    final GatewayId gateway;
+    final ResponseBatch.Builder batch = ResponseBatch.newBuilder();
+    int sizeBytes;
+
+    GatewayEffects(GatewayId gateway) {
+      this.gateway = gateway;
+    }
+  }
+
+  private record JobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {}
+
+  private final List<JobEventSource> jobEventSources = new ArrayList<>();
+  private final List<GatewayEffects> gatewayEffects = new ArrayList<>();
+  private final Map<GatewayId, GatewayEffects> lastEffectsByGateway = new HashMap<>();
+  private final List<SlotCommand> slotCommands = new ArrayList<>();
+  private final List<Runnable> actions = new ArrayList<>();
+
+  public void addResponse(GatewayId gateway, Response response) {
+    reserveBytes(gateway, response.getSerializedSize()).addResponses(response);
+  }
+
+  public void addUnknownCall(GatewayId gateway, long callId) {
+    reserveBytes(gateway, Long.BYTES).addUnknownCallIds(callId);
+  }
+
+  public void addJobEventSource(GatewayId gateway, Supplier<List<JobEvent>> events) {
+    jobEventSources.add(new JobEventSource(gateway, events));
+  }
+
+  public void addSlotCommand(SlotCommand command) {
+    slotCommands.add(command);
+  }
+
+  public void addAction(Runnable action) {
+    actions.add(action);
+  }
+
+  boolean isEmpty() {
+    return gatewayEffects.isEmpty()
+        && jobEventSources.isEmpty()
+        && slotCommands.isEmpty()
+        && actions.isEmpty();
+  }
+
+  /** {@code grantCredit} takes a gateway's node id and its number of responses. */
+  public void releaseEffects(
+      PartitionEnvironment environment,
+      LeaderHint leader,
+      PartitionCounters counters,
+      IntBinaryOperator grantCredit) {
+    for (JobEventSource source : jobEventSources) {
+      for (JobEvent event : source.events().get()) {
+        reserveBytes(source.gateway(), event.getSerializedSize()).addJobEvents(event);
+      }
+    }
+    for (GatewayEffects effects : gatewayEffects) {
+      effects
+          .batch
+          .setPartitionId(leader.getGroupId())
+          .setGatewayIncarnation(effects.gateway.incarnation())
+          .setLeader(leader)
+          .setCredit(
+              grantCredit.applyAsInt(effects.gateway.nodeId(), effects.batch.getResponsesCount()))
+          .setPartitionTimeMillis(counters.timeMillis)
+          .addAllTimeOffsets(counters.timeOffsets.ranges());
+      environment
+          .context
+          .network()
+          .send(
+              effects.gateway.nodeId(), Envelope.newBuilder().setResponses(effects.batch).build());
+    }
+    if (!slotCommands.isEmpty()) {
+      sendSlotCommands(environment);
+    }
+    actions.forEach(Runnable::run);
+  }
+
+  private ResponseBatch.Builder reserveBytes(GatewayId gateway, int sizeBytes) {
+    GatewayEffects effects = lastEffectsByGateway.get(gateway);
+    if (effects == null || effects.sizeBytes > Limits.BATCH_BYTES) {
+      effects = new GatewayEffects(gateway);
+      gatewayEffects.add(effects);
+      lastEffectsByGateway.put(gateway, effects);
+    }
+    effects.sizeBytes += sizeBytes;
+    return effects.batch;
+  }
+
+  private void sendSlotCommands(PartitionEnvironment environment) {
+    Map<Integer, List<SlotCommand>> commandsByPartition = new TreeMap<>();
+    for (SlotCommand command : slotCommands) {
+      int partitionId = environment.routingTable.getPartitionId(command.getSlot());
+      if (partitionId != RoutingTable.UNKNOWN_PARTITION) {
+        commandsByPartition.computeIfAbsent(partitionId, _ -> new ArrayList<>()).add(command);
+      }
+    }
+    commandsByPartition.forEach((partitionId, commands) -> {
+      for (int start = 0; start < commands.size(); ) {
+        SlotCommandBatch.Builder batch = SlotCommandBatch.newBuilder().setPartitionId(partitionId);
+        for (int bytes = 0; start < commands.size() && bytes <= Limits.BATCH_BYTES; start++) {
+          batch.addCommands(commands.get(start));
+          bytes += commands.get(start).getSerializedSize();
+        }
+        environment.sendToLeader(partitionId, Envelope.newBuilder().setSlotCommands(batch).build());
+      }
+    });
+  }
+}

@@ -1,0 +1,408 @@
+package io.tierflow.partition.commit;
+
+import io.tierflow.protocol.Slots;
+import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.HandoffChunk;
+import io.tierflow.protocol.schema.LeaderUptime;
+import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.SlotRange;
+import io.tierflow.protocol.schema.TimeOffset;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
+import io.tierflow.raft.api.LeaderSession;
+import io.tierflow.runtime.WallClock;
+import java.util.BitSet;
+import java.util.OptionalLong;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Advances a partition's calendar time. It follows the voters' agreed wall clock, and the leader's
+ * monotonic clock while there is none, so that one wrong clock cannot fire timers or expire
+ * messages.
+ *
+ * <p>A slot's time is the calendar time plus the slot's offset. It never goes back, never stands
+ * still for long and never jumps under a leader: when the calendar time steps, or a slot comes from
+ * a partition with another calendar time, the offset takes the difference. See
+ * journal/clock-errors.md.
+ */
+public final class PartitionClock {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionClock.class);
+  private static final long AGREEMENT_MILLIS = 1000;
+
+  /** Times that differ by at most this are the same time, as read from clocks that agree. */
+  private static final long TOLERANCE_MILLIS = 2 * AGREEMENT_MILLIS;
+
+  /** A delayed sample understates a voter's clock, but is no longer used after this time. */
+  private static final long SAMPLE_LIFETIME_MILLIS = 2500;
+
+  /** Covers the age of an idle partition's stored time, a demotion and an election. */
+  private static final long MAX_FAILOVER_MILLIS = 30_000;
+
+  private static final long MAX_START_DELAY_MILLIS = 200;
+
+  /**
+   * A sample lacks its transit time, so one from a longer round trip agrees with no right clock.
+   */
+  private static final long MAX_ROUND_TRIP_MILLIS = 2 * AGREEMENT_MILLIS;
+
+  private static final long WARNING_DELAY_MILLIS = 3000;
+
+  private final LeaderSession session;
+  private final WallClock wallClock;
+  private final PartitionCounters counters;
+  private Runnable offsetListener = () -> {};
+  private long lastAdvanceMillis;
+  private long lastUptimeMillis;
+
+  /** A gap in the uptime that the calendar time omits until the voters' clocks have measured it. */
+  private long gapMillis;
+
+  private long gapEndMillis;
+
+  /** For how long the agreed clock has been behind the calendar time. */
+  private long aheadDurationMillis;
+
+  /** Until it is set, the calendar time lacks the time for which the partition had no leader. */
+  private boolean isSynchronized;
+
+  /** False while no duration depends on the time: in a partition that has no slots yet. */
+  private boolean hasSlotTimes;
+
+  private boolean warned;
+
+  public PartitionClock(LeaderSession session, WallClock wallClock, PartitionCounters counters) {
+    this.session = session;
+    this.wallClock = wallClock;
+    this.counters = counters;
+    this.lastAdvanceMillis = wallClock.getUptimeMillis();
+    this.lastUptimeMillis = lastAdvanceMillis;
+  }
+
+  /** {@code listener} runs after each change of an offset, and outside any transaction. */
+  public void setOffsetListener(Runnable listener) {
+    offsetListener = listener;
+  }
+
+  /**
+   * Returns false while the stored time may be far behind and a sample of the voters' clocks is
+   * imminent. A message accepted before that correction would lose part of its TTL. The first time
+   * of a slot never comes from a single clock.
+   *
+   * @param lowerBoundMillis a time that has passed, for a new partition without slots
+   */
+  public boolean tryStart(boolean ownsSlots, long lowerBoundMillis) {
+    long uptimeMillis = readUptimeMillis();
+    // This excludes the gaps, in which no sample could arrive.
+    long waitedMillis = uptimeMillis - lastAdvanceMillis;
+    OptionalLong agreed = session.getAgreedWallClockMillis();
+    hasSlotTimes = ownsSlots && counters.timeMillis != 0;
+    if (agreed.isEmpty()) {
+      if (counters.timeMillis == 0) {
+        if (ownsSlots) {
+          warnOfDisagreement(waitedMillis);
+          return false;
+        }
+        // A lower bound suffices, because every slot that arrives brings its source's time.
+        counters.timeMillis = Math.max(1, lowerBoundMillis);
+      } else if (waitedMillis < getAgreementTimeoutMillis()) {
+        return false;
+      }
+      long reachedMillis = getReachedMillis();
+      if (counters.isTimeUnconfirmed) {
+        moveCalendarForward(reachedMillis, reachedMillis - counters.timeMillis);
+      } else {
+        addDowntime(reachedMillis);
+      }
+    } else if (!counters.isTimeUnconfirmed) {
+      addDowntime(findEndOfDowntime(agreed.getAsLong()));
+    }
+    advanceTime();
+    counters.timeTerm = session.getTerm();
+    hasSlotTimes = ownsSlots;
+    return true;
+  }
+
+  /** Returns false while the time is unknown. No duration may begin then, and no slot arrive. */
+  public boolean advanceTime() {
+    long nowMillis = readUptimeMillis();
+    if (gapMillis > 0 && !tryMeasureGap(nowMillis)) {
+      return false;
+    }
+    long elapsedMillis = nowMillis - lastAdvanceMillis;
+    lastAdvanceMillis = nowMillis;
+    long expectedMillis = counters.timeMillis + elapsedMillis;
+    OptionalLong agreed = session.getAgreedWallClockMillis();
+    long agreedMillis = agreed.orElse(expectedMillis);
+    if (agreedMillis < expectedMillis - TOLERANCE_MILLIS) {
+      counters.timeMillis = expectedMillis;
+      if (agreesWithOwnClock(agreedMillis) || aheadDurationMillis > SAMPLE_LIFETIME_MILLIS) {
+        moveCalendarBack(agreedMillis);
+      }
+      aheadDurationMillis += Math.min(elapsedMillis, AGREEMENT_MILLIS);
+    } else {
+      aheadDurationMillis = 0;
+      moveCalendarForward(agreedMillis, agreedMillis - expectedMillis);
+    }
+    isSynchronized |= agreed.isPresent();
+    counters.isTimeUnconfirmed = !isSynchronized;
+    return true;
+  }
+
+  /** A process cannot tell a pause from a jump of its clock source, so it sets each gap aside. */
+  private long readUptimeMillis() {
+    long nowMillis = wallClock.getUptimeMillis();
+    long intervalMillis = nowMillis - lastUptimeMillis;
+    lastUptimeMillis = nowMillis;
+    if (intervalMillis > TOLERANCE_MILLIS) {
+      gapMillis += intervalMillis;
+      gapEndMillis = nowMillis;
+      lastAdvanceMillis += intervalMillis;
+    }
+    return nowMillis;
+  }
+
+  /**
+   * Counts the gap as far as a majority of clocks shows it. The first samples may have waited
+   * through a pause, so only later ones can refute it.
+   */
+  private boolean tryMeasureGap(long nowMillis) {
+    long measuredMillis =
+        session.getWallClockLowerBoundMillis()
+            - (counters.timeMillis + nowMillis - lastAdvanceMillis);
+    boolean isConfirmed = measuredMillis >= gapMillis - AGREEMENT_MILLIS;
+    if (!isConfirmed && nowMillis - gapEndMillis <= SAMPLE_LIFETIME_MILLIS) {
+      return false;
+    }
+    lastAdvanceMillis -= isConfirmed ? gapMillis : Math.max(0, measuredMillis);
+    isSynchronized &= isConfirmed;
+    gapMillis = 0;
+    return true;
+  }
+
+  /**
+   * Returns a time that has passed. After demotions, a quorum can lack a majority of the clocks.
+   * Its own then count as far as this process has run since the stored time.
+   */
+  private long getReachedMillis() {
+    long measuredMillis = counters.timeMillis + session.getDataAgeMillis();
+    return Math.max(
+        session.getWallClockLowerBoundMillis(),
+        Math.min(session.getRemainingClocksLowerBoundMillis(), measuredMillis));
+  }
+
+  /** Records that the date timers of {@code slots} are scheduled for their current offsets. */
+  public void finishDateReview(BitSet slots) {
+    TimeOffsets offsets = counters.timeOffsets;
+    setOffsets(slot ->
+        slots.get(slot)
+            ? offsets.getOffset(slot).toBuilder().clearNeedsDateReview().build()
+            : offsets.getOffset(slot));
+  }
+
+  public LeaderUptime getUptime() {
+    return LeaderUptime.newBuilder()
+        .setTerm(session.getTerm())
+        .setMillis(wallClock.getUptimeMillis())
+        .build();
+  }
+
+  /** An earlier time in the source's header is a delay or a lag. Only its age separates the two. */
+  public boolean canMeasureLag(HandoffChunk lastChunk) {
+    return lastChunk.getTargetUptime().getTerm() == session.getTerm()
+        || counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() <= TOLERANCE_MILLIS;
+  }
+
+  /** Returns by how much the source's calendar time is certainly behind this one, or 0. */
+  private long measureLagMillis(HandoffChunk lastChunk) {
+    long maxAgeMillis = Math.max(0, lastUptimeMillis - lastChunk.getTargetUptime().getMillis());
+    long lagMillis =
+        counters.timeMillis - lastChunk.getSourceHeader().getTimeMillis() - maxAgeMillis;
+    return lagMillis > TOLERANCE_MILLIS ? lagMillis : 0;
+  }
+
+  /**
+   * Continues the time of {@code slots}, without changing that of the other slots. Requires that
+   * {@link #advanceTime} and {@link #canMeasureLag} have just returned true.
+   */
+  public void acquireSlots(SlotRange slots, HandoffChunk lastChunk) {
+    PartitionHeader source = lastChunk.getSourceHeader();
+    long sourceLagMillis = measureLagMillis(lastChunk);
+    long leadMillis = source.getTimeMillis() - counters.timeMillis;
+    boolean isSourceAhead = isSynchronized && leadMillis > TOLERANCE_MILLIS;
+    if (!isSourceAhead) {
+      moveCalendarForward(source.getTimeMillis(), leadMillis);
+    }
+    hasSlotTimes = true;
+    mergeUnverifiedDowntime(source.getUnverifiedDowntime());
+    long differenceMillis =
+        isSourceAhead ? leadMillis : Math.clamp(leadMillis, -sourceLagMillis, 0);
+    TimeOffsets sourceOffsets = new TimeOffsets(source.getTimeOffsetsList());
+    TimeOffsets offsets = counters.timeOffsets;
+    if (differenceMillis != 0 || !sourceOffsets.equals(offsets)) {
+      setOffsets(slot ->
+          Slots.containsSlot(slots, slot)
+              ? addToOffset(sourceOffsets.getOffset(slot), differenceMillis)
+              : offsets.getOffset(slot));
+    }
+  }
+
+  private void moveCalendarBack(long agreedMillis) {
+    long stepMillis = counters.timeMillis - agreedMillis;
+    LOG.warn(
+        "Partition {} was {} ms ahead of its voters' clocks. Dates follow the clocks again, and durations continue",
+        session.getGroupId(),
+        stepMillis);
+    counters.timeMillis = agreedMillis;
+    TimeOffsets offsets = counters.timeOffsets;
+    setOffsets(slot -> addToOffset(offsets.getOffset(slot), stepMillis));
+  }
+
+  /**
+   * Only the start of a term counts a step as elapsed time. Durations may have begun since, so a
+   * later step changes dates only, and the offsets take the difference.
+   */
+  private void moveCalendarForward(long timeMillis, long stepMillis) {
+    counters.timeMillis = Math.max(counters.timeMillis, timeMillis);
+    if (stepMillis > TOLERANCE_MILLIS && hasSlotTimes) {
+      LOG.warn(
+          "Partition {} was {} ms behind its voters' clocks. Dates follow the clocks again, and durations continue",
+          session.getGroupId(),
+          stepMillis);
+      TimeOffsets offsets = counters.timeOffsets;
+      setOffsets(slot -> addToOffset(offsets.getOffset(slot), -stepMillis));
+    }
+  }
+
+  /**
+   * A clock that has run since the previous leader and shows an ordinary failover contradicts a
+   * long downtime. The majority may instead have followed a step between the terms, as in a rolling
+   * restart.
+   */
+  private long findEndOfDowntime(long agreedMillis) {
+    long failoverEndMillis = findEndOfFailover().orElse(agreedMillis);
+    return failoverEndMillis < agreedMillis - TOLERANCE_MILLIS ? failoverEndMillis : agreedMillis;
+  }
+
+  /**
+   * Returns the earliest clock that has run since the stored time and shows an ordinary failover.
+   */
+  private OptionalLong findEndOfFailover() {
+    return findEarliestWitnessMillis().stream()
+        .filter(clockMillis -> clockMillis <= counters.timeMillis + MAX_FAILOVER_MILLIS)
+        .findFirst();
+  }
+
+  /**
+   * Downtime that the start of a term omits never counts. If a long downtime may count, the start
+   * therefore waits for every voter that can still bring an agreement. So it does while no majority
+   * has a recent sample, because no downtime at all would count.
+   */
+  private long getAgreementTimeoutMillis() {
+    if (!counters.isTimeUnconfirmed
+        && (findEndOfFailover().isEmpty() || session.getWallClockLowerBoundMillis() == 0)) {
+      return MAX_ROUND_TRIP_MILLIS;
+    }
+    return agreesWithOwnClock(counters.timeMillis) ? 0 : MAX_START_DELAY_MILLIS;
+  }
+
+  /**
+   * Counts the time up to {@code nowMillis} as time without a leader. A step that covers a whole
+   * offset returns from an earlier step back, so the slots that did not go back do not go forward.
+   */
+  private void addDowntime(long nowMillis) {
+    long uptimeMillis = readUptimeMillis();
+    long stepMillis = nowMillis - (counters.timeMillis + uptimeMillis - lastAdvanceMillis);
+    if (stepMillis <= TOLERANCE_MILLIS) {
+      return;
+    }
+    if (hasSlotTimes) {
+      addUnverifiedDowntime(nowMillis, stepMillis);
+    }
+    counters.timeMillis = nowMillis;
+    lastAdvanceMillis = uptimeMillis;
+    TimeOffsets offsets = counters.timeOffsets;
+    setOffsets(slot -> {
+      TimeOffset offset = offsets.getOffset(slot);
+      return offset.getMillis() <= stepMillis + TOLERANCE_MILLIS
+          ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
+          : offset;
+    });
+  }
+
+  /** Returns the earliest clock that has run since the stored time. */
+  private OptionalLong findEarliestWitnessMillis() {
+    return session.findEarliestWallClockMillis(
+        counters.timeMillis - TOLERANCE_MILLIS, counters.timeTerm);
+  }
+
+  /** Records the part of a step to {@code nowMillis} that no clock has run through. */
+  private void addUnverifiedDowntime(long nowMillis, long stepMillis) {
+    long unverifiedMillis = Math.min(stepMillis, nowMillis - findEarliestWitnessMillis().orElse(0));
+    if (unverifiedMillis > TOLERANCE_MILLIS) {
+      setUnverifiedDowntime(
+          counters.unverifiedDowntime.getTotalMillis() + unverifiedMillis, nowMillis);
+    }
+  }
+
+  private void mergeUnverifiedDowntime(UnverifiedDowntime source) {
+    UnverifiedDowntime own = counters.unverifiedDowntime;
+    setUnverifiedDowntime(
+        Math.max(own.getTotalMillis(), source.getTotalMillis()),
+        Math.max(own.getEndMillis(), source.getEndMillis()));
+  }
+
+  private void setUnverifiedDowntime(long totalMillis, long endMillis) {
+    if (totalMillis > 0) {
+      counters.unverifiedDowntime =
+          UnverifiedDowntime.newBuilder()
+              .setTotalMillis(totalMillis)
+              .setEndMillis(endMillis)
+              .build();
+    }
+  }
+
+  private TimeOffset addToOffset(TimeOffset offset, long changeMillis) {
+    TimeOffset.Builder changed = offset.toBuilder().setMillis(offset.getMillis() + changeMillis);
+    if (changeMillis > 0) {
+      changed.setCorrectedAtMillis(counters.timeMillis);
+    } else if (changeMillis < 0 && changed.getMillis() < 0) {
+      // While an offset is positive, date timers check the calendar by themselves.
+      changed.setNeedsDateReview(true);
+    }
+    return changed.build();
+  }
+
+  /** Also removes the offsets that only the skew of correct clocks leaves. No time goes back. */
+  private void setOffsets(IntFunction<TimeOffset> offsetOfSlot) {
+    TimeOffsets exact = TimeOffsets.computeOffsets(offsetOfSlot);
+    long residueMillis =
+        exact.ranges().stream()
+            .mapToLong(range -> range.getOffset().getMillis())
+            .filter(millis -> millis <= AGREEMENT_MILLIS)
+            .reduce(0, Math::max);
+    counters.timeMillis += residueMillis;
+    counters.timeOffsets =
+        TimeOffsets.computeOffsets(slot ->
+            Math.abs(exact.getOffsetMillis(slot)) <= AGREEMENT_MILLIS
+                ? TimeOffset.getDefaultInstance()
+                : exact.getOffset(slot));
+    // With other offsets, the former end would stand for another slot time.
+    setUnverifiedDowntime(counters.unverifiedDowntime.getTotalMillis(), counters.timeMillis);
+    offsetListener.run();
+  }
+
+  private boolean agreesWithOwnClock(long timeMillis) {
+    return Math.abs(wallClock.getMillis() - timeMillis) <= AGREEMENT_MILLIS;
+  }
+
+  private void warnOfDisagreement(long waitedMillis) {
+    if (!warned && waitedMillis >= WARNING_DELAY_MILLIS) {
+      warned = true;
+      LOG.warn(
+          "Partition {} cannot start for the first time until a majority of its voters' clocks agree within {} ms",
+          session.getGroupId(),
+          AGREEMENT_MILLIS);
+    }
+  }
+}

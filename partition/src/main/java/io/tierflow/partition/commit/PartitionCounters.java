@@ -1,0 +1,76 @@
+package io.tierflow.partition.commit;
+
+import com.google.protobuf.ByteString;
+import io.tierflow.protocol.FeatureLevels;
+import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.StorageKeys;
+import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.PartitionHeader;
+import io.tierflow.protocol.schema.UnverifiedDowntime;
+import java.util.List;
+
+/** The values of the partition header, including the effects of uncommitted transactions. */
+public final class PartitionCounters {
+  public static final ByteString STORAGE_KEY =
+      StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("h"));
+
+  public long nextKeyCounter = Keys.FIRST_COUNTER;
+
+  /** Calendar time. Only {@link PartitionClock} changes it and the offsets. */
+  public long timeMillis;
+
+  /** The term whose leader set {@link #timeMillis}. */
+  long timeTerm;
+
+  public TimeOffsets timeOffsets = TimeOffsets.NONE;
+
+  /** The calendar time may lack a period in which the partition had no leader. */
+  boolean isTimeUnconfirmed;
+
+  public UnverifiedDowntime unverifiedDowntime = UnverifiedDowntime.getDefaultInstance();
+
+  public long deploymentSequence;
+  public int deploymentPosition;
+  public long referenceScanId;
+  public List<Long> referencedSealedKeys = List.of();
+  public boolean retainsDefinitions;
+
+  /** Every entry carries the header, so no record commits before the level that permitted it. */
+  public int featureLevel = FeatureLevels.SUPPORTED.getMin();
+
+  public void loadTime(PartitionHeader stored) {
+    timeMillis = stored.getTimeMillis();
+    timeTerm = stored.getTimeTerm();
+    timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
+    isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
+    unverifiedDowntime = stored.getUnverifiedDowntime();
+  }
+
+  /** Merges what may only grow, except the deployments, from a stored or foreign header. */
+  public void mergeHeader(PartitionHeader header) {
+    FeatureLevels.checkReadable("a partition", header.getFeatureLevel(), FeatureLevels.SUPPORTED);
+    featureLevel = Math.max(featureLevel, header.getFeatureLevel());
+    nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
+    retainsDefinitions |= header.getRetainsDefinitions();
+  }
+
+  public PartitionHeader toHeader() {
+    PartitionHeader.Builder header = PartitionHeader.newBuilder();
+    if (unverifiedDowntime.getTotalMillis() > 0) {
+      header.setUnverifiedDowntime(unverifiedDowntime);
+    }
+    return header
+        .setNextKeyCounter(nextKeyCounter)
+        .setTimeMillis(timeMillis)
+        .setTimeTerm(timeTerm)
+        .addAllTimeOffsets(timeOffsets.ranges())
+        .setIsTimeUnconfirmed(isTimeUnconfirmed)
+        .setDeploymentSequence(deploymentSequence)
+        .setDeploymentPosition(deploymentPosition)
+        .setReferenceScanId(referenceScanId)
+        .addAllReferencedSealedKeys(referencedSealedKeys)
+        .setRetainsDefinitions(retainsDefinitions)
+        .setFeatureLevel(featureLevel)
+        .build();
+  }
+}

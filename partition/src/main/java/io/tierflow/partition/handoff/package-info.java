@@ -1,0 +1,5 @@
+/** Moves slots between partitions. */
+@NullMarked
+package io.tierflow.partition.handoff;
+
+import org.jspecify.annotations.NullMarked;
