@@ -53,7 +53,7 @@ class ConnectionRetirementTest {
     fixture.isCutOff = true;
 
     assertThatThrownBy(() -> stub.deployResource(request.build()))
-        .hasMessageMatching("(UNAVAILABLE|INTERNAL).*");
+        .hasMessageMatching("(UNAVAILABLE|DEADLINE_EXCEEDED).*");
 
     assertThat(retirement.await(20, SECONDS)).isTrue();
   }

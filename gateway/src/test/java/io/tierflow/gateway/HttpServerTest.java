@@ -368,13 +368,25 @@ class HttpServerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\"a\", \"a\"", "\"1a\"", "\"a b\"", "\"\""})
+  @ValueSource(strings = {"\"1a\"", "\"a b\"", "\"\""})
   void refusesInvalidTags(String tags) throws IOException {
     String creation = "{\"processDefinitionId\": \"p\", \"tags\": [%s]}";
     assertThat(sendRequest("POST /v2/process-instances", HOST, creation.formatted(tags)))
         .startsWith("HTTP/1.1 400");
     assertThat(sendRequest("POST /v2/process-instances", HOST, creation.formatted("\"aZ0_-:.\"")))
         .startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void ignoresRepeatedTags() throws IOException {
+    String creation = "{\"processDefinitionId\": \"p\", \"tags\": [\"b\"%s]}";
+
+    parseBody(
+        sendRequest(
+            "POST /v2/process-instances", HOST, creation.formatted(",\"a\",\"b\"".repeat(10))));
+
+    assertThat(fixture.cluster.appliedRequests.getFirst().getCreateInstance().getTagsList())
+        .containsExactly("b", "a");
   }
 
   @Test

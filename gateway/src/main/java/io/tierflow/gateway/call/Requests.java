@@ -40,6 +40,31 @@ public final class Requests {
     return request.setSlot(slot).build();
   }
 
+  /**
+   * Returns whether a client may send {@code request} again after it has timed out, although it may
+   * have been applied. Some clients do so by themselves.
+   */
+  public static boolean isSafeToRepeat(RequestOrBuilder request, long timeoutMillis) {
+    return request.getRequestId().getClientSupplied()
+        || switch (request.getCommandCase()) {
+          // These end their target, or set absolute values of a job.
+          case COMPLETE_JOB,
+              FAIL_JOB,
+              THROW_ERROR,
+              UPDATE_JOB,
+              CANCEL_INSTANCE,
+              RESOLVE_INCIDENT,
+              COMPLETE_USER_TASK ->
+              true;
+          // The id is known only during the TTL, which must outlast this call and its repeat.
+          case PUBLISH_MESSAGE ->
+              !request.getPublishMessage().getMessageId().isEmpty()
+                  && request.getPublishMessage().getTimeToLiveMillis() > 2 * timeoutMillis;
+          // A repeated update of variables could undo what the process has written since.
+          default -> false;
+        };
+  }
+
   public static long getTargetKey(RequestOrBuilder request) {
     return switch (request.getCommandCase()) {
       case COMPLETE_JOB -> request.getCompleteJob().getJobKey();

@@ -172,10 +172,11 @@ public final class Deployer {
       case OVERLOADED -> Result.createFailure(Outcome.OVERLOADED, response.getErrorMessage());
       case UNAVAILABLE -> Result.createFailure(Outcome.UNAVAILABLE, response.getErrorMessage());
       default ->
-          Result.createFailure(
-              Outcome.UNKNOWN,
-              "The call was not confirmed in time, and is safe to repeat (%s)"
-                  .formatted(response.getErrorMessage()));
+          new Result(
+              CallResult.createRepeatableTimeout(
+                  "The outcome is unknown: the call was not confirmed in time, and is safe to repeat (%s)"
+                      .formatted(response.getErrorMessage())),
+              Deployment.getDefaultInstance());
     };
   }
 }

@@ -152,7 +152,7 @@ final class FeedStream extends ServerCall.Listener<MessageBatch> {
 
   private static MessageResult describeResult(CallResult result) {
     return MessageResult.newBuilder()
-        .setCode(GrpcCalls.getCode(result.outcome()).value())
+        .setCode(GrpcCalls.getCode(result).value())
         .setErrorMessage(result.response().getErrorMessage())
         .setMessageKey(result.response().getKey())
         .build();

@@ -12,7 +12,6 @@ import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.call.CallResult;
-import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.core.GatewayCore;
 import io.tierflow.protocol.schema.Response;
 import java.util.function.Function;
@@ -105,7 +104,7 @@ final class GrpcCalls {
   }
 
   static void sendFailure(ServerCall<?, ?> call, CallResult failure) {
-    sendStatus(call, getCode(failure.outcome()), failure.response().getErrorMessage());
+    sendStatus(call, getCode(failure), failure.response().getErrorMessage());
   }
 
   static void sendStatus(ServerCall<?, ?> call, Status.Code code, String description) {
@@ -114,8 +113,8 @@ final class GrpcCalls {
     call.close(code.toStatus().withDescription(shortened), new Metadata());
   }
 
-  static Status.Code getCode(Outcome outcome) {
-    return switch (outcome) {
+  static Status.Code getCode(CallResult result) {
+    return switch (result.outcome()) {
       case OK -> Status.Code.OK;
       case INVALID_ARGUMENT -> Status.Code.INVALID_ARGUMENT;
       case NOT_FOUND -> Status.Code.NOT_FOUND;
@@ -125,8 +124,10 @@ final class GrpcCalls {
       case UNAVAILABLE -> Status.Code.UNAVAILABLE;
       case RESULT_TIMEOUT -> Status.Code.DEADLINE_EXCEEDED;
       case RESULT_TOO_LARGE -> Status.Code.OUT_OF_RANGE;
+      case INTERNAL -> Status.Code.INTERNAL;
       // No stock client retries INTERNAL by itself, and some retry DEADLINE_EXCEEDED.
-      case INTERNAL, UNKNOWN -> Status.Code.INTERNAL;
+      case UNKNOWN ->
+          result.isSafeToRepeat() ? Status.Code.DEADLINE_EXCEEDED : Status.Code.INTERNAL;
     };
   }
 }

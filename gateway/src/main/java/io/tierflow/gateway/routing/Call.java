@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
 import io.tierflow.gateway.call.ResultCallback;
 import io.tierflow.protocol.CallIds;
 import io.tierflow.protocol.CreditGrants;
@@ -147,6 +148,10 @@ final class Call {
   /** Returns whether an abandoned attempt may have changed state. */
   boolean mayBeApplied() {
     return firstAbandonedAttempt != 0 && request.hasRequestId();
+  }
+
+  boolean isSafeToRepeat() {
+    return Requests.isSafeToRepeat(request, NANOSECONDS.toMillis(deadlineNanos - submittedNanos));
   }
 
   long getLatestCallId() {

@@ -506,7 +506,7 @@ public final class RequestRouter {
       call.abandonAttempt();
     }
     if (call.mayBeApplied()) {
-      finishCall(call, RoutingFailures.createUnknownOutcome(call.awaitedInstanceKey));
+      finishCall(call, RoutingFailures.createUnknownOutcome(call));
     } else if (call.refusalOutcome == Outcome.OVERLOADED) {
       finishCall(call, OVERLOADED);
     } else {

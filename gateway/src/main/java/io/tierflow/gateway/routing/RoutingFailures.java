@@ -24,12 +24,12 @@ public final class RoutingFailures {
       CallResult.createFailure(
           Outcome.UNAVAILABLE,
           "No leader answered before the timeout. The request was not applied");
+  private static final String UNCONFIRMED =
+      "The outcome is unknown: no leader confirmed the request in time, and it may have been applied. ";
   static final CallResult UNKNOWN =
       CallResult.createFailure(
           Outcome.UNKNOWN,
-          "The outcome is unknown: the partition did not confirm the request in time, and may have"
-              + " applied it. A retry is safe only if both calls have the same idempotency-key");
-
+          UNCONFIRMED + "A retry is safe only if both calls have the same idempotency-key");
   public static final CallResult NOT_JOINED =
       CallResult.createFailure(Outcome.UNAVAILABLE, "This node has not joined a cluster");
 
@@ -40,13 +40,12 @@ public final class RoutingFailures {
 
   private RoutingFailures() {}
 
-  /** Returns {@link #UNKNOWN}, with {@code awaitedInstanceKey} in its message unless that is 0. */
-  static CallResult createUnknownOutcome(long awaitedInstanceKey) {
-    return awaitedInstanceKey == 0
-        ? UNKNOWN
-        : CallResult.createFailure(
-            Outcome.UNKNOWN,
-            UNKNOWN.response().getErrorMessage() + ". " + describeHold(awaitedInstanceKey));
+  /** Returns the result of a call that has timed out and may have been applied. */
+  static CallResult createUnknownOutcome(Call call) {
+    String hold = call.awaitedInstanceKey == 0 ? "" : ". " + describeHold(call.awaitedInstanceKey);
+    return call.isSafeToRepeat()
+        ? CallResult.createRepeatableTimeout(UNCONFIRMED + "It is safe to repeat" + hold)
+        : CallResult.createFailure(Outcome.UNKNOWN, UNKNOWN.response().getErrorMessage() + hold);
   }
 
   /** Returns {@link #UNAVAILABLE} if {@code awaitedInstanceKey} is 0, or else reports that key. */

@@ -78,20 +78,19 @@ public final class Commands {
     Checks.requireCondition(
         request.getBusinessId().length() <= MAX_BUSINESS_ID_CHARS,
         "businessId is longer than " + MAX_BUSINESS_ID_CHARS + " characters");
+    List<String> tags = request.getTagsList().stream().distinct().toList();
     Checks.requireCondition(
-        request.getTagsCount() <= MAX_TAGS
-            && request.getTagsList().stream().allMatch(tag -> tag.length() <= MAX_TAG_CHARS),
+        tags.size() <= MAX_TAGS && tags.stream().allMatch(tag -> tag.length() <= MAX_TAG_CHARS),
         "tags is limited to " + MAX_TAGS + " tags of " + MAX_TAG_CHARS + " characters");
     Checks.requireCondition(
-        request.getTagsList().stream().filter(TAG.asMatchPredicate()).distinct().count()
-            == request.getTagsCount(),
-        "tags must be distinct, start with a letter, and have only letters, digits and _-:.");
+        tags.stream().allMatch(TAG.asMatchPredicate()),
+        "tags must start with a letter, and have only letters, digits and _-:.");
     CreateInstance.Builder creation =
         CreateInstance.newBuilder()
             .setVariables(Checks.checkVariables(request.getVariables()))
             .addAllFetchVariables(Checks.checkFetchVariables(fetchVariables))
             .setBusinessId(request.getBusinessId())
-            .addAllTags(request.getTagsList());
+            .addAllTags(tags);
     if (request.getProcessDefinitionKey() > 0) {
       return creation.setDefinitionKey(request.getProcessDefinitionKey()).build();
     }

@@ -53,6 +53,11 @@ public final class FakeCluster {
   public boolean isRecordingRequests = true;
   public int demandCount;
 
+  /** While set, batches are only counted. */
+  public volatile boolean isDroppingRequests;
+
+  public int droppedRequestCount;
+
   /** The requests that have arrived but not been passed to {@link #receiveBatch}. */
   public int queuedRequestCount;
 
@@ -152,6 +157,10 @@ public final class FakeCluster {
   }
 
   public void receiveBatch(int nodeId, int gatewayNodeId, RequestBatch batch) {
+    if (isDroppingRequests) {
+      droppedRequestCount += batch.getRequestsCount();
+      return;
+    }
     int partitionId = batch.getPartitionId();
     boolean isLeader =
         getLeader(partitionId).getNodeId() == nodeId && !leaderlessPartitions.get(partitionId);
