@@ -4,6 +4,7 @@ import io.tierflow.loadtest.BenchCommand;
 import io.tierflow.loadtest.ChaosCommand;
 import io.tierflow.node.StartupException;
 import io.tierflow.node.config.ConfigException;
+import io.tierflow.protocol.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tierflow",
     description = "A replicated BPMN workflow cluster for Zeebe clients.",
-    version = "Tierflow 0.3.0",
+    version = "Tierflow " + Release.VERSION,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {

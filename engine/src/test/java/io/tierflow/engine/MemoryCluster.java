@@ -13,7 +13,6 @@ import io.tierflow.engine.api.StateMiss;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.state.WorkBudget;
-import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
@@ -342,11 +341,6 @@ final class MemoryCluster {
       IntStream.of(0, 1)
           .filter(half -> owners[half] == index)
           .forEach(half -> engine.onSlotsAcquired(getSlots(half)));
-    }
-
-    @Override
-    public int getFeatureLevel() {
-      return FeatureLevels.SUPPORTED.getMax();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tierflow.engine.api.StateMiss;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.api.WorkMeter;
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.StorageKeys;
@@ -47,6 +48,11 @@ final class MemoryTransaction implements Transaction {
     this.loadedKeys = loadedKeys;
     workMeter.setDeadline(cluster.transactionDeadline);
     this.nextCounter = cluster.nextCounter;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return FeatureLevels.SUPPORTED.getMax();
   }
 
   @Override

@@ -100,6 +100,8 @@ public final class NodeProcess {
     monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
     monitoring.addLoopMeters(threads.loopPool);
     core.setDamageSource(directory::listDamages);
+    core.setFeatureLevelListener(
+        level -> threads.backgroundPool.execute(() -> directory.raiseVersion(level)));
     if (security != null) {
       monitoring.addGauge(
           "certificate.expiry.timestamp.seconds", security.certificateExpiry()::getEpochSecond);

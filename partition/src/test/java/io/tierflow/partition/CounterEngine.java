@@ -55,7 +55,7 @@ record CounterEngine(EngineHost host) implements Engine {
     Response response =
         Response.newBuilder()
             .setCallId(request.getCallId())
-            .setKey(message.getName().equals("level") ? host.getFeatureLevel() : count)
+            .setKey(message.getName().equals("level") ? transaction.getFeatureLevel() : count)
             .build();
     transaction.runAfterSuccess(() -> host.sendResponse(gateway, response));
   }

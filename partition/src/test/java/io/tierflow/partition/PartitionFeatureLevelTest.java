@@ -17,28 +17,28 @@ class PartitionFeatureLevelTest {
 
   @Test
   void storesTheLevelOfTheMetadataWithTheFirstWriteThatUsesIt() throws Exception {
-    assertThat(writeAndGetLevel()).isEqualTo(3);
-    assertThat(readStoredLevel()).isEqualTo(3);
-
-    fixture.publishFeatureLevel(4);
-
     assertThat(writeAndGetLevel()).isEqualTo(4);
     assertThat(readStoredLevel()).isEqualTo(4);
+
+    fixture.publishFeatureLevel(5);
+
+    assertThat(writeAndGetLevel()).isEqualTo(5);
+    assertThat(readStoredLevel()).isEqualTo(5);
   }
 
   /** The header stops it even if its own copy of the metadata is outdated. */
   @Test
   void aLeaderWhoseBuildLacksTheStoredLevelStartsNoEngine() throws Exception {
-    fixture.publishFeatureLevel(4);
+    fixture.publishFeatureLevel(5);
     writeAndGetLevel();
-    fixture.publishFeatureLevel(3);
+    fixture.publishFeatureLevel(4);
 
     assertThatThrownBy(
             () -> {
               fixture.startNewTerm(1);
               fixture.scheduler.runFor(Duration.ofSeconds(1));
             })
-        .hasStackTraceContaining("a partition at feature level 4");
+        .hasStackTraceContaining("a partition at feature level 5");
   }
 
   @Test

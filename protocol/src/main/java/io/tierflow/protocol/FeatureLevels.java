@@ -3,16 +3,21 @@ package io.tierflow.protocol;
 import io.tierflow.protocol.schema.VersionRange;
 
 /**
- * A cluster's feature level names the newest stored formats that its nodes may write. It only
- * grows, and only to a level that every member supports, so no node receives what it cannot read.
+ * A cluster's feature level names the newest formats, messages and model features that its nodes
+ * may use. It only grows, and only to a level that every member supports, so no node receives what
+ * it cannot read. Wire versions, directory versions and record versions are feature levels.
  */
 public final class FeatureLevels {
   /**
-   * The levels at which this build can run. It reads all earlier formats, but cannot write them, so
-   * it raises a cluster of a lower level. No build of such a level can connect to it.
+   * The lowest level at which this build can run. It reads all earlier formats, but cannot write
+   * them, so it raises a cluster of a lower level. No build of such a level can connect to it.
    */
+  private static final int MIN_LEVEL = 4;
+
+  private static final int MAX_LEVEL = 4;
+
   public static final VersionRange SUPPORTED =
-      VersionRange.newBuilder().setMin(3).setMax(3).build();
+      VersionRange.newBuilder().setMin(MIN_LEVEL).setMax(MAX_LEVEL).build();
 
   private FeatureLevels() {}
 

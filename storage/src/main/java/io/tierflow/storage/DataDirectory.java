@@ -118,6 +118,12 @@ public final class DataDirectory implements AutoCloseable {
     return disk.metadata();
   }
 
+  /** Blocks. See {@link DiskIdentity#raiseVersion}. */
+  public synchronized void raiseVersion(int featureLevel) {
+    FileStore files = new DiskFileStore(root.resolve(DiskOpener.DISK));
+    DiskIdentity.read(files).raiseVersion(files, featureLevel);
+  }
+
   public long getUsableBytes() {
     return disk.metadata().getUsableBytes();
   }

@@ -1,5 +1,6 @@
 package io.tierflow.storage;
 
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.disk.DamagedDiskException;
@@ -13,13 +14,15 @@ import java.util.zip.CRC32C;
  * an identity must also have a log and a state store.
  *
  * <p>The file's first 20 bytes have the same layout in every version, so that any build can
- * distinguish a newer directory from a damaged one.
+ * distinguish a newer directory from a damaged one. The version is the highest feature level at
+ * which the node has run, so the previous release opens the directory until an upgrade is
+ * finalized.
  */
 public record DiskIdentity(int nodeId, long diskId) {
   private static final String FILE_NAME = "identity";
   private static final String TEMPORARY_FILE_NAME = "identity.tmp";
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 3;
+
   private static final int CONTENT_BYTES = 16;
 
   public static DiskIdentity generate(int nodeId, RandomGenerator random) {
@@ -36,19 +39,19 @@ public record DiskIdentity(int nodeId, long diskId) {
   }
 
   /**
-   * Raises the directory to the current version, which older builds refuse. Call it before writing
-   * anything else. All older files stay readable, so only the identity is replaced, atomically.
+   * Raises the directory's version to {@code featureLevel}, so that builds without that level
+   * refuse it. All older files stay readable, so only the identity is replaced, atomically.
    */
-  public void migrateDirectory(FileStore files) {
-    if (readContents(files).getInt(0) < FORMAT_VERSION) {
-      writeFile(files, TEMPORARY_FILE_NAME);
+  public void raiseVersion(FileStore files, int featureLevel) {
+    if (readContents(files).getInt(0) < featureLevel) {
+      writeFile(files, TEMPORARY_FILE_NAME, featureLevel);
       commitFile(files);
     }
   }
 
   /** Begins the initialisation of a disk, which {@link #commitFile} ends. */
   void stageFile(FileStore files) {
-    writeFile(files, TEMPORARY_FILE_NAME);
+    writeFile(files, TEMPORARY_FILE_NAME, FeatureLevels.SUPPORTED.getMin());
     files.syncDirectory();
   }
 
@@ -77,7 +80,7 @@ public record DiskIdentity(int nodeId, long diskId) {
       throw new DamagedDiskException("The identity file is corrupt");
     }
     int version = buffer.getInt(0);
-    if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+    if (version < OLDEST_FORMAT_VERSION || version > FeatureLevels.SUPPORTED.getMax()) {
       throw new UnknownFormatException("a data directory of version " + version);
     }
     return buffer;
@@ -85,13 +88,13 @@ public record DiskIdentity(int nodeId, long diskId) {
 
   /** Returns when the identity is durable. */
   public void write(FileStore files) {
-    writeFile(files, FILE_NAME);
+    writeFile(files, FILE_NAME, FeatureLevels.SUPPORTED.getMin());
     files.syncDirectory();
   }
 
-  private void writeFile(FileStore files, String name) {
+  private void writeFile(FileStore files, String name, int version) {
     ByteBuffer buffer = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
-    buffer.putInt(FORMAT_VERSION).putInt(nodeId).putLong(diskId).putInt(computeChecksum(buffer));
+    buffer.putInt(version).putInt(nodeId).putLong(diskId).putInt(computeChecksum(buffer));
     try (FileStore.File file = files.openFile(name)) {
       file.write(0, buffer.flip());
       file.sync();

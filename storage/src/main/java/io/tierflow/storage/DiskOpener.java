@@ -2,6 +2,7 @@ package io.tierflow.storage;
 
 import static io.tierflow.storage.disk.DiskFileStore.callIo;
 
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.runtime.FileStore;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.disk.DiskFileStore;
@@ -32,7 +33,7 @@ record DiskOpener(
     SoleReplicas.Finder soleReplicaFinder,
     BiFunction<FileStore, Long, WriteAheadLog> logOpener) {
   private static final Logger LOG = LoggerFactory.getLogger(DiskOpener.class);
-  private static final String DISK = "disk";
+  static final String DISK = "disk";
   private static final String LOG_FILES = "log";
   private static final String STATE = "state";
   private static final String METADATA = "metadata";
@@ -148,7 +149,7 @@ record DiskOpener(
       DatabaseOpener.checkDatabase(
           directory.resolve(STATE), settings.state(), soleReplicas.includesGroup(), baseIndexes);
     }
-    identity.migrateDirectory(new DiskFileStore(directory));
+    identity.raiseVersion(new DiskFileStore(directory), FeatureLevels.SUPPORTED.getMin());
     return openParts(
         directory, identity, RocksStateStorage.open(directory.resolve(STATE), settings.state()));
   }

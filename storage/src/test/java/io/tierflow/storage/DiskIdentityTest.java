@@ -19,29 +19,31 @@ class DiskIdentityTest {
   @Test
   void migrationLeavesTheOldOrTheNewVersionAfterAPowerLossAtAnyPoint() {
     Set<Integer> versions = new TreeSet<>();
-    for (int trial = 0; trial < 400; trial++) {
+    for (int trial = 0; trial < 600; trial++) {
       int oldVersion = 1 + trial / 200;
       SimulatedFileStore files = createFiles(trial, oldVersion);
       DiskIdentity identity = DiskIdentity.read(files);
       files.crashAfterOperations(trial % 10);
-      Throwable crash = catchThrowable(() -> identity.migrateDirectory(files));
+      Throwable crash = catchThrowable(() -> identity.raiseVersion(files, 4));
       files.cancelCrash();
       files.losePower();
 
       assertThat(DiskIdentity.read(files)).isEqualTo(new DiskIdentity(4, 77));
-      assertThat(readVersion(files)).isIn(crash == null ? 3 : oldVersion, 3);
+      assertThat(readVersion(files)).isIn(crash == null ? 4 : oldVersion, 4);
       versions.add(readVersion(files));
-      identity.migrateDirectory(files);
-      assertThat(readVersion(files)).isEqualTo(3);
+      identity.raiseVersion(files, 4);
+      assertThat(readVersion(files)).isEqualTo(4);
+      identity.raiseVersion(files, 3);
+      assertThat(readVersion(files)).isEqualTo(4);
     }
-    assertThat(versions).containsExactly(1, 2, 3);
+    assertThat(versions).containsExactly(1, 2, 3, 4);
   }
 
   @Test
   void refusesANewerVersionWithoutReportingDamage() {
-    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, 4)))
+    assertThatThrownBy(() -> DiskIdentity.read(createFiles(1, 5)))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 4");
+        .hasMessageContaining("version 5");
   }
 
   @Test

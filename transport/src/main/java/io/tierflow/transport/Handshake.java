@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.tierflow.protocol.FeatureLevels;
 
 /**
  * The first frame in each direction. A node repeats it when it learns its cluster id.
@@ -18,9 +19,9 @@ record Handshake(int nodeId, int expectedNodeId, long clusterId, PeerAddress add
   private static final int MAGIC = 0x54464C57; // "TFLW"
 
   /** Two nodes connect if their ranges overlap. The layout up to the range never changes. */
-  private static final int MIN_WIRE_VERSION = 3;
+  private static final int MIN_WIRE_VERSION = FeatureLevels.SUPPORTED.getMin();
 
-  private static final int MAX_WIRE_VERSION = 3;
+  private static final int MAX_WIRE_VERSION = FeatureLevels.SUPPORTED.getMax();
   private static final int FIXED_BYTES = 28;
 
   void writeFrame(ByteBuf target) {

@@ -91,13 +91,13 @@ class FramingTest {
   @Test
   void acceptsOnlyAnOverlappingRangeOfWireVersions() {
     HANDSHAKE.writeFrame(stream);
-    assertThat(decodeStream(stream.copy().setInt(12, 5))).containsExactly(HANDSHAKE);
-    assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 4).setInt(12, 5)))
-        .hasMessageContaining("wire versions 4 to 5");
+    assertThat(decodeStream(stream.copy().setInt(12, 9))).containsExactly(HANDSHAKE);
+    assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 8).setInt(12, 9)))
+        .hasMessageContaining("wire versions 8 to 9");
     assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 1)))
         .hasMessageContaining("wire versions 1 to 1");
-    assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 2).setInt(12, 2)))
-        .hasMessageContaining("wire versions 2 to 2");
+    assertThatThrownBy(() -> decodeStream(stream.copy().setInt(8, 3).setInt(12, 3)))
+        .hasMessageContaining("wire versions 3 to 3");
   }
 
   /** Any other throwable than a DecoderException, such as an OutOfMemoryError, fails the test. */

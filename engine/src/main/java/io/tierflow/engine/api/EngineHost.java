@@ -21,9 +21,6 @@ import java.util.function.Supplier;
 public interface EngineHost {
   long getTerm();
 
-  /** A transaction may write a format only if this is at least the level that introduced it. */
-  int getFeatureLevel();
-
   /** Returns the partition's calendar time. It goes back only when the offsets change. */
   long getTimeMillis();
 

@@ -20,6 +20,12 @@ public interface Transaction {
   int getSlot();
 
   /**
+   * A transaction may write or send a format only if this is at least the level that introduced it.
+   * It is constant within the transaction, and never goes back for a slot, across terms and moves.
+   */
+  int getFeatureLevel();
+
+  /**
    * Returns the slot's time, which measures durations. It is constant within the transaction and
    * never goes back, but after a clock error it differs from the calendar and from other slots.
    */

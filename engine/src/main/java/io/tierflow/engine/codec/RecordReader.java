@@ -38,7 +38,7 @@ public final class RecordReader {
     this.position = source.offset;
     this.limit = source.offset + source.length;
     this.baseKey = baseKey;
-    this.version = section.isEmpty() ? RecordWriter.VERSION : readVersion();
+    this.version = section.isEmpty() ? RecordWriter.NEWEST_VERSION : readVersion();
   }
 
   /** A field that version N added is read only if this returns N or more. */
@@ -113,7 +113,7 @@ public final class RecordReader {
       return 1;
     }
     int storedVersion = array[advance(RecordWriter.MARKER_BYTES)] & 0x7F;
-    if (storedVersion < 2 || storedVersion > RecordWriter.VERSION) {
+    if (storedVersion < 2 || storedVersion > RecordWriter.NEWEST_VERSION) {
       throw new UnknownFormatException("an engine record of version " + storedVersion);
     }
     return storedVersion;

@@ -19,8 +19,8 @@ import java.util.List;
  * minimal length, which never ends in a 0 after a continuation byte.
  */
 public final class RecordWriter {
-  /** Equals the feature level that last changed a layout. See {@link RecordReader#getVersion}. */
-  static final int VERSION = 3;
+  /** The feature level that last changed a layout. See {@link #getVersion}. */
+  public static final int NEWEST_VERSION = 4;
 
   static final int MARKER_BYTES = 2;
   public static final int MAX_VARINT_BYTES = 10;
@@ -29,16 +29,21 @@ public final class RecordWriter {
   private int length;
   private long baseKey;
 
-  public RecordWriter(int capacityBytes) {
-    this(capacityBytes, 0);
+  public RecordWriter(int featureLevel, int capacityBytes) {
+    this(featureLevel, capacityBytes, 0);
   }
 
   /** Keys are stored relative to {@code baseKey} or, if that is 0, to the first one written. */
-  public RecordWriter(int capacityBytes, long baseKey) {
+  public RecordWriter(int featureLevel, int capacityBytes, long baseKey) {
     this.array = new byte[MARKER_BYTES + capacityBytes];
-    this.array[0] = (byte) (0x80 | VERSION);
+    this.array[0] = (byte) (0x80 | Math.min(featureLevel, NEWEST_VERSION));
     this.length = MARKER_BYTES;
     this.baseKey = baseKey;
+  }
+
+  /** A field that version N adds is written only if this returns N or more. */
+  public int getVersion() {
+    return array[0] & 0x7F;
   }
 
   public void writeLong(long value) {

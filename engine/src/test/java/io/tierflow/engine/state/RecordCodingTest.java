@@ -22,7 +22,7 @@ class RecordCodingTest {
     values[0] = 0;
     values[2] = Long.MAX_VALUE;
     values[3] = Long.MIN_VALUE;
-    RecordWriter writer = new RecordWriter(0);
+    RecordWriter writer = new RecordWriter(RecordWriter.NEWEST_VERSION, 0);
     for (long value : values) {
       writer.writeKey(value & Long.MAX_VALUE);
       writer.writeLong(value);
@@ -44,14 +44,14 @@ class RecordCodingTest {
   void readsARecordWithoutMarkerAsVersion1WhateverItsFirstField() {
     for (int shift = 0; shift < Long.SIZE; shift++) {
       for (long firstField : new long[] {0, (1L << shift) - 1, 1L << shift, (1L << shift) + 2}) {
-        RecordWriter writer = new RecordWriter(0);
+        RecordWriter writer = new RecordWriter(RecordWriter.NEWEST_VERSION, 0);
         writer.writeLong(firstField);
         writer.writeLong(0);
         RecordSection marked = writer.toSection();
         RecordReader reader =
             new RecordReader(new RecordSection(marked.array, 2, marked.length - 2));
 
-        assertThat(new RecordReader(marked).getVersion()).isEqualTo(3);
+        assertThat(new RecordReader(marked).getVersion()).isEqualTo(4);
         assertThat(reader.getVersion()).isEqualTo(1);
         assertThat(reader.readLong()).isEqualTo(firstField);
       }
@@ -59,17 +59,28 @@ class RecordCodingTest {
   }
 
   @Test
+  void writesTheNewestVersionThatTheFeatureLevelPermits() {
+    for (int level = 2; level <= RecordWriter.NEWEST_VERSION + 1; level++) {
+      RecordWriter writer = new RecordWriter(level, 0);
+
+      assertThat(new RecordReader(writer.toSection()).getVersion())
+          .isEqualTo(writer.getVersion())
+          .isEqualTo(Math.min(level, RecordWriter.NEWEST_VERSION));
+    }
+  }
+
+  @Test
   void refusesAnUnknownVersion() {
-    RecordSection record = new RecordSection(new byte[] {(byte) 0x84, 0, 7}, 0, 3);
+    RecordSection record = new RecordSection(new byte[] {(byte) 0x85, 0, 7}, 0, 3);
 
     assertThatThrownBy(() -> new RecordReader(record))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("version 4");
+        .hasMessageContaining("version 5");
   }
 
   @Test
   void refusesAFieldThatEndsBeyondItsSection() {
-    RecordWriter writer = new RecordWriter(16);
+    RecordWriter writer = new RecordWriter(RecordWriter.NEWEST_VERSION, 16);
     writer.writeString("text");
     RecordSection whole = writer.toSection();
     RecordReader reader = new RecordReader(new RecordSection(whole.array, 0, whole.length - 1));

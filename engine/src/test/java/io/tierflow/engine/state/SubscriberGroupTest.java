@@ -24,7 +24,7 @@ class SubscriberGroupTest {
     for (int index = 0; index < KEY_COUNT; index++) {
       group.addUndrainedKey(Keys.FIRST_COUNTER + index);
     }
-    RecordWriter writer = new RecordWriter(64);
+    RecordWriter writer = new RecordWriter(RecordWriter.NEWEST_VERSION, 64);
     group.encode(writer);
     RecordSection section = writer.toSection();
     // The first calls load classes.

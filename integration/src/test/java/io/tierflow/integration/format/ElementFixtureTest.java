@@ -61,7 +61,7 @@ class ElementFixtureTest {
         }
       }
     }
-    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(3);
+    assertThat(readDirectoryVersion(dataDirectory)).isEqualTo(4);
   }
 
   private static FixtureArchive getArchive(String release) {

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -78,6 +79,7 @@ public final class NodeCore implements Network.Listener {
   private boolean hasLedPartition;
   private Supplier<Traffic> trafficSource = Traffic::getDefaultInstance;
   private Supplier<List<String>> damageSource = List::of;
+  private IntConsumer featureLevelListener = _ -> {};
 
   /** The first of {@code contexts} is the main loop. {@code observer} runs on any of them. */
   public NodeCore(
@@ -212,6 +214,11 @@ public final class NodeCore implements Network.Listener {
     return warmingUp;
   }
 
+  /** {@code listener} receives each new feature level once the node's stored metadata has it. */
+  public void setFeatureLevelListener(IntConsumer listener) {
+    featureLevelListener = listener;
+  }
+
   public void setDamageSource(Supplier<List<String>> source) {
     damageSource = source;
   }
@@ -321,6 +328,9 @@ public final class NodeCore implements Network.Listener {
   }
 
   private void onMetadata(Metadata updated) {
+    if (updated.getFeatureLevel() > metadata.getFeatureLevel()) {
+      featureLevelListener.accept(updated.getFeatureLevel());
+    }
     metadata = updated;
     relay.onMetadata(updated);
     gateway.onMetadata(updated);

@@ -74,6 +74,11 @@ final class OverlayTransaction implements Transaction {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return counters.featureLevel;
+  }
+
+  @Override
   public int getSlot() {
     return slot;
   }

@@ -27,11 +27,6 @@ public final class PartitionEngineHost implements EngineHost {
   }
 
   @Override
-  public int getFeatureLevel() {
-    return state.counters.featureLevel;
-  }
-
-  @Override
   public long getTerm() {
     return state.leader.getTerm();
   }

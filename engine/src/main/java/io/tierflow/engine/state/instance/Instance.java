@@ -384,7 +384,9 @@ public final class Instance {
     // Saving the elements invalidates their count.
     boolean hadEnded = getElementCount() == 0;
     updateTimerBound();
-    RecordWriter writer = new RecordWriter(stored.length + SPARE_BYTES, key);
+    RecordWriter writer =
+        new RecordWriter(
+            state.getTransaction().getFeatureLevel(), stored.length + SPARE_BYTES, key);
     writer.writeLong(usedBlockKeyCount);
     writer.writeMessage(attributes.build());
     elements.saveEntries(writer);

@@ -191,7 +191,8 @@ public final class SpillMap<O, V> {
   }
 
   private void saveSpilled(long id, V entry, @Nullable RecordSection stored) {
-    RecordWriter writer = new RecordWriter(SPILLED_CAPACITY_BYTES);
+    RecordWriter writer =
+        new RecordWriter(state.getTransaction().getFeatureLevel(), SPILLED_CAPACITY_BYTES);
     layout.encoder().encodeEntry(owner, entry, writer);
     RecordSection record = writer.toSection();
     if (stored == null || !stored.hasSameBytes(record)) {

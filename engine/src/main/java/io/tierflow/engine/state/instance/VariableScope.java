@@ -268,7 +268,7 @@ public final class VariableScope implements VariableLookup {
     } else if (bufferedBytes > MAX_BUFFERED_COLD_BYTES + volatileBytes) {
       flushColdValues(MAX_VOLATILE_BYTES);
     }
-    stored.variables = values.packVariables();
+    stored.variables = values.packVariables(state.getTransaction().getFeatureLevel());
   }
 
   void deleteRecords() {
@@ -328,7 +328,9 @@ public final class VariableScope implements VariableLookup {
 
   private void putColdValues(VariableTable cold) {
     ByteString key = RecordKind.COLD_VARIABLES.createKey(element.getKey());
-    state.getTransaction().put(key, cold.packVariables().asByteString());
+    state
+        .getTransaction()
+        .put(key, cold.packVariables(state.getTransaction().getFeatureLevel()).asByteString());
     stored.hasColdVariables = true;
     if (cold.getVariableCount() > ScopeSize.SAFE_COUNT) {
       element.editDetails().setHasManyColdVariables(true);

@@ -103,7 +103,7 @@ final class VariableTable {
     }
   }
 
-  RecordSection packVariables() {
+  RecordSection packVariables(int featureLevel) {
     if (getVariableCount() == 0) {
       return RecordSection.EMPTY;
     }
@@ -115,7 +115,7 @@ final class VariableTable {
             FIELD_BYTES + value.length + (isReferenced(index) ? 0 : names[index].length());
       }
     }
-    RecordWriter writer = new RecordWriter(capacityBytes);
+    RecordWriter writer = new RecordWriter(featureLevel, capacityBytes);
     writer.writeLong(getVariableCount());
     for (int index = 0; index < length; index++) {
       byte[] value = values[index];

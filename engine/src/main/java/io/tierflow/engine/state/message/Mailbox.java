@@ -182,7 +182,8 @@ public final class Mailbox {
     }
     if (startLocks != null && startLocks.isEmpty()) {
       // Saving the map deletes its pages.
-      startLocks.saveEntries(new RecordWriter(HEADER_BYTES));
+      startLocks.saveEntries(
+          new RecordWriter(state.getTransaction().getFeatureLevel(), HEADER_BYTES));
       startLocks = null;
     }
     if (instanceKey == 0 && channelSection.isEmpty() && startLocks == null) {
@@ -192,7 +193,9 @@ public final class Mailbox {
       return;
     }
     RecordWriter writer =
-        new RecordWriter(HEADER_BYTES + instanceSection.length + channelSection.length);
+        new RecordWriter(
+            state.getTransaction().getFeatureLevel(),
+            HEADER_BYTES + instanceSection.length + channelSection.length);
     writer.writeKey(instanceKey);
     writer.writeSection(instanceSection);
     writer.writeSection(channelSection);
@@ -211,12 +214,15 @@ public final class Mailbox {
       Channel channel = loaded.getLoadedEntries().get(index);
       if (channel.removeUnusedState()) {
         // Saving it deletes the records of the subscribers that it has just lost.
-        channel.saveChannel(new RecordWriter(HEADER_BYTES));
+        channel.saveChannel(
+            new RecordWriter(state.getTransaction().getFeatureLevel(), HEADER_BYTES));
         loaded.removeEntry(getChannelId(channel.getName()));
       }
     }
     boolean isEmpty = loaded.getSize() == 0;
-    RecordWriter writer = new RecordWriter(channelSection.length + SPARE_CHANNEL_BYTES);
+    RecordWriter writer =
+        new RecordWriter(
+            state.getTransaction().getFeatureLevel(), channelSection.length + SPARE_CHANNEL_BYTES);
     loaded.saveEntries(writer);
     return isEmpty ? RecordSection.EMPTY : writer.toSection();
   }

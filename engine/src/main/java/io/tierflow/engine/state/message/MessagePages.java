@@ -101,7 +101,9 @@ public final class MessagePages {
 
   /** Returns the size of the page's record in bytes. */
   int putPage(long page, List<BufferedMessage> messages) {
-    RecordWriter writer = new RecordWriter(BufferedMessage.estimateSizeBytes(messages));
+    RecordWriter writer =
+        new RecordWriter(
+            state.getTransaction().getFeatureLevel(), BufferedMessage.estimateSizeBytes(messages));
     BufferedMessage.encodeList(messages, writer);
     ByteString bytes = writer.toSection().asByteString();
     state.getTransaction().put(startKey(page).build(), bytes);

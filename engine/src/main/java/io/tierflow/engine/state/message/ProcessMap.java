@@ -166,7 +166,8 @@ final class ProcessMap<V> {
       storedPages &= ~(1 << page);
       return;
     }
-    RecordWriter writer = new RecordWriter(PAGE_CAPACITY_BYTES);
+    RecordWriter writer =
+        new RecordWriter(state.getTransaction().getFeatureLevel(), PAGE_CAPACITY_BYTES);
     encodeEntries(writer, pageEntries, true);
     RecordSection record = writer.toSection();
     if (!record.hasSameBytes(loadedPages.getOrDefault(page, RecordSection.EMPTY))) {
