@@ -127,6 +127,11 @@
         <version>1.22.1</version>
       </dependency>
       <dependency>
+        <groupId>org.camunda.bpm.extension.dmn.scala</groupId>
+        <artifactId>dmn-engine</artifactId>
+        <version>1.12.2</version>
+      </dependency>
+      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>

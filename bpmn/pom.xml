@@ -7,7 +7,7 @@
     <version>0.4.0-SNAPSHOT</version>
   </parent>
   <artifactId>tierflow-bpmn</artifactId>
-  <description>BPMN and FEEL compiled to an immutable executable graph.</description>
+  <description>BPMN, DMN and FEEL compiled to immutable executable graphs.</description>
 
   <dependencies>
     <dependency>
@@ -17,6 +17,10 @@
     <dependency>
       <groupId>org.camunda.feel</groupId>
       <artifactId>feel-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.camunda.bpm.extension.dmn.scala</groupId>
+      <artifactId>dmn-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

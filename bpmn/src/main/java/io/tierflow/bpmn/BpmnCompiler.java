@@ -1,17 +1,18 @@
 package io.tierflow.bpmn;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import io.camunda.zeebe.model.bpmn.impl.BpmnModelConstants;
 import io.tierflow.bpmn.index.IndexTable;
 import io.tierflow.bpmn.index.Level1IndexTable;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.ProcessCompiler;
-import io.tierflow.bpmn.xml.BpmnXmlParser;
 import io.tierflow.bpmn.xml.DesignTimeValidation;
 import io.tierflow.bpmn.xml.ModelException;
+import io.tierflow.bpmn.xml.ModelReport;
 import io.tierflow.bpmn.xml.XmlElement;
 import io.tierflow.bpmn.xml.XmlEncoding;
+import io.tierflow.bpmn.xml.XmlParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,12 @@ public final class BpmnCompiler {
    * The most heap that a new resource, or all resources of a deployment, may take once compiled.
    */
   public static final long MAX_COMPILED_BYTES = 48 << 20;
+
+  /** Bounds the design-time validators, whose cost is quadratic. */
+  private static final int MAX_ELEMENT_COUNT = 10_000;
+
+  private static final XmlParser PARSER =
+      new XmlParser(List.of(BpmnModelConstants.BPMN_20_SCHEMA_LOCATION), MAX_ELEMENT_COUNT);
 
   private static final String WARM_UP_MODEL =
       """
@@ -110,44 +117,35 @@ public final class BpmnCompiler {
   private static CompiledResource parseAndCompile(
       String resourceName, byte[] xml, TableSource tables, boolean validating)
       throws InvalidModelException {
-    if (xml.length > MAX_RESOURCE_BYTES) {
-      throw new InvalidModelException(
-          resourceName, "it has " + xml.length + " bytes; the limit is " + MAX_RESOURCE_BYTES);
+    return Compilations.runCompiler(
+        resourceName, xml, report -> compileDocument(xml, tables, validating, report));
+  }
+
+  private static CompiledResource compileDocument(
+      byte[] xml, TableSource tables, boolean validating, ModelReport report)
+      throws ModelException {
+    if (validating) {
+      XmlEncoding.checkDeclaration(xml);
     }
-    try {
-      if (validating) {
-        XmlEncoding.checkDeclaration(xml);
-      }
-      XmlElement definitions = BpmnXmlParser.parseDefinitions(xml);
-      List<XmlElement> executables =
-          definitions.getChildren().stream()
-              .filter(child ->
-                  child.getType().equals("process")
-                      && Boolean.parseBoolean(child.getAttribute("isExecutable")))
-              .toList();
-      long sizeBytes = estimateSizeBytes(executables, validating);
-      if (validating) {
-        DesignTimeValidation.validateDefinitions(definitions);
-      }
-      List<ExecutableProcess> processes = new ArrayList<>();
-      for (XmlElement executable : executables) {
-        processes.add(ProcessCompiler.compileProcess(executable, tables.findTable(executable)));
-      }
-      if (validating) {
-        for (ExecutableProcess process : processes) {
-          StartEventNames.checkNames(process);
-        }
-      }
-      return new CompiledResource(List.copyOf(processes), sizeBytes);
-    } catch (ModelException e) {
-      throw new InvalidModelException(resourceName, requireNonNull(e.getMessage()));
-    } catch (RuntimeException | StackOverflowError e) {
-      // The libraries are not hardened against arbitrary documents, and compiling changes no state.
-      InvalidModelException failure =
-          new InvalidModelException(resourceName, "the compiler cannot process it: " + e);
-      failure.initCause(e);
-      throw failure;
+    XmlElement definitions = PARSER.parseDefinitions(xml, report);
+    List<XmlElement> executables =
+        definitions.getChildren("process").stream()
+            .filter(process -> Boolean.parseBoolean(process.getAttribute("isExecutable")))
+            .toList();
+    long sizeBytes = estimateSizeBytes(executables, validating);
+    if (validating) {
+      DesignTimeValidation.validateDefinitions(definitions, report);
     }
+    List<ExecutableProcess> processes = new ArrayList<>();
+    for (XmlElement executable : executables) {
+      report.tryStep(() ->
+          processes.add(
+              ProcessCompiler.compileProcess(executable, tables.findTable(executable), report)));
+    }
+    if (validating) {
+      processes.forEach(process -> StartEventNames.checkNames(process, definitions, report));
+    }
+    return new CompiledResource(List.copyOf(processes), sizeBytes, report.getWarnings());
   }
 
   private static long estimateSizeBytes(List<XmlElement> processes, boolean isLimited)

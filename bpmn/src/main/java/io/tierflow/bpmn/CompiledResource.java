@@ -3,18 +3,13 @@ package io.tierflow.bpmn;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import java.util.List;
 
-/**
- * The processes of one resource. Only {@link ProcessCache} and work in progress may reference it
- * strongly, so that the cache's budget bounds the heap. Thread-safe.
- */
-public final class CompiledResource {
+/** The processes of one resource. */
+public final class CompiledResource extends CachedResource {
   private final List<ExecutableProcess> processes;
-  private final long sizeBytes;
-  private volatile boolean isUsed;
 
-  CompiledResource(List<ExecutableProcess> processes, long sizeBytes) {
+  CompiledResource(List<ExecutableProcess> processes, long sizeBytes, List<String> warnings) {
+    super(sizeBytes, warnings);
     this.processes = processes;
-    this.sizeBytes = sizeBytes;
   }
 
   /** Returns the executable processes in document order. */
@@ -30,24 +25,5 @@ public final class CompiledResource {
       }
     }
     throw new IllegalArgumentException("The resource lacks process " + processId);
-  }
-
-  /** Returns an estimate of the heap that the processes occupy. */
-  public long getSizeBytes() {
-    return sizeBytes;
-  }
-
-  /** Defers the eviction of a resource that instances use. */
-  public void markUsed() {
-    if (!isUsed) {
-      isUsed = true;
-    }
-  }
-
-  /** Returns whether {@link #markUsed} was called since the previous call of this method. */
-  boolean takeUsedMark() {
-    boolean wasUsed = isUsed;
-    isUsed = false;
-    return wasUsed;
   }
 }

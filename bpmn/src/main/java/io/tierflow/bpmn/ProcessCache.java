@@ -11,20 +11,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compiled resources by the digest of their content, so that all partitions of a node share one
  * graph. Thread-safe. Beyond its byte budget it evicts the oldest resources that are not {@link
- * CompiledResource#markUsed in use}; a result never depends on the cache's state.
+ * CachedResource#markUsed in use}; a result never depends on the cache's state.
  */
 public final class ProcessCache {
   private static final long DEFAULT_MAX_BYTES = 2 * BpmnCompiler.MAX_COMPILED_BYTES;
 
-  /** {@code tablesDigest} is null for a resource that is not deployed yet. */
-  private record CacheKey(ByteBuffer contentDigest, @Nullable ByteBuffer tablesDigest) {}
+  /** {@code tablesDigest} is null except for deployed processes. */
+  private record CacheKey(
+      Class<?> type, ByteBuffer contentDigest, @Nullable ByteBuffer tablesDigest) {}
 
   private interface Compiler {
-    CompiledResource compileResource() throws InvalidModelException;
+    CachedResource compileResource() throws InvalidModelException;
   }
 
   private final long maxBytes;
-  private final LinkedHashMap<CacheKey, CompiledResource> resources = new LinkedHashMap<>();
+  private final LinkedHashMap<CacheKey, CachedResource> resources = new LinkedHashMap<>();
 
   /** A lock per resource, so that a compilation delays only the callers that need its result. */
   private final Map<CacheKey, Object> compilationLocks = new HashMap<>();
@@ -50,29 +51,40 @@ public final class ProcessCache {
   /** Compiles like {@link BpmnCompiler#compileResource}, once for concurrent callers. */
   public CompiledResource getOrCompile(String resourceName, byte[] content)
       throws InvalidModelException {
-    return getResource(
-        new CacheKey(computeDigest(content), null),
-        () -> BpmnCompiler.compileNew(resourceName, content, !skipsValidation));
+    return (CompiledResource)
+        getResource(
+            new CacheKey(CompiledResource.class, computeDigest(content), null),
+            () -> BpmnCompiler.compileNew(resourceName, content, !skipsValidation));
   }
 
   /** Compiles like {@link BpmnCompiler#compileDeployed}, once for concurrent callers. */
   public CompiledResource getOrCompileDeployed(
       String resourceName, byte[] content, byte[] indexTables) throws InvalidModelException {
-    return getResource(
-        new CacheKey(computeDigest(content), computeDigest(indexTables)),
-        () -> BpmnCompiler.compileDeployed(resourceName, content, indexTables));
+    return (CompiledResource)
+        getResource(
+            new CacheKey(
+                CompiledResource.class, computeDigest(content), computeDigest(indexTables)),
+            () -> BpmnCompiler.compileDeployed(resourceName, content, indexTables));
+  }
+
+  /** Compiles like {@link DmnCompiler#compileResource}, once for concurrent callers. */
+  public CompiledDecisions getOrCompileDecisions(String resourceName, byte[] content)
+      throws InvalidModelException {
+    return (CompiledDecisions)
+        getResource(
+            new CacheKey(CompiledDecisions.class, computeDigest(content), null),
+            () -> DmnCompiler.compileResource(resourceName, content));
   }
 
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }
 
-  private CompiledResource getResource(CacheKey key, Compiler compiler)
-      throws InvalidModelException {
+  private CachedResource getResource(CacheKey key, Compiler compiler) throws InvalidModelException {
     Object lock = getCompilationLock(key);
     try {
       synchronized (lock) {
-        CompiledResource resource = findResource(key);
+        CachedResource resource = findResource(key);
         return resource == null ? addResource(key, compiler.compileResource()) : resource;
       }
     } finally {
@@ -88,19 +100,19 @@ public final class ProcessCache {
     compilationLocks.remove(key, lock);
   }
 
-  private synchronized @Nullable CompiledResource findResource(CacheKey key) {
+  private synchronized @Nullable CachedResource findResource(CacheKey key) {
     return resources.get(key);
   }
 
-  private synchronized CompiledResource addResource(CacheKey key, CompiledResource resource) {
-    CompiledResource existing = resources.get(key);
+  private synchronized CachedResource addResource(CacheKey key, CachedResource resource) {
+    CachedResource existing = resources.get(key);
     if (existing != null) {
       return existing;
     }
     // Other threads keep marking, so each resource is spared at most once per call.
     int sparableCount = resources.size();
     while (!resources.isEmpty() && sizeBytes + resource.getSizeBytes() > maxBytes) {
-      Map.Entry<CacheKey, CompiledResource> oldest = resources.pollFirstEntry();
+      Map.Entry<CacheKey, CachedResource> oldest = resources.pollFirstEntry();
       if (sparableCount-- > 0 && oldest.getValue().takeUsedMark()) {
         resources.put(oldest.getKey(), oldest.getValue());
       } else {

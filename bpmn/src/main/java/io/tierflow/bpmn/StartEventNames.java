@@ -7,17 +7,24 @@ import io.tierflow.bpmn.model.EventDefinition;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.xml.ModelException;
+import io.tierflow.bpmn.xml.ModelReport;
+import io.tierflow.bpmn.xml.XmlElement;
 
 /** Checks the names of message and signal start events, which deployment evaluates. */
 final class StartEventNames {
   private StartEventNames() {}
 
   /** Refuses a name that no client can send. The first release accepted such names. */
-  static void checkNames(ExecutableProcess process) throws ModelException {
+  static void checkNames(ExecutableProcess process, XmlElement definitions, ModelReport report) {
     for (StartEvent event : process.getStartEvents()) {
+      XmlElement xml = definitions.findById(event.getId());
+      if (xml != null && report.hasProblem(xml)) {
+        continue;
+      }
       switch (event.getDefinition()) {
-        case EventDefinition.Message message -> checkName(event, message.name());
-        case EventDefinition.Signal signal -> checkName(event, signal.name());
+        case EventDefinition.Message message ->
+            report.tryStep(() -> checkName(event, message.name()));
+        case EventDefinition.Signal signal -> report.tryStep(() -> checkName(event, signal.name()));
         default -> {}
       }
     }

@@ -14,12 +14,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.model.Activity;
+import io.tierflow.bpmn.model.Binding;
 import io.tierflow.bpmn.model.BoundaryEvent;
 import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.CatchEvent;
 import io.tierflow.bpmn.model.EventSubProcess;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.FormLink;
 import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.bpmn.model.JobDefinition;
 import io.tierflow.bpmn.model.JobTask;
@@ -28,6 +30,7 @@ import io.tierflow.bpmn.model.ThrowEvent;
 import io.tierflow.bpmn.model.UserTask;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -308,5 +311,33 @@ class BpmnCompilerTest {
   @Test
   void compilesTheWarmUpModel() {
     assertThatNoException().isThrownBy(BpmnCompiler::warmUpCompiler);
+  }
+
+  @Test
+  void readsLinkedFormsWithTheirBindings() throws Exception {
+    ExecutableProcess process =
+        Models.compileBody(
+            "<extensionElements><zeebe:versionTag value='v2'/></extensionElements>",
+            Models.createElement("startEvent", "start", "<zeebe:formDefinition formId='a'/>", ""),
+            Models.createElement(
+                "userTask",
+                "bound",
+                "<zeebe:formDefinition formId='b' bindingType='deployment'/>",
+                ""),
+            Models.createElement(
+                "userTask",
+                "tagged",
+                "<zeebe:formDefinition formId='c' bindingType='versionTag' versionTag='v1'/>",
+                ""),
+            Models.createElement(
+                "userTask", "embedded", "<zeebe:formDefinition formKey='k'/>", ""));
+
+    assertThat(process.getVersionTag()).isEqualTo("v2");
+    assertThat(process.getFormsByElementId())
+        .isEqualTo(
+            Map.of(
+                "start", new FormLink("a", new Binding(Binding.Type.LATEST, "")),
+                "bound", new FormLink("b", new Binding(Binding.Type.DEPLOYMENT, "")),
+                "tagged", new FormLink("c", new Binding(Binding.Type.VERSION_TAG, "v1"))));
   }
 }

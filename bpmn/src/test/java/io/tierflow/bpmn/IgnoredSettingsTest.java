@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What deploys takes effect; anything else is refused by name. */
+/** What deploys takes effect; anything else is refused, or reported in a warning, by name. */
 class IgnoredSettingsTest {
   private static final String JOB = "<zeebe:taskDefinition type='job'/>";
   private static final String INPUT =
@@ -20,22 +20,15 @@ class IgnoredSettingsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          serviceTask  | $job<zeebe:priorityDefinition priority='5'/>  | zeebe:priorityDefinition is not supported
-          serviceTask  | $job<zeebe:taskSchedule dueDate='=now()'/>    | zeebe:taskSchedule is not supported
           serviceTask  | $job<zeebe:userTask/>                         | zeebe:userTask is not supported
           serviceTask  | $job<zeebe:script expression='=1' resultVariable='a'/> | zeebe:script is not supported
           serviceTask  | $job<zeebe:loopCharacteristics inputCollection='=a'/>  | zeebe:loopCharacteristics is not supported
           serviceTask  | <zeebe:taskDefinition type='job' priority='9'/>        | the attribute priority of zeebe:taskDefinition
-          serviceTask  | $job<zeebe:taskHeaders><zeebe:header value='v'/></zeebe:taskHeaders> | a zeebe:header has a value but no key
           serviceTask  | $job<zeebe:taskHeaders><zeebe:header key='k' value='1'/><zeebe:header key='k' value='2'/></zeebe:taskHeaders> | the zeebe:header 'k' has more
           serviceTask  | $job<zeebe:ioMapping><zeebe:header key='k'/></zeebe:ioMapping> | zeebe:header is not supported in zeebe:ioMapping
-          task         | $job                                          | zeebe:taskDefinition is not supported
-          manualTask   | $job                                          | zeebe:taskDefinition is not supported
-          endEvent     | $job                                          | zeebe:taskDefinition is not supported
           startEvent   | $input                                        | zeebe:input is not supported
           task         | <zeebe:versionTag value='1'/>                 | zeebe:versionTag is not supported
           task         | <zeebe:properties><zeebe:property name='tierflow:mainCorrelationKey' value='=a'/></zeebe:properties> | the property 'tierflow:mainCorrelationKey'
-          scriptTask   | <zeebe:script expression='=1' resultVariable='a'/><zeebe:taskHeaders><zeebe:header key='k'/></zeebe:taskHeaders> | zeebe:taskHeaders is not supported
           callActivity | <zeebe:calledElement processId='p' businessId='=a'/>   | the attribute businessId of zeebe:calledElement
           callActivity | <zeebe:calledElement processId='p' propagateAllChildVariables='yes'/> | the attribute propagateAllChildVariables of zeebe:calledElement must be true or false
           """)
@@ -58,7 +51,6 @@ class IgnoredSettingsTest {
           <task id='a' zeebe:retries='2'/>                            | zeebe:retries is not supported
           <receiveTask id='a' messageRef='message' instantiate='true'/> | instantiate='true' is not supported
           <userTask id='a'><potentialOwner/></userTask>               | potentialOwner is not supported
-          <task id='a' default='f'/><task id='b'/><sequenceFlow id='f' sourceRef='a' targetRef='b'/> | a default flow is supported only
           <scriptTask id='a'><extensionElements>$job</extensionElements><script>run()</script></scriptTask> | script is not supported
           <task id='a'/><sequenceFlow id='f' sourceRef='start' targetRef='a'><extensionElements>$input</extensionElements></sequenceFlow> | zeebe:ioMapping is not supported
           <endEvent id='a'><extensionElements>$output</extensionElements><errorEventDefinition errorRef='error'/></endEvent> | zeebe:output is not supported
@@ -71,6 +63,65 @@ class IgnoredSettingsTest {
             .replace("$input", INPUT)
             .replace("$output", INPUT.replace("input", "output"));
     assertThatThrownBy(() -> Models.compileBody(Models.START, xml)).hasMessageContaining(problem);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          serviceTask | $job<zeebe:priorityDefinition priority='5'/> | zeebe:priorityDefinition has no effect
+          serviceTask | $job<zeebe:taskSchedule dueDate='=now()'/>   | zeebe:taskSchedule has no effect
+          serviceTask | $job<zeebe:formDefinition formId='f'/>       | zeebe:formDefinition has no effect
+          serviceTask | $job<zeebe:taskHeaders><zeebe:header value='v'/></zeebe:taskHeaders> | a zeebe:header without a key has no effect
+          task        | $job                                         | zeebe:taskDefinition has no effect
+          manualTask  | $job                                         | zeebe:taskDefinition has no effect
+          userTask    | $job                                         | zeebe:taskDefinition has no effect
+          endEvent    | $job                                         | zeebe:taskDefinition has no effect
+          scriptTask  | <zeebe:script expression='=1' resultVariable='a'/><zeebe:taskHeaders><zeebe:header key='k'/></zeebe:taskHeaders> | zeebe:taskHeaders has no effect
+          """)
+  void warnsOfAnExtensionThatCannotChangeAResult(String type, String extensions, String warning)
+      throws Exception {
+    CompiledResource resource =
+        compileElements(Models.createElement(type, "owner", extensions.replace("$job", JOB), ""));
+
+    assertThat(resource.getWarnings())
+        .singleElement()
+        .asString()
+        .startsWith(type + " 'owner': " + warning);
+    assertThat(resource.getProcesses().getFirst().getFormsByElementId()).isEmpty();
+  }
+
+  @Test
+  void warnsOfStandardSettingsThatCannotChangeAResult() throws Exception {
+    String loop =
+        """
+        <multiInstanceLoopCharacteristics>
+          <extensionElements><zeebe:loopCharacteristics inputCollection='=items'/></extensionElements>
+          <loopCardinality id='count'>3</loopCardinality>
+        </multiInstanceLoopCharacteristics>
+        """;
+    CompiledResource resource =
+        compileElements(
+            "<task id='a' default='a-b'/><task id='b'>"
+                + loop
+                + "</task>"
+                + Models.createFlow("a", "b"));
+
+    assertThat(resource.getWarnings())
+        .containsExactly(
+            "task 'a': its default flow has no effect; all outgoing flows are taken",
+            "task 'b': loopCardinality has no effect; the inputCollection determines the instances");
+    assertThatThrownBy(() ->
+            compileElements(
+                "<task id='b'>" + loop.replaceAll("<extensionElements>.*", "") + "</task>"))
+        .hasMessageContaining("task 'b'");
+  }
+
+  private static CompiledResource compileElements(String elements) throws InvalidModelException {
+    return new ProcessCache()
+        .getOrCompile("test.bpmn", Models.createDocument(Models.START + elements).getBytes(UTF_8));
   }
 
   @Test

@@ -8,6 +8,7 @@ import static io.tierflow.bpmn.Models.createFlow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -134,6 +135,46 @@ class InvalidModelTest {
   void refusesDocumentsWithoutAnExecutableProcess(String xml) {
     assertThatThrownBy(() -> compileBytes(xml.getBytes(UTF_8)))
         .isInstanceOf(InvalidModelException.class);
+  }
+
+  @Test
+  void listsEachCauseOnce() {
+    String mappings =
+        "<zeebe:ioMapping><zeebe:input source='=1 +' target='a'/><zeebe:output source='=2 +' target='b'/></zeebe:ioMapping>";
+    InvalidModelException refusal =
+        catchThrowableOfType(
+            InvalidModelException.class,
+            () ->
+                compileBody(
+                    START,
+                    "<serviceTask id='noType'/>",
+                    createElement(
+                        "businessRuleTask",
+                        "rule",
+                        "<zeebe:calledDecision decisionId='d' resultVariable='r'/>" + mappings,
+                        ""),
+                    "<task id='twice' startQuantity='2'/><adHocSubProcess id='free'><task id='d'/></adHocSubProcess>",
+                    "<subProcess id='inner'><startEvent id='a'/><endEvent id='b'/><task id='c'/>",
+                    createFlow("b", "c") + createFlow("c", "a") + "</subProcess>"));
+
+    assertThat(refusal.getProblems())
+        .map(problem -> problem.replaceAll(" is .*| one .*", ""))
+        .containsExactlyInAnyOrder(
+            "serviceTask 'noType': Must have exactly",
+            "businessRuleTask 'rule': zeebe:calledDecision",
+            "businessRuleTask 'rule': expression '=1 +'",
+            "businessRuleTask 'rule': expression '=2 +'",
+            "task 'twice': startQuantity='2'",
+            "adHocSubProcess 'free': this element type",
+            "sequenceFlow 'b-c': cannot start at endEvent 'b'",
+            "sequenceFlow 'c-a': cannot end at startEvent 'a'");
+  }
+
+  @Test
+  void listsEachViolationOfTheSchema() {
+    assertThatThrownBy(
+            () -> compileBody(START, "<task id='a' first='1'/>", "<task id='b' second='1'/>"))
+        .hasMessageContainingAll("line 5, ", "'first'", "line 6, ", "'second'");
   }
 
   @Test

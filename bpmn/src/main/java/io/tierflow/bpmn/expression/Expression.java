@@ -44,17 +44,18 @@ public final class Expression {
   /** Parses an attribute's text. */
   public static Expression parse(String text) throws InvalidExpressionException {
     if (!text.startsWith("=")) {
-      return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1));
+      return createConstant(text);
     }
     try {
       return new Expression(text, FeelSyntax.parse(text.substring(1)));
     } catch (InvalidExpressionException e) {
       throw new InvalidExpressionException(
-          "expression '"
-              + abbreviateText(text, MAX_QUOTED_LENGTH)
-              + "' is invalid: "
-              + e.getMessage());
+          "expression " + quoteText(text) + " is invalid: " + e.getMessage());
     }
+  }
+
+  public static Expression createConstant(String text) {
+    return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1));
   }
 
   /** Returns the text as written in the model. */
@@ -153,8 +154,12 @@ public final class Expression {
 
   /** Returns an exception whose message is this expression followed by {@code problem}. */
   public EvaluationException createFailure(String problem) {
-    return new EvaluationException(
-        "Expression '" + abbreviateText(text, MAX_QUOTED_LENGTH) + "' " + problem);
+    return new EvaluationException("Expression " + quoteText(text) + " " + problem);
+  }
+
+  /** Returns the start of an expression's {@code text} in quotes, for a message. */
+  public static String quoteText(String text) {
+    return "'" + abbreviateText(text, MAX_QUOTED_LENGTH) + "'";
   }
 
   @Override

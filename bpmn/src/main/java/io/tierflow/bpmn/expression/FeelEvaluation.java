@@ -36,7 +36,7 @@ final class FeelEvaluation extends EvaluationFailureCollector {
     }
   }
 
-  private FeelEvaluation(CostMeter meter) {
+  FeelEvaluation(CostMeter meter) {
     this.meter = meter;
   }
 
@@ -89,15 +89,22 @@ final class FeelEvaluation extends EvaluationFailureCollector {
             this);
     Val result =
         new MeteredInterpreter(meter, converter.getPrecision()).eval(syntax.root(), context);
+    String failure = findFailure(result);
+    return failure == null
+        ? new Outcome(converter.writeValue(result), result, firstWarning)
+        : Outcome.createFailure(failure);
+  }
+
+  /** Returns why the evaluation that gave {@code result} has failed, or null. */
+  @Nullable String findFailure(Val result) {
     if (failedAssertion != null) {
-      return Outcome.createFailure("assertion failed: " + failedAssertion);
+      return "assertion failed: " + failedAssertion;
     }
-    if (result instanceof ValFatalError fatal) {
-      return Outcome.createFailure(fatal.error());
-    }
-    return result instanceof ValError
-        ? Outcome.createFailure(firstWarning)
-        : new Outcome(converter.writeValue(result), result, firstWarning);
+    return switch (result) {
+      case ValFatalError fatal -> fatal.error();
+      case ValError _ -> String.valueOf(firstWarning);
+      default -> null;
+    };
   }
 
   /** Keeps only messages that quote no variable values, because incidents are displayed. */

@@ -28,7 +28,7 @@ import scala.collection.IterableOnce;
  *     expression binds itself, because feel-engine's exact analysis misses the variable in {@code
  *     {a: a}}.
  */
-record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
+public record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
   static final int MAX_LENGTH = 65_536;
   static final int MAX_TREE_DEPTH = 200;
   private static final int MAX_NODE_COUNT = 50_000;
@@ -37,9 +37,23 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
   private static final int RULE_BUDGET_PER_CHARACTER = 200;
   private static final String TOO_DEEP = "it is nested too deeply";
 
-  private static final Function1<ParsingRun<Object>, ParsingRun<Exp>> START_RULE = findStartRule();
+  private static final Function1<ParsingRun<Object>, ParsingRun<Exp>> EXPRESSION_RULE =
+      findStartRule("fullExpression");
+  private static final Function1<ParsingRun<Object>, ParsingRun<Exp>> UNARY_TESTS_RULE =
+      findStartRule("fullUnaryExpression");
 
-  static FeelSyntax parse(String source) throws InvalidExpressionException {
+  public static FeelSyntax parse(String source) throws InvalidExpressionException {
+    return parseRule(source, EXPRESSION_RULE);
+  }
+
+  /** Parses an input entry of a decision table. */
+  public static FeelSyntax parseUnaryTests(String source) throws InvalidExpressionException {
+    return parseRule(source, UNARY_TESTS_RULE);
+  }
+
+  private static FeelSyntax parseRule(
+      String source, Function1<ParsingRun<Object>, ParsingRun<Exp>> startRule)
+      throws InvalidExpressionException {
     if (source.length() > MAX_LENGTH) {
       throw new InvalidExpressionException(
           "it has " + source.length() + " characters; the limit is " + MAX_LENGTH);
@@ -48,7 +62,7 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
       Parsed<Exp> parsed =
           fastparse.package$.MODULE$.parse(
               ParserInputSource.fromParserInput(source, fastparse.ParserInput::fromString),
-              START_RULE,
+              startRule,
               false,
               0,
               new RuleMeter(source.length()));
@@ -73,18 +87,18 @@ record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
 
   /** The public entry point accepts no {@link Instrument}, so the private start rule is called. */
   @SuppressWarnings("unchecked")
-  private static Function1<ParsingRun<Object>, ParsingRun<Exp>> findStartRule() {
+  private static Function1<ParsingRun<Object>, ParsingRun<Exp>> findStartRule(String name) {
     try {
       MethodHandle rule =
           MethodHandles.privateLookupIn(FeelParser$.class, MethodHandles.lookup())
               .findVirtual(
                   FeelParser$.class,
-                  "fullExpression",
+                  name,
                   MethodType.methodType(ParsingRun.class, ParsingRun.class));
       return MethodHandleProxies.asInterfaceInstance(
           Function1.class, rule.bindTo(FeelParser$.MODULE$));
     } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("feel-engine has no rule FeelParser.fullExpression", e);
+      throw new IllegalStateException("feel-engine has no rule FeelParser." + name, e);
     }
   }
 

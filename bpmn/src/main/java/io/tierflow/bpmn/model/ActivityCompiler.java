@@ -54,14 +54,15 @@ final class ActivityCompiler {
   CallActivity compileCallActivity(ElementHeader header, XmlElement activity)
       throws ModelException {
     XmlElement called = activity.getExtension("calledElement");
-    String bindingType = called.findAttribute("bindingType");
-    if (bindingType != null && !bindingType.equals("latest")) {
+    Expression processId = expressions.compileAttribute(activity, called, "processId");
+    if (Binding.readBinding(called).type() != Binding.Type.LATEST) {
       throw activity.createProblem(
-          "bindingType '" + bindingType + "' is not supported; use 'latest'");
+          "bindingType '%s' is not supported on a call activity; use 'latest'"
+              .formatted(called.getAttribute("bindingType")));
     }
     return new CallActivity(
         header,
-        expressions.compileAttribute(activity, called, "processId"),
+        processId,
         called.getBoolean("propagateAllParentVariables", true),
         called.getBoolean("propagateAllChildVariables", true));
   }
@@ -82,9 +83,6 @@ final class ActivityCompiler {
   }
 
   LoopDefinition compileLoop(XmlElement loop) throws ModelException {
-    if (loop.findChild("loopCardinality") != null) {
-      throw loop.createProblem("loopCardinality is not supported; use an inputCollection");
-    }
     XmlElement settings = loop.getExtension("loopCharacteristics");
     String outputText = settings.findAttribute("outputElement");
     Expression outputElement =

@@ -148,7 +148,7 @@ final class EventCompiler {
         return timer;
       }
     }
-    throw xml.createProblem("must have a timeDuration, timeDate or timeCycle");
+    throw xml.createOmission("must have a timeDuration, timeDate or timeCycle");
   }
 
   private Expression compileReferenced(XmlElement xml, String reference, String attribute)
@@ -178,7 +178,6 @@ final class EventCompiler {
     if (!Arrays.asList(supportedKinds).contains(getKind(definition))) {
       throw event.createProblem(definition.getType() + " is not supported on this event");
     }
-    SupportedFeatures.checkElement(definition);
     return definition;
   }
 

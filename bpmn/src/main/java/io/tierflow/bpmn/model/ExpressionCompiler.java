@@ -9,6 +9,7 @@ import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.expression.VariableMappings;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.xml.ModelException;
+import io.tierflow.bpmn.xml.ModelReport;
 import io.tierflow.bpmn.xml.XmlElement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,13 +32,15 @@ final class ExpressionCompiler {
   private final SortedSet<String> variableNames = new TreeSet<>();
 
   private final boolean isDeployed;
+  private final ModelReport report;
 
   /** An evaluation at deployment. */
   interface TrialEvaluation {
     void evaluateExpression(VariableLookup lookup, long nowMillis) throws EvaluationException;
   }
 
-  ExpressionCompiler(boolean isDeployed) {
+  ExpressionCompiler(boolean isDeployed, ModelReport report) {
+    this.report = report;
     this.isDeployed = isDeployed;
   }
 
@@ -45,14 +48,18 @@ final class ExpressionCompiler {
     return Collections.unmodifiableSet(new LinkedHashSet<>(variableNames));
   }
 
-  /** Compiles FEEL or a constant string; {@code owner} is named if that fails. */
-  Expression compileText(XmlElement owner, String text) throws ModelException {
+  /**
+   * Compiles FEEL or a constant string. For an invalid one, it reports a problem of {@code owner}
+   * and returns a substitute, so that the owner's other expressions are checked too.
+   */
+  Expression compileText(XmlElement owner, String text) {
     Expression expression = expressionsByText.get(text);
     if (expression == null) {
       try {
         expression = Expression.parse(text);
       } catch (InvalidExpressionException e) {
-        throw owner.createProblem(requireNonNull(e.getMessage()));
+        report.addProblem(owner, requireNonNull(e.getMessage()));
+        return Expression.createConstant(text);
       }
       expressionsByText.put(text, expression);
       variableNames.addAll(expression.getVariableNames());
@@ -61,9 +68,9 @@ final class ExpressionCompiler {
   }
 
   /** Compiles a text that must not be a constant string, such as a condition. */
-  Expression compileFeel(XmlElement owner, String role, String text) throws ModelException {
+  Expression compileFeel(XmlElement owner, String role, String text) {
     if (!text.startsWith("=")) {
-      throw owner.createProblem(role + " must be a FEEL expression that starts with '='");
+      report.addProblem(owner, role + " must be a FEEL expression that starts with '='");
     }
     return compileText(owner, text);
   }
@@ -73,7 +80,7 @@ final class ExpressionCompiler {
       throws ModelException {
     String text = holder.getAttribute(attribute);
     if (text.isBlank()) {
-      throw owner.createProblem(holder.getType() + " must have the attribute " + attribute);
+      throw owner.createOmission(holder.getType() + " must have the attribute " + attribute);
     }
     return compileText(owner, text);
   }
@@ -128,7 +135,7 @@ final class ExpressionCompiler {
    * compile when a later version is stricter, and gets an incident instead.
    */
   void checkWithoutVariables(XmlElement owner, TrialEvaluation trial) throws ModelException {
-    if (isDeployed) {
+    if (isDeployed || report.hasProblem(owner)) {
       return;
     }
     try {

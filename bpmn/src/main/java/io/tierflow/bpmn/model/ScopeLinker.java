@@ -3,6 +3,7 @@ package io.tierflow.bpmn.model;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.xml.ModelException;
+import io.tierflow.bpmn.xml.ModelReport;
 import io.tierflow.bpmn.xml.XmlElement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,7 +35,7 @@ final class ScopeLinker {
   }
 
   /** Links the children; those of nested containers are linked already. */
-  void linkChildren() throws ModelException {
+  void linkChildren(ModelReport report) {
     container.children = selectChildren(FlowNode.class);
     container.startEvents = selectChildren(StartEvent.class);
     container.eventSubProcesses = selectChildren(EventSubProcess.class);
@@ -45,22 +46,26 @@ final class ScopeLinker {
             .orElse(null);
     for (Child child : childrenById.values()) {
       if (child.element() instanceof SequenceFlow flow) {
-        linkFlow(flow, child.xml());
+        report.tryStep(() -> linkFlow(flow, child.xml()));
       }
     }
     for (Child child : childrenById.values()) {
-      switch (child.element()) {
-        case BoundaryEvent event -> linkBoundaryEvent(event, child.xml());
-        case ThrowEvent event -> linkThrowEvent(event, child.xml());
-        case ConditionalGateway gateway -> linkDefaultFlow(gateway, child.xml());
-        case EventBasedGateway gateway -> linkEvents(gateway, child.xml());
-        case EventSubProcess subProcess -> linkCompensatedActivities(subProcess, child.xml());
-        default -> {}
-      }
+      report.tryStep(() -> linkNode(child));
     }
     List<InclusiveGateway> gateways = selectChildren(InclusiveGateway.class);
-    if (!gateways.isEmpty()) {
+    if (!gateways.isEmpty() && !report.hasProblems()) {
       gateways.forEach(new Reachability(container)::linkGateway);
+    }
+  }
+
+  private void linkNode(Child child) throws ModelException {
+    switch (child.element()) {
+      case BoundaryEvent event -> linkBoundaryEvent(event, child.xml());
+      case ThrowEvent event -> linkThrowEvent(event, child.xml());
+      case ConditionalGateway gateway -> linkDefaultFlow(gateway, child.xml());
+      case EventBasedGateway gateway -> linkEvents(gateway, child.xml());
+      case EventSubProcess subProcess -> linkCompensatedActivities(subProcess, child.xml());
+      default -> {}
     }
   }
 

@@ -5,24 +5,23 @@ import io.camunda.zeebe.model.bpmn.impl.BpmnModelInstanceImpl;
 import io.camunda.zeebe.model.bpmn.traversal.ModelWalker;
 import io.camunda.zeebe.model.bpmn.validation.ValidationVisitor;
 import io.camunda.zeebe.model.bpmn.validation.zeebe.ZeebeDesignTimeValidators;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.camunda.bpm.model.xml.impl.ModelImpl;
 import org.camunda.bpm.model.xml.impl.instance.DomDocumentImpl;
 import org.camunda.bpm.model.xml.instance.ModelElementInstance;
 import org.camunda.bpm.model.xml.validation.ValidationResultType;
 
-/** Applies the structural rules of zeebe-bpmn-model, and refuses what would have no effect. */
+/** Applies the structural rules of zeebe-bpmn-model, and reports what would have no effect. */
 public final class DesignTimeValidation {
-  private static final int MAX_REPORTED_PROBLEMS = 10;
-
   /** The validators traverse the whole document several times for each message. */
   private static final int MAX_MESSAGE_COUNT = 256;
 
   private DesignTimeValidation() {}
 
-  public static void validateDefinitions(XmlElement definitions) throws ModelException {
+  public static void validateDefinitions(XmlElement definitions, ModelReport report)
+      throws ModelException {
     int messageCount = definitions.getAllInDocument("message").size();
     if (messageCount > MAX_MESSAGE_COUNT) {
       throw new ModelException(
@@ -34,7 +33,7 @@ public final class DesignTimeValidation {
             (ModelImpl) Bpmn.INSTANCE.getBpmnModel(),
             Bpmn.INSTANCE.getBpmnModelBuilder(),
             new DomDocumentImpl(definitions.dom().getOwnerDocument()));
-    SortedSet<String> problems = new TreeSet<>();
+    List<ModelException> problems = new ArrayList<>();
     new ModelWalker(model)
         .walk(element -> {
           try {
@@ -42,8 +41,8 @@ public final class DesignTimeValidation {
           } catch (RuntimeException e) {
             // The validators throw on references to missing elements or to the wrong type.
             problems.add(
-                describeOwner(element, definitions)
-                    + ": has an invalid reference or attribute value");
+                findOwner(element, definitions)
+                    .createProblem("has an invalid reference or attribute value"));
           }
         });
     visitor
@@ -54,24 +53,23 @@ public final class DesignTimeValidation {
                 .filter(result -> result.getType() == ValidationResultType.ERROR)
                 .forEach(result ->
                     problems.add(
-                        describeOwner(element, definitions) + ": " + result.getMessage())));
-    if (!problems.isEmpty()) {
-      throw new ModelException(
-          problems.stream().limit(MAX_REPORTED_PROBLEMS).collect(Collectors.joining("; ")));
-    }
-    IgnoredSettings.checkDefinitions(definitions);
+                        findOwner(element, definitions).createProblem(result.getMessage()))));
+    // The library's order is that of a hash table.
+    problems.sort(Comparator.comparing(problem -> String.valueOf(problem.getMessage())));
+    problems.forEach(report::addProblem);
+    IgnoredSettings.checkDefinitions(definitions, report);
   }
 
-  private static String describeOwner(ModelElementInstance element, XmlElement definitions) {
+  private static XmlElement findOwner(ModelElementInstance element, XmlElement definitions) {
     for (ModelElementInstance current = element;
         current != null;
         current = current.getParentElement()) {
       String id = current.getAttributeValue("id");
       XmlElement owner = id == null ? null : definitions.findById(id);
       if (owner != null) {
-        return owner.describeOwner();
+        return owner;
       }
     }
-    return definitions.describeOwner();
+    return definitions;
   }
 }

@@ -9,19 +9,27 @@ import java.util.Map;
 import java.util.Set;
 import org.w3c.dom.Attr;
 
-/** Refuses each {@code zeebe:} extension, item and attribute that its owner would not read. */
+/**
+ * Reports each {@code zeebe:} extension, item and attribute that its owner would not read: as a
+ * warning if it only describes a job or user task that does not exist, and otherwise as a problem.
+ */
 final class IgnoredExtensions {
   private static final Set<String> JOB_EXTENSIONS =
       Set.of("taskDefinition", "taskHeaders", "ioMapping");
 
-  /**
-   * A {@code taskDefinition} does not change a user task's job type, here as in Camunda. It is the
-   * one ignored extension that deploys, because Camunda's own introductory model has one.
-   */
+  /** Camunda ignores these on an element without such a job or user task. */
+  private static final Set<String> DESCRIPTIVE_EXTENSIONS =
+      Set.of(
+          "taskDefinition",
+          "taskHeaders",
+          "assignmentDefinition",
+          "taskSchedule",
+          "priorityDefinition",
+          "formDefinition");
+
   private static final Set<String> USER_TASK_EXTENSIONS =
       Set.of(
           "userTask",
-          "taskDefinition",
           "assignmentDefinition",
           "taskSchedule",
           "priorityDefinition",
@@ -38,6 +46,7 @@ final class IgnoredExtensions {
               Set.of(
                   "processId",
                   "bindingType",
+                  "versionTag",
                   "propagateAllParentVariables",
                   "propagateAllChildVariables")),
           entry(
@@ -59,32 +68,40 @@ final class IgnoredExtensions {
 
   private final XmlElement owner;
   private final boolean followsEventBasedGateway;
+  private final ModelReport report;
 
-  private IgnoredExtensions(XmlElement owner, boolean followsEventBasedGateway) {
+  private IgnoredExtensions(
+      XmlElement owner, boolean followsEventBasedGateway, ModelReport report) {
+    this.report = report;
     this.owner = owner;
     this.followsEventBasedGateway = followsEventBasedGateway;
   }
 
-  static void checkExtensions(XmlElement owner, boolean followsEventBasedGateway)
-      throws ModelException {
-    IgnoredExtensions checker = new IgnoredExtensions(owner, followsEventBasedGateway);
+  static void checkExtensions(
+      XmlElement owner, boolean followsEventBasedGateway, ModelReport report) {
+    IgnoredExtensions checker = new IgnoredExtensions(owner, followsEventBasedGateway, report);
     Set<String> types = new HashSet<>();
     for (XmlElement extension : owner.getExtensions()) {
       String type = extension.getType();
       if (!types.add(type) && !type.equals("userTaskForm") && !isEmptyList(extension)) {
-        throw owner.createProblem("has more than one zeebe:" + type);
+        report.addProblem(owner, "has more than one zeebe:" + type);
       }
       checker.checkExtension(extension);
     }
   }
 
-  private void checkExtension(XmlElement extension) throws ModelException {
+  private void checkExtension(XmlElement extension) {
     String type = extension.getType();
     if (isEmptyList(extension)) {
       return;
     }
     if (!type.equals("properties") && !getSupportedExtensions().contains(type)) {
-      throw owner.createProblem("zeebe:" + type + " is not supported on this element");
+      if (DESCRIPTIVE_EXTENSIONS.contains(type)) {
+        report.addWarning(owner, "zeebe:" + type + " has no effect on this element");
+      } else {
+        report.addProblem(owner, "zeebe:" + type + " is not supported on this element");
+      }
+      return;
     }
     checkAttributes(extension);
     Map<String, String> headers = new HashMap<>();
@@ -95,8 +112,8 @@ final class IgnoredExtensions {
         case "taskHeaders/header" -> checkHeader(item, headers);
         case "properties/property" -> checkProperty(item.getAttribute("name"));
         default ->
-            throw owner.createProblem(
-                "zeebe:" + item.getType() + " is not supported in zeebe:" + type);
+            report.addProblem(
+                owner, "zeebe:" + item.getType() + " is not supported in zeebe:" + type);
       }
     }
   }
@@ -113,11 +130,13 @@ final class IgnoredExtensions {
       case "callActivity" -> Set.of("calledElement", "ioMapping");
       case "intermediateThrowEvent", "endEvent" ->
           hasDefinition("message") ? JOB_EXTENSIONS : Set.of("ioMapping");
+      case "startEvent" ->
+          isNoneStartOfProcess() ? Set.of("formDefinition", "ioMapping") : Set.of("ioMapping");
       case "task",
           "manualTask",
           "receiveTask",
           "subProcess",
-          "startEvent",
+          "adHocSubProcess",
           "intermediateCatchEvent",
           "boundaryEvent",
           "exclusiveGateway",
@@ -130,7 +149,7 @@ final class IgnoredExtensions {
   }
 
   /** An event that is entered by its trigger has no inputs, and one that never ends no outputs. */
-  private void checkMapping(String direction) throws ModelException {
+  private void checkMapping(String direction) {
     boolean isInput = direction.equals("input");
     boolean isIgnored =
         switch (owner.getType()) {
@@ -142,31 +161,30 @@ final class IgnoredExtensions {
           default -> false;
         };
     if (isIgnored) {
-      throw owner.createProblem("zeebe:" + direction + " is not supported on this element");
+      report.addProblem(owner, "zeebe:" + direction + " is not supported on this element");
     }
   }
 
-  private void checkHeader(XmlElement header, Map<String, String> valuesByKey)
-      throws ModelException {
+  private void checkHeader(XmlElement header, Map<String, String> valuesByKey) {
     String key = header.getAttribute("key");
     String value = header.getAttribute("value");
     if (key.isEmpty() && !value.isEmpty()) {
-      throw owner.createProblem("a zeebe:header has a value but no key");
+      report.addWarning(owner, "a zeebe:header without a key has no effect");
     }
-    if (!valuesByKey.computeIfAbsent(key, _ -> value).equals(value)) {
-      throw owner.createProblem("the zeebe:header '" + key + "' has more than one value");
+    if (!key.isEmpty() && !valuesByKey.computeIfAbsent(key, _ -> value).equals(value)) {
+      report.addProblem(owner, "the zeebe:header '" + key + "' has more than one value");
     }
   }
 
   /** Other properties are addressed to modelling tools and connectors. */
-  private void checkProperty(String name) throws ModelException {
+  private void checkProperty(String name) {
     if (name.startsWith("tierflow:")
         && !(name.equals("tierflow:mainCorrelationKey") && owner.getType().equals("process"))) {
-      throw owner.createProblem("the property '" + name + "' is not supported on this element");
+      report.addProblem(owner, "the property '" + name + "' is not supported on this element");
     }
   }
 
-  private void checkAttributes(XmlElement element) throws ModelException {
+  private void checkAttributes(XmlElement element) {
     for (Attr attribute : element.getAttributes()) {
       String name = attribute.getLocalName();
       if (attribute.getNamespaceURI() != null
@@ -176,12 +194,18 @@ final class IgnoredExtensions {
       }
       String description = "the attribute " + name + " of zeebe:" + element.getType();
       if (!ATTRIBUTE_NAMES.getOrDefault(element.getType(), Set.of()).contains(name)) {
-        throw owner.createProblem(description + " is not supported");
+        report.addProblem(owner, description + " is not supported");
       }
       if (name.startsWith("propagateAll") && !attribute.getValue().matches("(?i)true|false|0|1")) {
-        throw owner.createProblem(description + " must be true or false");
+        report.addProblem(owner, description + " must be true or false");
       }
     }
+  }
+
+  private boolean isNoneStartOfProcess() {
+    return "process".equals(owner.dom().getParentNode().getLocalName())
+        && owner.getChildren().stream()
+            .noneMatch(child -> child.getType().endsWith("EventDefinition"));
   }
 
   private boolean hasDefinition(String kind) {

@@ -10,7 +10,8 @@ import org.w3c.dom.Attr;
 
 /**
  * Refuses the standard elements and attributes that would change the execution and that the engine
- * does not read. Deployed resources are not checked again, so a rule can be added at any time.
+ * does not read, and warns of those that cannot. Deployed resources are not checked again, so a
+ * rule can be added at any time.
  */
 final class IgnoredSettings {
   /** The only value of each attribute that the engine implements. */
@@ -30,21 +31,27 @@ final class IgnoredSettings {
           "assignment",
           "complexBehaviorDefinition",
           "correlationSubscription",
+          "eventDefinitionRef",
           "humanPerformer",
           "inputDataItem",
           "loopDataInputRef",
           "loopDataOutputRef",
           "outputDataItem",
           "potentialOwner",
+          "standardLoopCharacteristics",
           "transformation");
 
   /** The ids of the elements that follow an event-based gateway. */
   private final Set<String> gatewayEventIds = new HashSet<>();
 
-  private IgnoredSettings() {}
+  private final ModelReport report;
 
-  static void checkDefinitions(XmlElement definitions) throws ModelException {
-    IgnoredSettings settings = new IgnoredSettings();
+  private IgnoredSettings(ModelReport report) {
+    this.report = report;
+  }
+
+  static void checkDefinitions(XmlElement definitions, ModelReport report) {
+    IgnoredSettings settings = new IgnoredSettings(report);
     for (XmlElement flow : definitions.getAllInDocument("sequenceFlow")) {
       XmlElement source = flow.findById(flow.getAttribute("sourceRef"));
       if (source != null && source.getType().equals("eventBasedGateway")) {
@@ -54,40 +61,44 @@ final class IgnoredSettings {
     settings.checkElement(definitions);
   }
 
-  private void checkElement(XmlElement element) throws ModelException {
+  private void checkElement(XmlElement element) {
     String type = element.getType();
     if (type.equals("process") && !element.getAttribute("isExecutable").equals("true")) {
       if (element.getBoolean("isExecutable", false)) {
-        throw element.createProblem("isExecutable must be written as 'true'");
+        report.addProblem(element, "isExecutable must be written as 'true'");
       }
       return;
     }
     if (UNSUPPORTED_TYPES.contains(type)
         || (type.equals("script") && !element.getText().isEmpty())) {
-      throw element.createProblem(type + " is not supported");
+      report.addProblem(element, type + " is not supported");
+    }
+    if (type.equals("loopCardinality")) {
+      report.addWarning(
+          element, "loopCardinality has no effect; the inputCollection determines the instances");
     }
     checkAttributes(element);
-    IgnoredExtensions.checkExtensions(element, gatewayEventIds.contains(element.getId()));
+    IgnoredExtensions.checkExtensions(element, gatewayEventIds.contains(element.getId()), report);
     for (XmlElement child : element.getChildren()) {
       checkElement(child);
     }
   }
 
-  private static void checkAttributes(XmlElement element) throws ModelException {
+  private void checkAttributes(XmlElement element) {
     for (Attr attribute : element.getAttributes()) {
       String name = attribute.getLocalName();
       if (ZEEBE_NS.equals(attribute.getNamespaceURI()) && !name.startsWith("modeler")) {
-        throw element.createProblem("the attribute zeebe:" + name + " is not supported");
+        report.addProblem(element, "the attribute zeebe:" + name + " is not supported");
       }
       Set<String> values = attribute.getNamespaceURI() == null ? SUPPORTED_VALUES.get(name) : null;
       if (values != null && !values.contains(attribute.getValue())) {
-        throw element.createProblem(name + "='" + attribute.getValue() + "' is not supported");
+        report.addProblem(element, name + "='" + attribute.getValue() + "' is not supported");
       }
     }
     if (element.findAttribute("default") != null
         && !List.of("exclusiveGateway", "inclusiveGateway").contains(element.getType())) {
-      throw element.createProblem(
-          "a default flow is supported only after an exclusive or inclusive gateway");
+      // No other element may have a conditional flow, so BPMN takes its default flow too.
+      report.addWarning(element, "its default flow has no effect; all outgoing flows are taken");
     }
   }
 }

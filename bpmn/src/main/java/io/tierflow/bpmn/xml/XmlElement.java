@@ -1,8 +1,8 @@
 package io.tierflow.bpmn.xml;
 
-import static io.camunda.zeebe.model.bpmn.impl.BpmnModelConstants.BPMN20_NS;
 import static io.camunda.zeebe.model.bpmn.impl.BpmnModelConstants.ZEEBE_NS;
 
+import io.tierflow.bpmn.json.UnicodeText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -14,8 +14,12 @@ import org.w3c.dom.NamedNodeMap;
 import org.w3c.dom.Node;
 import org.w3c.dom.NodeList;
 
-/** An element of a schema-valid BPMN document, with the schema's default attribute values. */
+/**
+ * An element of a schema-valid BPMN or DMN document, with the schema's default attribute values.
+ */
 public record XmlElement(Element dom) {
+  private static final int MAX_QUOTED_ID_LENGTH = 200;
+
   /** Returns the local name, such as {@code serviceTask}. */
   public String getType() {
     return dom.getLocalName();
@@ -45,12 +49,17 @@ public record XmlElement(Element dom) {
     return dom.getTextContent().strip();
   }
 
-  /** Returns the children in the BPMN namespace. */
+  /** Returns the children in the model's namespace. */
   public List<XmlElement> getChildren() {
-    return getChildrenIn(BPMN20_NS);
+    return getChildrenIn(getModelNamespace());
   }
 
-  /** Returns the first child of the given type in the BPMN namespace, or null. */
+  /** Returns the children of the given type in the model's namespace. */
+  public List<XmlElement> getChildren(String type) {
+    return getChildren().stream().filter(child -> child.getType().equals(type)).toList();
+  }
+
+  /** Returns the first child of the given type in the model's namespace, or null. */
   public @Nullable XmlElement findChild(String type) {
     return findFirst(getChildren(), type);
   }
@@ -68,7 +77,7 @@ public record XmlElement(Element dom) {
   public XmlElement getExtension(String type) throws ModelException {
     XmlElement extension = findExtension(type);
     if (extension == null) {
-      throw createProblem("must have a zeebe:" + type + " extension element");
+      throw createOmission("must have a zeebe:" + type + " extension element");
     }
     return extension;
   }
@@ -111,9 +120,9 @@ public record XmlElement(Element dom) {
     return element == null ? null : new XmlElement(element);
   }
 
-  /** Returns all BPMN elements of the given type in this document. */
+  /** Returns all standard elements of the given type in this document. */
   public List<XmlElement> getAllInDocument(String type) {
-    NodeList nodes = dom.getOwnerDocument().getElementsByTagNameNS(BPMN20_NS, type);
+    NodeList nodes = dom.getOwnerDocument().getElementsByTagNameNS(getModelNamespace(), type);
     return IntStream.range(0, nodes.getLength())
         .mapToObj(index -> new XmlElement((Element) nodes.item(index)))
         .toList();
@@ -122,29 +131,39 @@ public record XmlElement(Element dom) {
   public XmlElement getReference(String attribute) throws ModelException {
     XmlElement target = findReference(attribute);
     if (target == null) {
-      throw createProblem("must have the attribute " + attribute);
+      throw createOmission("must have the attribute " + attribute);
     }
     return target;
   }
 
   /** Returns an exception that names the model element that this element is, or is a detail of. */
   public ModelException createProblem(String problem) {
-    return new ModelException(describeOwner() + ": " + problem);
+    return new ModelException(describeOwner(), problem, false);
+  }
+
+  /** Like {@link #createProblem}, for a missing part. It is reported only as the first problem. */
+  public ModelException createOmission(String problem) {
+    return new ModelException(describeOwner(), problem, true);
   }
 
   String describeOwner() {
     if (isDetail() && dom.getParentNode() instanceof Element parent) {
       return new XmlElement(parent).describeOwner();
     }
-    return getType() + " '" + getId() + "'";
+    return getType() + " '" + UnicodeText.truncateText(getId(), MAX_QUOTED_ID_LENGTH) + "'";
+  }
+
+  private String getModelNamespace() {
+    return dom.getOwnerDocument().getDocumentElement().getNamespaceURI();
   }
 
   private boolean isDetail() {
     String type = getType();
-    return !BPMN20_NS.equals(dom.getNamespaceURI())
+    return !getModelNamespace().equals(dom.getNamespaceURI())
         || getId().isEmpty()
         || type.endsWith("EventDefinition")
         || type.endsWith("LoopCharacteristics")
+        || type.equals("loopCardinality")
         || type.startsWith("time")
         || type.toLowerCase(Locale.ROOT).contains("condition");
   }

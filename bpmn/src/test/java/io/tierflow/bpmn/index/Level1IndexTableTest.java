@@ -3,13 +3,15 @@ package io.tierflow.bpmn.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.camunda.zeebe.model.bpmn.impl.BpmnModelConstants;
 import io.tierflow.bpmn.BpmnCompiler;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.model.BpmnElement;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.MultiInstanceBody;
-import io.tierflow.bpmn.xml.BpmnXmlParser;
+import io.tierflow.bpmn.xml.ModelReport;
 import io.tierflow.bpmn.xml.XmlElement;
+import io.tierflow.bpmn.xml.XmlParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +35,10 @@ class Level1IndexTableTest {
   @Test
   void derivesTheTableThatTheReleaseComputed() throws Exception {
     XmlElement process =
-        Objects.requireNonNull(BpmnXmlParser.parseDefinitions(xml).findChild("process"));
+        Objects.requireNonNull(
+            new XmlParser(List.of(BpmnModelConstants.BPMN_20_SCHEMA_LOCATION), 10_000)
+                .parseDefinitions(xml, new ModelReport())
+                .findChild("process"));
 
     assertThat(Level1IndexTable.deriveTable(process)).isEqualTo(releasedTable);
     assertThat(

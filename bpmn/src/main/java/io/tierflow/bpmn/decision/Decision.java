@@ -1,0 +1,109 @@
+package io.tierflow.bpmn.decision;
+
+import io.tierflow.bpmn.expression.EvaluationException;
+import io.tierflow.bpmn.expression.FeelSession;
+import io.tierflow.bpmn.expression.LimitExceededException;
+import io.tierflow.bpmn.expression.VariableLookup;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.camunda.dmn.parser.ParsedDecision;
+
+/**
+ * A decision with those that it requires. Immutable and thread-safe. Its evaluation is metered,
+ * limited and moved to another thread exactly like that of one expression.
+ */
+public final class Decision {
+  private record SessionKey(Decision decision, boolean isTraced) {}
+
+  private final ParsedDecision parsed;
+  private final String versionTag;
+  private final List<Decision> requiredDecisions;
+  private final Set<String> ownVariableNames;
+
+  /** Of all business knowledge models of the graph, because an invocation may name any of them. */
+  private final Set<String> knowledgeVariableNames;
+
+  Decision(
+      ParsedDecision parsed,
+      String versionTag,
+      List<Decision> requiredDecisions,
+      Set<String> ownVariableNames,
+      Set<String> knowledgeVariableNames) {
+    this.parsed = parsed;
+    this.versionTag = versionTag;
+    this.requiredDecisions = requiredDecisions;
+    this.ownVariableNames = ownVariableNames;
+    this.knowledgeVariableNames = knowledgeVariableNames;
+  }
+
+  public String getId() {
+    return parsed.id();
+  }
+
+  public String getName() {
+    return parsed.name();
+  }
+
+  /** Returns the value of {@code zeebe:versionTag}, or the empty string. */
+  public String getVersionTag() {
+    return versionTag;
+  }
+
+  /**
+   * Returns the result as raw JSON, which is JSON null if no rule matches. The exception's message
+   * names the decision that failed, and quotes no variable's value.
+   */
+  public byte[] evaluateJson(VariableLookup lookup, long nowMillis) throws EvaluationException {
+    DecisionResult result = computeResult(lookup, nowMillis, false);
+    DecisionResult.Failure failure = result.failure();
+    if (failure != null) {
+      throw new EvaluationException(failure.message());
+    }
+    return result.outputJson();
+  }
+
+  /** Like {@link #evaluateJson}, with the inputs, rules and results of all evaluated decisions. */
+  public DecisionResult traceEvaluation(VariableLookup lookup, long nowMillis) {
+    return computeResult(lookup, nowMillis, true);
+  }
+
+  ParsedDecision getParsed() {
+    return parsed;
+  }
+
+  private DecisionResult computeResult(VariableLookup lookup, long nowMillis, boolean isTraced) {
+    try {
+      return FeelSession.runSession(
+          new SessionKey(this, isTraced),
+          collectVariableNames(lookup),
+          lookup,
+          nowMillis,
+          session -> new DecisionEvaluation(session, parsed, isTraced).computeResult());
+    } catch (EvaluationException | LimitExceededException e) {
+      return DecisionResult.createFailure(
+          getId(), getId(), String.valueOf(e.getMessage()), List.of());
+    }
+  }
+
+  /** Storing this set for each decision would take memory quadratic in the graph's size. */
+  private SortedSet<String> collectVariableNames(VariableLookup lookup) {
+    SortedSet<String> names = new TreeSet<>(knowledgeVariableNames);
+    long visitedNameCount = names.size();
+    Set<Decision> visited = new HashSet<>();
+    for (Deque<Decision> pending = new ArrayDeque<>(List.of(this)); !pending.isEmpty(); ) {
+      Decision decision = pending.pop();
+      if (visited.add(decision)) {
+        names.addAll(decision.ownVariableNames);
+        visitedNameCount += decision.ownVariableNames.size();
+        pending.addAll(decision.requiredDecisions);
+      }
+    }
+    lookup.chargeCost(visitedNameCount);
+    return names;
+  }
+}
