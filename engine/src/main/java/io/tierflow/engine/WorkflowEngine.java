@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Installation;
 import io.tierflow.engine.api.Transaction;
@@ -82,6 +83,18 @@ public final class WorkflowEngine implements Engine {
       ProcessCache processes,
       DeploymentReader deployments,
       long failedGatewayLeaseMillis) {
+    this(
+        host,
+        processes,
+        deployments,
+        new EngineSettings(failedGatewayLeaseMillis, EngineSettings.DEFAULT.cycleWorkLimit()));
+  }
+
+  public WorkflowEngine(
+      EngineHost host,
+      ProcessCache processes,
+      DeploymentReader deployments,
+      EngineSettings settings) {
     this.host = host;
     this.installations =
         new InstallationPlanner(processes, deployments, this::onLatestVersionsChanged);
@@ -107,7 +120,7 @@ public final class WorkflowEngine implements Engine {
             host,
             jobDispatcher,
             leases,
-            failedGatewayLeaseMillis,
+            settings.failedGatewayLeaseMillis(),
             (transaction, entry, timeoutMillis) ->
                 executeAction(
                     transaction,
@@ -118,6 +131,7 @@ public final class WorkflowEngine implements Engine {
     this.services =
         new EngineServices(
             host,
+            settings,
             new DefinitionCache(processes),
             Behaviors::getBehavior,
             dueTasks,

@@ -10,12 +10,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The waits behind a delayed delivery count from its match, but not from before another branch. */
+/**
+ * The waits behind a delayed delivery count from its match, but not from before an earlier input.
+ */
 class DelayedDeliveryTest extends EngineFixture {
   private static final String VARIABLES = "{'key':'k','otherKey':'remote','items':[1,2]}";
   private static final String WORK = createTask("work");
@@ -107,20 +108,21 @@ class DelayedDeliveryTest extends EngineFixture {
     assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
   }
 
-  @Test
-  void waitBesideAJoinBeginsAtItsOwnMessage() {
+  /** The publication was unanswered until then, so it may take effect after the completion. */
+  @ParameterizedTest
+  @CsvSource({"4000, last", "6000, received"})
+  void waitBesideAJoinBeginsAtTheLatestInputOfItsInstance(long ttlMillis, String expectedId) {
     long instanceKey =
         completeJobDuringDelivery(
-            4_000,
+            ttlMillis,
             connectItems(START, WORK, createNode("parallelGateway", "join")),
             connectItems("start", REMOTE_WAIT, "join"),
             connectItems("remoteWait", createNode("task", "detour"), LAST_WAIT, RECEIVED));
 
-    assertThat(client.getActiveElementIds(instanceKey)).containsExactly("received");
+    assertThat(client.getActiveElementIds(instanceKey)).containsExactly(expectedId);
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the interruption")
   void waitBehindAnInterruptionBeginsAtTheLatestInputOfItsScope() {
     long instanceKey = completeJobDuringDelivery(4_000, INTERRUPTED_SCOPE);
 
@@ -130,7 +132,6 @@ class DelayedDeliveryTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the join")
   void waitBehindAnInclusiveJoinBeginsAtTheEndOfADivertedBranch() {
     long instanceKey = completeJobDuringDelivery(4_000, JOIN_WITH_DIVERTED_BRANCH);
 

@@ -28,6 +28,11 @@ abstract class EngineFixture {
     cluster.workLimit = WorkBudget.DEFAULT_LIMIT;
   }
 
+  void setCycleWorkLimit(long workLimit) {
+    cluster.cycleWorkLimit = workLimit;
+    restartPartitions();
+  }
+
   /** Imitates a defect in each step that writes a record of {@code kind}. */
   void failWrites(RecordKind kind) {
     cluster.writeInterceptor =

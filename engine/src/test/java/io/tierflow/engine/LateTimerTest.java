@@ -13,7 +13,6 @@ import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -105,7 +104,6 @@ class LateTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the throw")
   void waitBehindAThrownSignalBeginsWhenTheTimerWasDue() {
     String thrower = createNode("intermediateThrowEvent", "throw", SIGNAL);
     long key = deployAndStart(formatKey("k"), connectItems(START, DELAY, thrower, WAIT, RECEIVED));
@@ -235,7 +233,6 @@ class LateTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the deadline")
   void timerPrecedesALaterMessageWhileAnotherKeyIsUndrained() {
     long instanceKey = startWaitsForTwoKeys("wait");
     publishAt(15_000, "scan", "k");
@@ -247,7 +244,6 @@ class LateTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs after the deadline")
   void timerPrecedesALaterMessageInALargeInstance() {
     requireDefaultBudget();
     deployAndStart(

@@ -14,19 +14,25 @@ import static io.tierflow.engine.Models.createTimer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.state.WorkBudget;
+import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cycle that counts as endless takes inputs, but its call is answered only after its end. */
+/** A call that begins a cycle is answered once the cycle has ended or has raised an incident. */
 class LongCycleTest extends EngineFixture {
-  /** The cycle counts as endless after at most 40,000 repetitions. */
+  /** Allows 60,000 to 80,000 repetitions. */
+  private static final int WORK_LIMIT = 600_000;
+
+  /** The steps count as long-running after at most 40,000 repetitions. */
   private static final int FINITE_LIMIT = 50_000;
 
   /** The default deadline of a call. */
@@ -52,8 +58,9 @@ class LongCycleTest extends EngineFixture {
       connectItems(CYCLE, createCatch("wait", createMessage("scan")), createTask("received"));
 
   @BeforeEach
-  void disableStateMisses() {
+  void configureCluster() {
     cluster.missProbability = 0;
+    setCycleWorkLimit(WORK_LIMIT);
   }
 
   @ParameterizedTest
@@ -66,8 +73,7 @@ class LongCycleTest extends EngineFixture {
     long jobKey = client.activateJob("begin").getLease().getJobKey();
     Request.Builder completion = client.createCompleteRequest(jobKey, "{}");
     if (isRetried) {
-      client.submitHeldRequest(completion);
-      restartPartitions();
+      interruptRequest(completion);
     }
 
     client.sendAndExpectOk(completion.setIsRetry(isRetried));
@@ -83,8 +89,7 @@ class LongCycleTest extends EngineFixture {
         connectItems(START, createCatch("begin", createMessage("scan")), "cycle"),
         WAIT_AFTER_CYCLE);
     Request.Builder publication = client.createPublishRequest("scan", key, 0, "{}");
-    client.submitHeldRequest(publication);
-    restartPartitions();
+    interruptRequest(publication);
 
     client.sendAndExpectOk(publication.setIsRetry(true));
 
@@ -129,17 +134,17 @@ class LongCycleTest extends EngineFixture {
   }
 
   @Test
-  void searchFindsAnEndlessSuccessorWhoseCancellationAnswersItsPredecessor() {
+  void incidentOfARunawaySuccessorAnswersItsPredecessor() {
     deployModel(connectItems(MESSAGE_START, CYCLE, createTask("last")));
     client.publishMessage("order", "k", 0, formatVariables("k", 1));
     String variables = formatVariables("k", UNREACHABLE_LIMIT);
     client.publishMessage("order", "k", TestClient.TTL_MILLIS, variables);
-    long jobKey = client.activateJob("last").getLease().getJobKey();
-    long callId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
 
-    client.findInstances("k").forEach(client::cancelInstance);
+    client.completeJob("last", "{}");
 
-    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    long successorKey = client.findInstances("k").getFirst();
+    assertCycleIncident(successorKey);
+    client.cancelInstance(successorKey);
     assertThat(client.findInstances("k")).isEmpty();
   }
 
@@ -149,8 +154,7 @@ class LongCycleTest extends EngineFixture {
     long key = startWithBufferedSuccessor(FINITE_LIMIT);
     Request.Builder cancellation = createCancelRequest(key);
     if (isRetried) {
-      client.submitHeldRequest(cancellation);
-      restartPartitions();
+      interruptRequest(cancellation);
     }
 
     client.sendAndExpectOk(cancellation.setIsRetry(isRetried));
@@ -160,10 +164,11 @@ class LongCycleTest extends EngineFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void endlessSuccessorDelaysItsPredecessorAndItsKeyOnlyForALimitedTime(boolean hasNewTerm) {
+  void runawaySuccessorDelaysItsPredecessorAndItsKeyOnlyUntilItsIncident(boolean hasNewTerm) {
     long key = startWithBufferedSuccessor(UNREACHABLE_LIMIT);
+    cluster.pauseTasks();
     long callId = client.submitHeldRequest(createCancelRequest(key));
-    cluster.runFor(1_000);
+    runTasksSlowlyFor(1_000);
     assertThat(cluster.responses).doesNotContainKey(callId);
     if (hasNewTerm) {
       restartPartitions();
@@ -173,13 +178,14 @@ class LongCycleTest extends EngineFixture {
     long successorKey = client.findInstances("k").getLast();
     Request.Builder confirmation = client.startRequestForKey(successorKey).clearRequestId();
     confirmation.getConfirmHitBuilder().setKey(successorKey).setCorrelationKey("k");
-    assertThat(client.sendRequest(confirmation).getStatus())
-        .as("successor in a search that names its predecessor")
-        .isEqualTo(Response.Status.NOT_FOUND);
+    // No search confirms the successor while it names the predecessor.
+    client.submitHeldRequest(confirmation);
+    cluster.resumeTasks();
     client.publishMessage("order", "k", 0, "{}");
 
     List<Long> foundKeys = client.findInstances("k");
     assertThat(foundKeys).hasSize(1).doesNotContain(key);
+    assertCycleIncident(foundKeys.getFirst());
     assertThat(client.isRunning(key)).isFalse();
     assertThat(cluster.nowMillis - startMillis).isLessThan(DEADLINE_MILLIS);
     foundKeys.forEach(client::cancelInstance);
@@ -222,18 +228,16 @@ class LongCycleTest extends EngineFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void endlessLoopDelaysOnlyTheBroadcastsOfItsFirstSeconds(boolean isInterrupting) {
+  void runawayCycleDelaysABroadcastOnlyUntilItsIncident(boolean isInterrupting) {
     long key =
         deployAndStart(
             formatVariables("k", UNREACHABLE_LIMIT),
             connectItems(START, createTask("work")),
             connectItems(createBoundary("begin", "work", isInterrupting, Models.SIGNAL), CYCLE));
 
-    for (long timeoutMillis : List.of(DEADLINE_MILLIS, 1_000L)) {
-      long startMillis = cluster.nowMillis;
-      client.broadcastSignal("alert", "{}");
-      assertThat(cluster.nowMillis - startMillis).isLessThan(timeoutMillis);
-    }
+    sendBeforeDeadline(client.createBroadcastRequest("alert", "{}"));
+    assertCycleIncident(key);
+    sendBeforeDeadline(client.createBroadcastRequest("alert", "{}"));
 
     client.cancelInstance(key);
     cluster.assertNoRecordRemains();
@@ -244,24 +248,27 @@ class LongCycleTest extends EngineFixture {
     deployModel(
         connectItems(START, CYCLE),
         connectItems(
-            createBoundary("timeout", "cycle", true, createTimer("timeDuration", "PT12S")),
+            createBoundary("timeout", "cycle", true, createTimer("timeDuration", "PT1S")),
             createTask("escalate")));
     Request.Builder creation =
         client.createInstanceRequest(PROCESS, "k", formatVariables("k", UNREACHABLE_LIMIT));
+    cluster.pauseTasks();
     long callId = client.submitHeldRequest(creation);
+    runTasksSlowlyFor(2_000);
 
-    cluster.runFor(11_000);
     long key = cluster.heldNotices.get(callId).getKey();
-    assertThat(client.getActiveElementIds(key)).contains("cycle");
     assertThat(cluster.responses).doesNotContainKey(callId);
+    cluster.resumeTasks();
 
     assertThat(client.sendAndExpectOk(creation.setIsRetry(true)).getKey()).isEqualTo(key);
     assertThat(client.getActiveElementIds(key)).containsExactly("escalate");
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.INCIDENT);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"k", "remote"})
   void unansweredPublicationDelaysNoOtherInstanceAndEndsWithACancellation(String key) {
+    setCycleWorkLimit(Long.MAX_VALUE);
     client.deployResource(
         createProcess(
             "other",
@@ -269,19 +276,23 @@ class LongCycleTest extends EngineFixture {
     long instanceKey =
         deployAndStart(
             formatVariables(key, UNREACHABLE_LIMIT),
-            connectItems(START, createCatch("begin", createMessage("scan")), CYCLE),
-            createEventSubProcess("note", false, Models.SIGNAL, createNode("task", "log")));
+            connectItems(START, createCatch("begin", createMessage("scan")), CYCLE));
+    cluster.pauseTasks();
     long callId = client.submitHeldRequest(client.createPublishRequest("scan", key, 0, "{}"));
-    cluster.runFor(1_000);
+    runTasksSlowlyFor(1_000);
 
-    client.createInstance("other", "k", "{}");
-    client.broadcastSignal("alert", "{}");
-    client.completeJob("signaled", "{}");
-    client.cancelInstance(client.createInstance(PROCESS, "k", formatVariables(key, 1)));
+    sendSlowly(client.createInstanceRequest("other", "k", "{}"));
+    sendSlowly(client.createBroadcastRequest("alert", "{}"));
+    sendSlowly(
+        createCancelRequest(
+            sendSlowly(client.createInstanceRequest(PROCESS, "k", formatVariables(key, 1)))
+                .getKey()));
     assertThat(cluster.responses).doesNotContainKey(callId);
 
-    assertThat(client.cancelInstance(instanceKey).getStatus()).isEqualTo(Response.Status.OK);
+    sendSlowly(createCancelRequest(instanceKey));
+    cluster.resumeTasks();
     assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    client.completeJob("signaled", "{}");
     cluster.assertNoRecordRemains();
   }
 
@@ -293,9 +304,11 @@ class LongCycleTest extends EngineFixture {
             formatVariables(key, UNREACHABLE_LIMIT),
             connectItems(START, createCatch("begin", createMessage("scan")), CYCLE),
             createBoundary("abort", "cycle", true, createMessage("stop")));
+    cluster.pauseTasks();
     long callId = client.submitHeldRequest(client.createPublishRequest("scan", key, 0, "{}"));
 
-    client.publishMessage("stop", key, 0, "{}");
+    sendSlowly(client.createPublishRequest("stop", key, 0, "{}"));
+    cluster.resumeTasks();
 
     assertThat(client.isRunning(instanceKey)).isFalse();
     assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
@@ -304,8 +317,8 @@ class LongCycleTest extends EngineFixture {
 
   @ParameterizedTest
   @CsvSource({"k, false", "k, true", "remote, false", "remote, true"})
-  void endlessLoopBlocksNeitherItsChannelNorThePurge(String key, boolean isInterrupting) {
-    long endlessKey =
+  void runawayCycleBlocksNeitherItsChannelNorThePurge(String key, boolean isInterrupting) {
+    long runawayKey =
         deployAndStart(
             formatVariables(key, UNREACHABLE_LIMIT),
             connectItems(START, createTask("work")),
@@ -318,11 +331,11 @@ class LongCycleTest extends EngineFixture {
     long otherKey = client.createInstance(PROCESS, "other", formatVariables(key, 1));
     publishBeforeDeadline("stop", key);
     assertThat(client.isRunning(otherKey)).isNotEqualTo(isInterrupting);
-    List.of(endlessKey, otherKey).forEach(client::cancelInstance);
+    List.of(runawayKey, otherKey).forEach(client::cancelInstance);
     cluster.assertNoRecordRemains();
   }
 
-  /** The instance is quiescent only between two transactions, which no repeated delivery meets. */
+  /** The instance is settled only between two cycles. */
   @ParameterizedTest
   @ValueSource(strings = {"k", "remote"})
   void seriesOfLongCyclesDoesNotBlockAChannel(String key) {
@@ -340,13 +353,15 @@ class LongCycleTest extends EngineFixture {
   }
 
   @Test
-  void correlationReturnsTheKeyOfTheEndlessInstanceThatItStarts() {
+  void correlationReturnsTheKeyOfTheRunawayInstanceThatItStarts() {
     deployModel(connectItems(MESSAGE_START, CYCLE));
     Request.Builder correlation =
         client.createPublishRequest("order", "", 0, formatVariables("k", UNREACHABLE_LIMIT));
     correlation.getPublishMessageBuilder().setRequireCorrelation(true);
 
-    Response response = sendBeforeDeadline(correlation);
+    cluster.pauseTasks();
+    Response response = sendSlowly(correlation);
+    cluster.resumeTasks();
 
     long key = response.getInstance().getInstanceKey();
     assertThat(cluster.heldNotices.get(response.getCallId()).getKey()).isEqualTo(key);
@@ -355,42 +370,112 @@ class LongCycleTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "answered calls")
   void publicationIsNotAnsweredDuringAFiniteCycleOfManySeconds() {
     deployAndStart(
-        formatVariables("k", 1_000_000),
+        formatVariables("k", FINITE_LIMIT),
         connectItems(START, createCatch("begin", createMessage("scan")), "cycle"),
         WAIT_AFTER_CYCLE);
-    long callId = client.submitHeldRequest(client.createPublishRequest("scan", "k", 0, "{}"));
-
-    cluster.runFor(DEADLINE_MILLIS);
-
-    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+    assertAnswerFollowsSlowCycle(client.createPublishRequest("scan", "k", 0, "{}"));
   }
 
   @Test
-  @ExpectedFailure(message = "answered calls")
   void broadcastIsNotAnsweredDuringAFiniteCycleOfManySeconds() {
     deployAndStart(
-        formatVariables("k", 1_000_000),
+        formatVariables("k", FINITE_LIMIT),
         connectItems(START, createCatch("begin", Models.SIGNAL), "cycle"),
         WAIT_AFTER_CYCLE);
-    long callId = client.submitHeldRequest(client.createBroadcastRequest("alert", "{}"));
-
-    cluster.runFor(DEADLINE_MILLIS);
-
-    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+    assertAnswerFollowsSlowCycle(client.createBroadcastRequest("alert", "{}"));
   }
 
   @Test
-  @ExpectedFailure(message = "answered calls")
   void cancellationIsNotAnsweredDuringASuccessorsFiniteCycleOfManySeconds() {
-    long key = startWithBufferedSuccessor(1_000_000);
-    long callId = client.submitHeldRequest(createCancelRequest(key));
+    long key = startWithBufferedSuccessor(FINITE_LIMIT);
+    assertAnswerFollowsSlowCycle(createCancelRequest(key));
+  }
 
-    cluster.runFor(DEADLINE_MILLIS);
+  @Test
+  void resolutionGrantsANewBudgetAndSkipsNoRepetition() {
+    setCycleWorkLimit(20_000);
+    long key =
+        deployAndStart(formatVariables("k", 5_000), connectItems(START, "cycle"), WAIT_AFTER_CYCLE);
 
-    assertThat(cluster.responses).as("answered calls").doesNotContainKey(callId);
+    for (int round = 0; round < 2; round++) {
+      client.resolveIncident(assertCycleIncident(key));
+    }
+
+    assertThat(client.getVariables(key)).containsEntry("count", "5000");
+    assertNextMessageArrives("k");
+  }
+
+  @Test
+  void incidentDependsOnNoBudgetAndNoTerm() {
+    setCycleWorkLimit(20_000);
+    deployModel(connectItems(START, CYCLE));
+    Set<String> counts = new HashSet<>();
+    for (int workLimit : List.of(1, 7, WorkBudget.DEFAULT_LIMIT, Integer.MAX_VALUE)) {
+      cluster.workLimit = workLimit;
+      Request.Builder creation =
+          client.createInstanceRequest(PROCESS, "k", formatVariables("k", UNREACHABLE_LIMIT));
+      cluster.pauseTasks();
+      client.submitRequest(creation, 0);
+      runTasksSlowlyFor(100);
+      restartPartitions();
+      cluster.resumeTasks();
+      long key = client.sendAndExpectOk(creation.setIsRetry(true)).getKey();
+      assertCycleIncident(key);
+      counts.add(client.getVariables(key).get("count"));
+    }
+
+    assertThat(counts).hasSize(1);
+  }
+
+  /** Returns the incident's key. */
+  private long assertCycleIncident(long instanceKey) {
+    IncidentView incident = client.getIncident(instanceKey);
+    assertThat(incident.getElementId()).isEqualTo("add");
+    assertThat(incident.getErrorMessage()).contains("cycle-work-limit");
+    return incident.getIncidentKey();
+  }
+
+  /** Begins new terms while the cycle of {@code request} is long-running. */
+  private void interruptRequest(Request.Builder request) {
+    cluster.pauseTasks();
+    long callId = client.submitHeldRequest(request);
+    long endWork = cluster.statistics.totalWork + 320_000L * WorkBudget.UNITS_PER_STEP;
+    runTasksSlowlyUntil(() -> cluster.statistics.totalWork >= endWork);
+    assertThat(cluster.responses).doesNotContainKey(callId);
+    restartPartitions();
+    cluster.resumeTasks();
+  }
+
+  private void assertAnswerFollowsSlowCycle(Request.Builder request) {
+    long startMillis = cluster.nowMillis;
+    cluster.pauseTasks();
+    long callId = client.submitHeldRequest(request);
+    runTasksSlowlyUntil(() -> {
+      cluster.nowMillis += 100;
+      return cluster.responses.containsKey(callId);
+    });
+
+    assertThat(cluster.responses.get(callId).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(cluster.nowMillis - startMillis).isGreaterThan(DEADLINE_MILLIS);
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.STEP_QUEUE_PAGE);
+    cluster.resumeTasks();
+    assertNextMessageArrives("k");
+  }
+
+  /** Requires paused tasks. */
+  private Response sendSlowly(Request.Builder request) {
+    long callId = client.submitRequest(request, 0);
+    runTasksSlowlyUntilAnswered(callId);
+    Response response = client.waitForResponse(callId);
+    assertThat(response.getStatus()).isEqualTo(Response.Status.OK);
+    return response;
+  }
+
+  private void runTasksSlowlyFor(long millis) {
+    long endMillis = cluster.nowMillis + millis;
+    runTasksSlowlyUntil(() -> cluster.nowMillis >= endMillis);
   }
 
   private long startWithBufferedSuccessor(int successorLimit) {

@@ -147,7 +147,7 @@ class LongRunTest extends EngineFixture {
 
   /** One of the two tokens is always in the sub-process, and waits for a new key. */
   @Test
-  void endlessLoopThatOpensSubscriptionsInOtherSlotsTakesInputs() {
+  void endlessLoopThatOpensSubscriptionsInOtherSlotsCanBeCancelled() {
     String attempt =
         createSubProcess("attempt", createTasks("step", 20))
             + createBoundary("abort", "attempt", true, createMessage("scan"));
@@ -165,17 +165,23 @@ class LongRunTest extends EngineFixture {
     long jobKey = client.activateJob("begin").getLease().getJobKey();
     cluster.minDelayMillis = 30;
     cluster.missProbability = 0;
-
+    setCycleWorkLimit(Long.MAX_VALUE);
+    cluster.pauseTasks();
     long callId = client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
-    cluster.runFor(3_000);
+    Request.Builder cancellation = client.startRequestForKey(key);
+    cancellation.getCancelInstanceBuilder().setInstanceKey(key);
 
-    assertThat(cluster.responses).containsKey(callId);
-    assertThat(client.isRunning(key)).isTrue();
-    assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
+    long cancellationId = client.submitHeldRequest(cancellation);
+    runTasksSlowlyUntilAnswered(cancellationId);
+    cluster.resumeTasks();
+
+    assertThat(cluster.responses.get(cancellationId).getStatus()).isEqualTo(Response.Status.OK);
+    assertThat(client.waitForResponse(callId).getStatus()).isEqualTo(Response.Status.OK);
+    cluster.assertNoRecordRemains();
   }
 
   @Test
-  void endlessLoopOfLinksTakesInputs() {
+  void endlessLoopOfLinksRaisesAnIncident() {
     String link = "<linkEventDefinition name='again'/>";
     long key =
         deployAndStart(
@@ -184,7 +190,7 @@ class LongRunTest extends EngineFixture {
             connectItems(
                 createCatch("target", link), createNode("intermediateThrowEvent", "repeat", link)));
 
-    assertThat(client.isRunning(key)).isTrue();
+    assertThat(client.getIncident(key).getElementId()).isEqualTo("target");
     assertThat(client.cancelInstance(key).getStatus()).isEqualTo(Response.Status.OK);
   }
 

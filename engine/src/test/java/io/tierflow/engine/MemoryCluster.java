@@ -7,6 +7,7 @@ import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.api.CostlyWorkSchedule;
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Installation;
 import io.tierflow.engine.api.StateMiss;
@@ -100,6 +101,9 @@ final class MemoryCluster {
 
   /** Applies from a partition's next term. */
   long failedGatewayLeaseMillis;
+
+  /** Applies from a partition's next term. */
+  long cycleWorkLimit = EngineSettings.DEFAULT.cycleWorkLimit();
 
   boolean isFirstTermAfterLevel1;
   long maxScanBytes;
@@ -328,7 +332,11 @@ final class MemoryCluster {
   /** One term of one partition. */
   final class Partition implements EngineHost {
     final Engine engine =
-        new WorkflowEngine(this, PROCESSES, deploymentsBySequence::get, failedGatewayLeaseMillis);
+        new WorkflowEngine(
+            this,
+            PROCESSES,
+            deploymentsBySequence::get,
+            new EngineSettings(failedGatewayLeaseMillis, cycleWorkLimit));
 
     private final int index;
     private final long term = ++termCount;

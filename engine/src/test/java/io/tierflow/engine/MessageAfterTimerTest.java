@@ -144,7 +144,6 @@ class MessageAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after 17 zero durations")
   void seventeenZeroDurationsPassOnTheDueTime() {
     long key = startZeroDurations(17);
     client.publishMessage("scan", "k", 10_001, "{}");

@@ -82,6 +82,21 @@ class PurgeBoundTest extends EngineFixture {
     assertFirstValueIsReceived(key);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void expiredMessageIsRetainedForTheWaitBehindAThrownSignal(String fault) {
+    long key = deployAndStart(VARIABLES, connectItems(START, DELAY, THROW, WAIT, RECEIVED));
+    publishValue(1);
+    cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("alert"));
+
+    cluster.advanceTime(MessageClient.HOUR_MILLIS);
+    injectFault(fault);
+    cluster.runFor(1_000);
+    cluster.blockedSlots.clear();
+
+    assertFirstValueIsReceived(key);
+  }
+
   @Test
   void loopOverAZeroDurationDoesNotHoldTheWatermark() {
     deployAndStart(
@@ -98,7 +113,7 @@ class PurgeBoundTest extends EngineFixture {
   }
 
   @Test
-  void signalThatALongStepHoldsDoesNotHoldTheWatermark() {
+  void signalThatALongStepHoldsHoldsTheWatermarkUntilItsAcknowledgement() {
     deployListener();
     client.deployResource(
         createProcess(PROCESS, connectItems(START, FORK, THROW), connectItems("fork", STEPS)));
@@ -107,10 +122,11 @@ class PurgeBoundTest extends EngineFixture {
     runTasksSlowlyFor(300_000);
     assertThat(cluster.countRecords())
         .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
-    assertThat(getWatermarkLagMillis()).isLessThan(60_000);
+    assertThat(getWatermarkLagMillis()).isGreaterThanOrEqualTo(300_000);
 
     cluster.resumeTasks();
     cluster.runFor(1_000);
+    assertThat(getWatermarkLagMillis()).isLessThan(1_000);
     assertThat(client.isRunning(key)).isFalse();
     assertThat(client.activateJobs("signalled")).hasSize(1);
   }

@@ -38,12 +38,12 @@ class ScaleTest extends EngineFixture {
   }
 
   /**
-   * The order of steps must not depend on timing, so a loop is paced only after the work of 300,000
-   * steps. Until then it must yield after each transaction, and so delay no other instance.
+   * Until its incident, a loop must yield after each transaction, and so delay no other instance.
    */
   @Test
   void endlessLoopYieldsAndCanBeCancelled() {
     requireDefaultBudget();
+    setCycleWorkLimit(300_000);
     client.deployResource(Models.createProcess("other", connectItems(START, END)));
     cluster.pauseTasks();
     client.deployResource(
@@ -58,17 +58,18 @@ class ScaleTest extends EngineFixture {
     long startMillis = cluster.nowMillis;
     int transactionCount = 0;
     while (runNextTask()) {
-      assertThat(++transactionCount).isLessThanOrEqualTo(300_000 / WorkBudget.DEFAULT_LIMIT);
+      assertThat(++transactionCount).isLessThanOrEqualTo(330_000 / WorkBudget.DEFAULT_LIMIT);
       assertThat(client.isRunning(client.createInstance("other", "k", "{}"))).isFalse();
     }
     assertThat(cluster.nowMillis).as("time after all other instances").isEqualTo(startMillis);
     cluster.resumeTasks();
-    long unpacedCount = getIterationCount(key);
-    assertThat(unpacedCount).isBetween(30_000L, 40_000L);
-    assertThat(unpacedCount / transactionCount).as("iterations per transaction").isLessThan(250);
+    long iterationCount = getIterationCount(key);
+    assertThat(iterationCount).isBetween(30_000L, 40_000L);
+    assertThat(iterationCount / transactionCount).as("iterations per transaction").isLessThan(250);
 
     cluster.runFor(200);
-    assertThat(getIterationCount(key) - unpacedCount).isBetween(1_000L, 10_000L);
+    assertThat(getIterationCount(key)).isEqualTo(iterationCount);
+    assertThat(client.getIncident(key).getElementId()).isEqualTo("add");
     client.cancelInstance(key);
     cluster.assertNoRecordRemains();
   }

@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,7 +161,7 @@ class SignalAfterTimerTest extends EngineFixture {
         "{'items':" + formatRange(200_000) + "}",
         connectItems(START, DELAY, STEPS, createCall("outer")));
 
-    assertOnlyItsSignalAwaitsTheStep("none");
+    assertSignalAwaitsTheStep("none");
   }
 
   @Test
@@ -173,7 +172,7 @@ class SignalAfterTimerTest extends EngineFixture {
         "{'items':" + formatRange(200_000) + "}", connectItems(START, createCall("child")));
     client.deployResource(createProcess("child", connectItems(START, createCall("child"))));
 
-    assertOnlyItsSignalAwaitsTheStep("restart");
+    assertSignalAwaitsTheStep("restart");
   }
 
   @ParameterizedTest
@@ -258,7 +257,6 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the broadcast")
   void signalWithAComputedNameWaitsForALongRunningStep() {
     client.deployResource(
         createProcess(PROCESS, connectItems(START, DELAY, STEPS, WAIT, RECEIVED))
@@ -276,7 +274,6 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "jobs after the broadcast")
   void signalWaitsForALongRunningStepThatCallsAComputedProcessId() {
     client.deployResource(createProcess("child", connectItems(START, WAIT, RECEIVED)));
     deployAndStart(
@@ -290,7 +287,6 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "elements after the broadcast")
   void signalWithAComputedNameWaitsForASecondOverdueTimer() {
     String zero = createTimer("timeDuration", "PT0S");
     String path =
@@ -315,14 +311,13 @@ class SignalAfterTimerTest extends EngineFixture {
   }
 
   @Test
-  void signalWaitsForACycleThatDoesNotCountAsEndless() {
+  void signalWaitsForAShortCycle() {
     assertSignalAwaitsCycle(20_000);
   }
 
-  /** The cycle counts as endless after at most 40,000 repetitions. */
+  /** The cycle counts as long-running after at most 40,000 repetitions. */
   @Test
-  @ExpectedFailure(message = "elements after the broadcast")
-  void signalWaitsForAFiniteCycleThatCountsAsEndless() {
+  void signalWaitsForALongRunningCycle() {
     assertSignalAwaitsCycle(50_000);
   }
 
@@ -356,8 +351,9 @@ class SignalAfterTimerTest extends EngineFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void postponedSignalDoesNotHoldThePurgeWatermark(boolean isRestarted) {
+  void postponedSignalHoldsThePurgeWatermarkUntilItsAcknowledgement(boolean isRestarted) {
     long key = throwSignalDuringLongStep();
+    long throwMillis = cluster.nowMillis;
     runTasksSlowlyUntilAnswered(
         client.submitRequest(client.createBroadcastRequest("other", "{}"), 0));
     for (int round = 0; round < 60; round++) {
@@ -369,11 +365,13 @@ class SignalAfterTimerTest extends EngineFixture {
     }
     assertThat(cluster.countRecords())
         .containsKeys(RecordKind.THROWN_SIGNAL, RecordKind.STEP_QUEUE_PAGE);
-    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
+    assertThat(cluster.watermarkMillis).isEqualTo(throwMillis);
 
     runTasksSlowlyUntil(() -> !cluster.countRecords().containsKey(RecordKind.THROWN_SIGNAL));
     cluster.resumeTasks();
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
+    cluster.runFor(100);
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(1_000);
   }
 
   @Test
@@ -461,6 +459,13 @@ class SignalAfterTimerTest extends EngineFixture {
     assertThat(cluster.countRecords()).containsKey(RecordKind.STEP_QUEUE_PAGE);
 
     runTasksSlowlyUntilAnswered(callId);
+    cluster.resumeTasks();
+    assertThat(client.activateJobs("received")).hasSize(1);
+  }
+
+  private void assertSignalAwaitsTheStep(String fault) {
+    beginTimerStep(fault);
+    runTasksSlowlyUntilAnswered(submitBroadcast());
     cluster.resumeTasks();
     assertThat(client.activateJobs("received")).hasSize(1);
   }

@@ -89,7 +89,7 @@ class SignalTest extends EngineFixture {
   }
 
   @Test
-  void renewedSignalIsPublishedOnceDespiteLostAcknowledgements() {
+  void delayedSignalIsPublishedOnceDespiteLostAcknowledgements() {
     client.deployResource(
         createProcess(
             "listener",
@@ -101,7 +101,6 @@ class SignalTest extends EngineFixture {
     long key = deployAndStart("", connectItems(START, THROW, END));
     cluster.runFor(300_000);
     assertThat(client.activateJobs("signalled")).isEmpty();
-    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
 
     cluster.blockedSlots.clear();
     cluster.blockedSlots.add(Slots.getSlotOfCorrelationKey("k"));
@@ -109,12 +108,13 @@ class SignalTest extends EngineFixture {
     cluster.blockedSlots.clear();
     cluster.runFor(30_000);
 
+    assertThat(cluster.nowMillis - cluster.watermarkMillis).as("watermark lag").isLessThan(60_000);
     assertThat(client.isRunning(key)).isFalse();
     assertThat(client.activateJobs("signalled")).hasSize(1);
   }
 
   @Test
-  void renewedSignalReportsItsWholeWait() {
+  void delayedSignalReportsItsWholeWait() {
     cluster.blockedSlots.add(0);
     deployAndStart("", connectItems(START, THROW, END));
 

@@ -29,6 +29,9 @@ import java.util.Set;
  * <p>Nothing here is durable: a delayed signal has had no effect, and its sender repeats it.
  */
 public final class SignalBarrier {
+  /** Stands for all signal names. No signal has the empty name. */
+  public static final String ANY_NAME = "";
+
   static final long RESEND_INTERVAL_MILLIS = 500;
 
   private static final int MAX_SIGNAL_COUNT = 8_192;
@@ -210,8 +213,11 @@ public final class SignalBarrier {
     long arrivalMillis =
         Objects.requireNonNullElse(
             firstRoundMillisBySource.remove(signal.source()), roundStartMillis);
-    Long overdueMillis = overdueMillisByName.get(signal.source().name());
-    if (overdueMillis == null || overdueMillis < roundStartMillis - arrivalMillis) {
+    long overdueMillis =
+        Math.max(
+            overdueMillisByName.getOrDefault(signal.source().name(), -1L),
+            overdueMillisByName.getOrDefault(ANY_NAME, -1L));
+    if (overdueMillis < roundStartMillis - arrivalMillis) {
       host.submitTask(Keys.getSlot(signal.key()), signal.task());
     } else if (postponedSignals.size() < MAX_SIGNAL_COUNT / 2
         && postponedBytes < MAX_SIGNAL_BYTES / 2) {

@@ -13,7 +13,6 @@ import io.tierflow.runtime.KeyValue;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -135,8 +134,7 @@ public final class TimerProgress {
   }
 
   public void onLongRunning(long instanceKey, Set<String> signalNames) {
-    // A transaction loads only some of the called instances.
-    namesByLongRunningKey.computeIfAbsent(instanceKey, _ -> new HashSet<>()).addAll(signalNames);
+    namesByLongRunningKey.put(instanceKey, signalNames);
   }
 
   public void onMessageApplied(long instanceKey, Set<String> signalNames) {

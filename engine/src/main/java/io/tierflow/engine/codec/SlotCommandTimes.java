@@ -29,14 +29,11 @@ public final class SlotCommandTimes {
             .setPublishTimeMillis(shiftTime(message.getPublishTimeMillis(), shiftMillis))
             .setSkippedExpiryMillis(shiftTime(message.getSkippedExpiryMillis(), shiftMillis));
       }
-    } else if (command.hasSignal() || command.hasHeldSignal()) {
-      ThrownSignal.Builder signal =
-          command.hasSignal() ? shifted.getSignalBuilder() : shifted.getHeldSignalBuilder();
+    } else if (command.hasBufferedFromMillis()) {
+      shifted.setBufferedFromMillis(shiftTime(command.getBufferedFromMillis(), shiftMillis));
+    } else if (command.hasSignal()) {
+      ThrownSignal.Builder signal = shifted.getSignalBuilder();
       signal.setThrowTimeMillis(shiftTime(signal.getThrowTimeMillis(), shiftMillis));
-    } else if (command.hasSignalRenewal()) {
-      shifted
-          .getSignalRenewalBuilder()
-          .setTimeMillis(shiftTime(command.getSignalRenewal().getTimeMillis(), shiftMillis));
     }
     return shifted.build();
   }

@@ -2,6 +2,7 @@ package io.tierflow.engine.execution;
 
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.api.EngineHost;
+import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.definition.DefinitionCache;
@@ -21,6 +22,7 @@ import java.util.function.Function;
  */
 public record EngineServices(
     EngineHost host,
+    EngineSettings settings,
     DefinitionCache definitions,
     Function<FlowNode, Behavior> behaviors,
     DueIndex dueTasks,

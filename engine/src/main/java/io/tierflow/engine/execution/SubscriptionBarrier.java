@@ -1,13 +1,9 @@
 package io.tierflow.engine.execution;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
-import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.execution.start.StartLockTransitions;
 import io.tierflow.engine.execution.timer.TimerSteps;
-import io.tierflow.engine.execution.timer.Timers;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
@@ -15,8 +11,6 @@ import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Instance;
-import io.tierflow.engine.state.message.Channel;
-import io.tierflow.engine.state.message.Mailbox;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,18 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Draining waits only for answers to buffered deliveries, which never wait, so there is no
  * deadlock.
- *
- * <p>An instance in an endless loop is settled, so that an input can end it. Since that loop may be
- * finite, a call that promises the waits of its steps needs more: a <em>quiescent</em> instance.
  */
 public final class SubscriptionBarrier {
-  /**
-   * How long an applied message or signal, or a succession, waits for quiescence. Meanwhile a
-   * message blocks its channel, its feed and the purge watermark, so an endless loop must confirm
-   * it within a call's default deadline.
-   */
-  public static final long QUIESCENCE_TIMEOUT_MILLIS = 5_000;
-
   private final Execution execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
 
@@ -60,11 +44,7 @@ public final class SubscriptionBarrier {
    * @param onUnsettled runs otherwise, and makes the delivery durable
    */
   public record LocalAnswer(
-      Instance instance,
-      String channelName,
-      long subscriptionKey,
-      Runnable onSettled,
-      Runnable onUnsettled) {}
+      Instance instance, long subscriptionKey, Runnable onSettled, Runnable onUnsettled) {}
 
   SubscriptionBarrier(Execution execution) {
     this.execution = execution;
@@ -74,45 +54,7 @@ public final class SubscriptionBarrier {
   public boolean isSettled(Instance instance) {
     return instance.getAttributes().getUndrainedSubscriptionCount() == 0
         && !instance.getAttributes().hasSuccession()
-        && !execution.getInterpreter().hasDeferredSteps(instance)
-        && !delaysPredecessor(instance);
-  }
-
-  /**
-   * Returns whether an ended instance waits for the loop of its successor, {@code instance}. The
-   * call that ended it promises the waits behind that loop.
-   */
-  boolean delaysPredecessor(Instance instance) {
-    if (!isInRecentLoop(instance) || !execution.getStartLockTransitions().isStarting(instance)) {
-      return false;
-    }
-    String processId = instance.getRoot().getDefinition().getProcessId();
-    Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
-    return requireNonNull(mailbox.findStartLock(processId)).getPredecessorKey() != 0;
-  }
-
-  private boolean isInRecentLoop(Instance instance) {
-    return execution.getInterpreter().isInUndecidedLoop(instance)
-        && StepQueue.getAgeMillis(instance, execution.getTimeMillis()) < QUIESCENCE_TIMEOUT_MILLIS;
-  }
-
-  /** Returns whether the instance is settled, and no loop of it can still come to a wait. */
-  public boolean isQuiescent(Instance instance) {
-    return isSettled(instance) && !execution.getInterpreter().isInUndecidedLoop(instance);
-  }
-
-  /**
-   * Returns whether the instance may confirm what it has applied from the channel. A signal reaches
-   * many instances, so it waits only for a loop that a signal or an unconfirmed start began.
-   */
-  public boolean mayConfirmMessages(Instance instance, String channelName) {
-    if (!isSettled(instance)) {
-      return false;
-    }
-    return !isInRecentLoop(instance)
-        || (channelName.equals(Channel.SIGNAL_NAME)
-            && !StepQueue.followsSignal(instance)
-            && instance.getAttributes().getStartMessageKey() == 0);
+        && !execution.getInterpreter().hasDeferredSteps(instance);
   }
 
   /**
@@ -207,7 +149,7 @@ public final class SubscriptionBarrier {
   }
 
   public void onTimerStarted(Instance instance, TimerRecord timer) {
-    long delayMillis = Timers.getStartDelayMillis(timer);
+    long delayMillis = timer.getStartDelayMillis();
     if (delayMillis > 0) {
       timerDelayMillisByInstance.merge(instance, delayMillis, Math::max);
     }
@@ -230,7 +172,7 @@ public final class SubscriptionBarrier {
     }
     for (int index = 0; index < localAnswers.size(); index++) {
       LocalAnswer answer = localAnswers.get(index);
-      if (mayConfirmMessages(answer.instance(), answer.channelName())) {
+      if (isSettled(answer.instance())) {
         localAnswers.remove(index--).onSettled().run();
       }
     }
@@ -270,16 +212,12 @@ public final class SubscriptionBarrier {
       TimerSteps.endStep(execution, instance);
       instance.getAttributes().clearDrainingKeys();
       execution.getListedRecords().releaseChanges(instance);
-      // A loop that has just become endless ends its lock's transition in its next transaction.
-      if (!execution.getStartLockTransitions().isStarting(instance)) {
-        execution.getPendingStarts().onInstanceSettled(instance);
-      }
-      boolean isQuiescent = isQuiescent(instance);
+      execution.getPendingStarts().onInstanceSettled(instance);
       execution
           .getTransaction()
           .runAfterSuccess(() -> {
             execution.getServices().timerProgress().onSettled(instance.getKey());
-            holds.onInstanceSettled(instance.getKey(), isQuiescent);
+            holds.onInstanceSettled(instance.getKey());
           });
     }
   }

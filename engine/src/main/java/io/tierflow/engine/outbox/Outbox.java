@@ -316,13 +316,7 @@ public final class Outbox implements SlotProbe.ProbedIndex {
   }
 
   private void trackEntry(ByteString key, OutboxRecord record) {
-    TrackedEntry renewed = record.getCommand().hasSignal() ? trackedEntries.get(key) : null;
-    if (renewed != null) {
-      // Only a renewal replaces a signal, whose wait and resends continue.
-      renewed.purgeBoundMillis = getBoundMillis(record);
-      isBoundStale = true;
-      return;
-    }
+
     untrackEntry(key);
     if (!hasCapacity(record)) {
       markUnscanned(getTarget(record), getSlot(key), getBoundMillis(record));

@@ -230,12 +230,13 @@ class LimitsTest extends ClusterTest {
             .connectTo("loop")
             .done());
     long instanceKey = createInstance("{'key':'k','count':0}");
-    publishMessage("go", "k", "{}");
-    long firstCount = getInstance(instanceKey).at("/variables/count").asLong();
+    // The publication is answered only at the loop's incident, which can outlast its deadline.
+    prepareMessage("go", "k", "{}").send();
 
-    runNeighbors(() -> true);
+    runNeighbors(() ->
+        sendRest("POST", "/incidents/search", "{}").body().contains(Long.toString(instanceKey)));
 
-    assertThat(getInstance(instanceKey).at("/variables/count").asLong()).isGreaterThan(firstCount);
+    assertThat(getInstance(instanceKey).at("/variables/count").asLong()).isGreaterThan(100_000);
     client.newCancelInstanceCommand(instanceKey).execute();
     awaitEnd(instanceKey);
   }

@@ -23,6 +23,7 @@ import io.tierflow.engine.schema.FailedEvent;
 import io.tierflow.engine.schema.TimerRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
+import io.tierflow.engine.state.instance.InstanceClock;
 import io.tierflow.engine.state.instance.VariableScope;
 import io.tierflow.engine.state.message.Channel;
 import java.util.ArrayList;
@@ -141,10 +142,6 @@ public final class Events {
 
   /** Carries out a message or signal event as a step, which raises an incident if it fails. */
   public void receiveMessage(Element owner, FlowNode event, ByteString variables) {
-    if (event instanceof CatchEvent caught
-        && caught.getDefinition() instanceof EventDefinition.Signal) {
-      execution.getInterpreter().resumeStepQueue(owner.getInstance()).recordSignal();
-    }
     try {
       execution.getStepGuard().beginStep(execution, owner);
       triggerEvent(owner, event, Records.splitVariables(variables));
@@ -194,12 +191,6 @@ public final class Events {
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
-        owner
-            .getInstance()
-            .getAttributes()
-            .setTimerInheritanceCount(timer.getInheritanceCount())
-            .setTimerWaitStartMillis(
-                new Timers(execution.getTransaction()).getWaitEndMillis(timer));
         runTimerStep(owner, timer);
         return;
       }
@@ -212,6 +203,13 @@ public final class Events {
       Timers calculator = new Timers(execution.getTransaction());
       FlowNode event = owner.getDefinition().getNode(timer.getEventIndex());
       TimerRecord postponed = calculator.tryPostpone(timer, event, owner.getVariables());
+      if (postponed == null) {
+        InstanceClock clock = owner.getInstance().getClock();
+        clock.advanceTo(calculator.getWaitEndMillis(timer));
+        if (timer.getWaitMillis() == 0) {
+          clock.recordFiring(owner, timer.getEventIndex());
+        }
+      }
       if (owner.getState() == ElementState.ACTIVE) {
         startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
       }
@@ -279,10 +277,9 @@ public final class Events {
 
   private void startTimer(Element owner, TimerRecord timer) {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
-      TimerRecord started =
-          new Timers(execution.getTransaction()).recordStartDelay(owner.getInstance(), timer);
+      TimerRecord started = new Timers(execution.getTransaction()).recordStartDelay(owner, timer);
       owner.editDetails().addTimers(started);
-      new TimerEntries(execution, owner.getInstance()).addTimer(owner, timer);
+      new TimerEntries(execution, owner.getInstance()).addTimer(owner, started);
       execution.getSubscriptionBarrier().onTimerStarted(owner.getInstance(), started);
     }
   }

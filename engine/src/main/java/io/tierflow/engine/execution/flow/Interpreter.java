@@ -45,9 +45,6 @@ public final class Interpreter {
 
   private final Removals removals;
 
-  /** The element whose step is running. */
-  private @Nullable Element stepElement;
-
   public Interpreter(Execution execution) {
     this.execution = execution;
     this.removals = new Removals(execution);
@@ -59,24 +56,11 @@ public final class Interpreter {
 
   /**
    * Returns whether {@code instance} has steps left that it would have taken with an unlimited work
-   * budget. Its next timer or message must wait for them. False for an endless loop.
+   * budget. Its next timer or message must wait for them.
    */
   public boolean hasDeferredSteps(Instance instance) {
     StepQueue stepQueue = findStepQueue(instance);
-    return stepQueue == null ? StepQueue.hasStoredSteps(instance) : stepQueue.hasSteps();
-  }
-
-  /**
-   * Returns whether {@code instance} is in a loop that counts as endless, but whose variables may
-   * still end it or lead it to a wait.
-   */
-  public boolean isInUndecidedLoop(Instance instance) {
-    if (!StepQueue.isEndless(instance)) {
-      return false;
-    }
-    StepQueue stepQueue = findStepQueue(instance);
-    return (stepQueue == null || !stepQueue.isEmpty())
-        && instance.getRoot().getDefinition().process().hasDataDependentFlow();
+    return stepQueue == null ? StepQueue.hasStoredSteps(instance) : !stepQueue.isEmpty();
   }
 
   /** Returns whether a cancellation need not wait for the remaining steps of {@code instance}. */
@@ -86,8 +70,16 @@ public final class Interpreter {
 
   public Element activateElement(Element scope, FlowNode node) {
     Element element = scope.addChild(node);
-    TokenTimes.inheritBound(execution, stepElement, element);
-    resumeStepQueue(scope.getInstance()).countActivation(scope, node);
+    if (resumeStepQueue(scope.getInstance()).countActivation(scope, node)) {
+      execution
+          .getIncidents()
+          .raiseIncident(
+              element,
+              ErrorType.UNKNOWN,
+              ("Expected the cycle through %s to reach a wait state, but it has exceeded its work limit (cycle-work-limit)."
+                      + " Correct its variables if it cannot end, and resolve the incident to continue it")
+                  .formatted(node));
+    }
     scheduleElement(element);
     return element;
   }
@@ -290,7 +282,6 @@ public final class Interpreter {
       return;
     }
     Behavior behavior = getBehavior(element);
-    stepElement = element;
     try {
       execution.getStepGuard().beginStep(execution, element);
       switch (element.getState()) {
@@ -301,7 +292,6 @@ public final class Interpreter {
     } catch (StepFailure failure) {
       execution.getIncidents().raiseIncident(element, failure.getType(), failure.getMessage());
     }
-    stepElement = null;
     execution.getStepGuard().endStep();
   }
 
@@ -360,7 +350,6 @@ public final class Interpreter {
       getBehavior(element.getParent()).onChildCompleted(execution, element.getParent(), element);
       behavior.leaveElement(execution, element);
       Compensations.recordCompletion(element);
-      TokenTimes.recordCompletion(execution, element);
     }
     endElement(element, true);
   }

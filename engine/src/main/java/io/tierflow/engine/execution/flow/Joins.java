@@ -29,9 +29,6 @@ public final class Joins {
     }
     Element scope = source.getParent();
     chargeTokenSearch(scope, target);
-    if (!hasToken(scope, flow)) {
-      TokenTimes.recordArrival(execution, source, target);
-    }
     addTokens(scope, flow, 1);
     if (!target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {
       return false;

@@ -36,6 +36,7 @@ public final class Lifecycle {
   public Instance startInstance(
       Definition definition, int eventIndex, String placementKey, ByteString eventVariables) {
     Instance instance = execution.getState().createInstance(definition, placementKey);
+
     Element root = instance.getRoot();
     root.editDetails().setStartEventIndex(eventIndex).setStartVariables(eventVariables);
     execution.getState().getBudget().chargeBytes(eventVariables.size());
@@ -65,7 +66,6 @@ public final class Lifecycle {
   void endInstance(Element root, boolean isCompleted) {
     Instance instance = root.getInstance();
     if (instance.getAttributes().getHoldsStartLock()) {
-      TokenTimes.recordEnd(root);
       execution
           .getStartLockTransitions()
           .releaseLock(instance, root.getDefinition().getProcessId());

@@ -12,15 +12,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Recognizes an endless loop in one run of steps, which lasts until the step queue is empty. Only a
- * cycle can be endless: a multi-instance is bounded by its collection, and a recursion by its
- * depth. Every count depends on the steps alone, and not on where a transaction ends.
+ * Recognizes a runaway cycle in one run of steps, which lasts until the step queue is empty. No
+ * rule can tell whether a cycle ends, so the caller raises an incident, whose resolution begins a
+ * new run. A multi-instance is bounded by its collection, and a recursion by its depth. Every count
+ * depends on the steps alone, and not on where a transaction ends.
  */
 final class Repetitions {
-  /** A cycle is endless once it has repeated more often than this, and for the following work. */
+  /** The work limit applies to a cycle that has repeated more often than this. */
   private static final int MAX_COUNT = 1_000;
 
-  static final long ENDLESS_LOOP_WORK = 300_000;
+  /** A cycle whose repetitions all write the same values gets this fraction of the work limit. */
+  private static final int UNCHANGED_WORK_DIVISOR = 10;
 
   /** By scope and node index. Only this transaction's; the scopes store the earlier ones. */
   private final Map<Element, Map<Integer, Repetition.Builder>> countsByScope =
@@ -41,8 +43,8 @@ final class Repetitions {
     writeHash += stepWriteHash;
   }
 
-  /** Counts an activation of {@code node}, and returns true if that shows an endless loop. */
-  boolean countActivation(Element scope, FlowNode node) {
+  /** Counts an activation of {@code node}, and returns true if it exceeds {@code workLimit}. */
+  boolean countActivation(Element scope, FlowNode node, long workLimit) {
     if (!mayEnterCycle(node)) {
       return false;
     }
@@ -57,9 +59,9 @@ final class Repetitions {
         .setCount(repetition.getCount() + 1)
         .setLastWork(stepWork)
         .setLastWriteHash(writeHash);
-    return (repetition.getCount() > MAX_COUNT
-            && stepWork - repetition.getStartWork() >= ENDLESS_LOOP_WORK)
-        || (isUnchanged && stepWork - repetition.getUnchangedSinceWork() >= ENDLESS_LOOP_WORK);
+    return (repetition.getCount() > MAX_COUNT && stepWork - repetition.getStartWork() >= workLimit)
+        || (isUnchanged
+            && stepWork - repetition.getUnchangedSinceWork() >= workLimit / UNCHANGED_WORK_DIVISOR);
   }
 
   /**

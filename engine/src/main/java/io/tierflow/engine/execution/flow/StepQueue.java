@@ -25,15 +25,15 @@ import org.jspecify.annotations.Nullable;
  * The FIFO queue of one instance's elements that have a step to take. An element is in it at most
  * once. What a transaction leaves is stored in pages, and a later transaction continues with the
  * same entry, so the order of steps does not depend on the work budget.
- *
- * <p>Once {@link Repetitions} finds an endless loop, the queue runs once per tick, and no longer
- * delays the instance's inputs.
  */
 public final class StepQueue {
   /**
    * Up to this work, about 30 ms, costly steps follow each other at once, as for a large request.
    */
   private static final long UNPAUSED_WORK = 20_000;
+
+  /** About 0.5 s. See {@link #isLongRunning}. */
+  private static final long LONG_RUNNING_WORK = 300_000;
 
   private static final int MAX_PAGE_KEY_COUNT = 256;
 
@@ -46,7 +46,6 @@ public final class StepQueue {
 
   private @Nullable StepQueuePage firstPage;
   private Repetitions repetitions;
-  private boolean followsSignal;
 
   /** The interpreter's queue of runnable step queues has this one. */
   boolean isRunnable;
@@ -56,68 +55,31 @@ public final class StepQueue {
     this.instance = instance;
     this.attributes = instance.getAttributes();
     this.repetitions = new Repetitions(attributes.getStepQueue());
-    this.followsSignal = followsSignal(instance);
     if (attributes.hasStepQueue()) {
       execution.getSubscriptions().restoreDetached(instance);
     }
   }
 
-  /** Returns whether {@code instance} has stored entries, other than those of an endless loop. */
+  /** Returns whether {@code instance} has stored entries. */
   public static boolean hasStoredSteps(Instance instance) {
     StepQueueRecord record = instance.getAttributes().getStepQueue();
-    return record.getFirstPage() < record.getEndPage() && !isEndless(record);
-  }
-
-  /** Returns when the stored steps of {@code instance} were due, or 0 without any or if endless. */
-  public static long getStartMillis(Instance instance) {
-    StepQueueRecord record = instance.getAttributes().getStepQueue();
-    return isEndless(record) ? 0 : record.getStartMillis();
-  }
-
-  /** Returns the time since the stored steps of {@code instance} were due, or 0 without any. */
-  public static long getAgeMillis(Instance instance, long nowMillis) {
-    long startMillis = instance.getAttributes().getStepQueue().getStartMillis();
-    return startMillis == 0 ? 0 : nowMillis - startMillis;
+    return record.getFirstPage() < record.getEndPage();
   }
 
   /**
    * Returns whether the steps of {@code instance} have run for so long that a user may end them.
    */
   public static boolean isLongRunning(Instance instance) {
-    return instance.getAttributes().getStepQueue().getSpentWork() >= Repetitions.ENDLESS_LOOP_WORK;
-  }
-
-  /** Returns whether this transaction cannot make {@code instance} count as an endless loop. */
-  public static boolean isFarFromEndless(Instance instance, WorkBudget budget) {
-    long spentWork = instance.getAttributes().getStepQueue().getSpentWork() + budget.getSpentWork();
-    return spentWork < Repetitions.ENDLESS_LOOP_WORK / 2;
-  }
-
-  public static boolean isEndless(Instance instance) {
-    return isEndless(instance.getAttributes().getStepQueue());
-  }
-
-  /** Returns whether a signal caused some of the stored steps before they counted as endless. */
-  public static boolean followsSignal(Instance instance) {
-    return instance.getAttributes().getStepQueue().getFollowsSignal();
-  }
-
-  private static boolean isEndless(StepQueueRecord record) {
-    return record.getIsEndless();
+    return instance.getAttributes().getStepQueue().getSpentWork() >= LONG_RUNNING_WORK;
   }
 
   /** Notes that the steps which remain follow from a message, and from no earlier input. */
-  public static void restartSteps(Instance instance, long startMillis) {
-    instance.getAttributes().getStepQueueBuilder().setStartMillis(startMillis).clearSpentWork();
+  public static void restartSteps(Instance instance) {
+    instance.getAttributes().getStepQueueBuilder().clearSpentWork();
   }
 
   Instance getInstance() {
     return instance;
-  }
-
-  /** Returns whether entries remain, other than those of an endless loop. */
-  boolean hasSteps() {
-    return !isEmpty() && !isEndless(attributes.getStepQueue());
   }
 
   boolean isEmpty() {
@@ -131,14 +93,10 @@ public final class StepQueue {
     }
   }
 
-  void countActivation(Element scope, FlowNode node) {
-    if (repetitions.countActivation(scope, node)) {
-      attributes.getStepQueueBuilder().setIsEndless(true);
-    }
-  }
-
-  void recordSignal() {
-    followsSignal |= !isEndless(instance);
+  /** Counts an activation of {@code node}, and returns true if that enters a runaway cycle. */
+  boolean countActivation(Element scope, FlowNode node) {
+    long workLimit = execution.getServices().settings().cycleWorkLimit();
+    return repetitions.countActivation(scope, node, workLimit);
   }
 
   void addStep(long work, long writeHash) {
@@ -148,9 +106,8 @@ public final class StepQueue {
   /** Notes that the queue is empty, so that the steps of the next input count from zero. */
   void endRun() {
     repetitions = new Repetitions(StepQueueRecord.getDefaultInstance());
-    followsSignal = false;
     if (attributes.hasStepQueue()) {
-      attributes.getStepQueueBuilder().clearRunKey().clearIsEndless().clearSpentWork();
+      attributes.getStepQueueBuilder().clearRunKey().clearSpentWork();
     }
   }
 
@@ -202,13 +159,9 @@ public final class StepQueue {
       return;
     }
     StepQueueRecord.Builder record = attributes.getStepQueueBuilder();
-    if (record.getStartMillis() == 0) {
-      record.setStartMillis(execution.getTimeMillis());
-    }
     if (record.getRunKey() == 0) {
       record.setRunKey(execution.getTransaction().generateKey());
     }
-    record.setFollowsSignal(followsSignal);
     repetitions.saveCounts(record);
     long pauseMillis = reservePause(record.getSpentWork());
     List<Element> elements = List.copyOf(appended);
@@ -218,8 +171,7 @@ public final class StepQueue {
     record
         .setSpentWork(record.getSpentWork() + execution.getState().getBudget().getSpentWork())
         .setTaskDueMillis(execution.getTimeMillis() + pauseMillis);
-    dueTasks.scheduleStepQueueTask(
-        instance, record.getTaskDueMillis(), pauseMillis == 0 && !record.getIsEndless());
+    dueTasks.scheduleStepQueueTask(instance, record.getTaskDueMillis(), pauseMillis == 0);
     if (isLongRunning(instance)) {
       HeldInputs inputs = execution.getServices().holds().getInputs();
       execution

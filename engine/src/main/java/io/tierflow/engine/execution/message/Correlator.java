@@ -144,6 +144,8 @@ public final class Correlator {
         // It gets no message, so it needs no position in a queue.
         channel.endSubscriber(group, subscriber);
       }
+    } else if (group.isUndrained(subscriber.getKey())) {
+      new Deliveries(execution, channel, group).sendBufferedFrom(subscriber);
     }
     if (channel.getName().equals(MainKeys.CHANNEL_NAME)) {
       new Deliveries(execution, channel, group).drainSubscriber(subscriber);

@@ -153,6 +153,27 @@ final class Deliveries {
     }
   }
 
+  /** Sends an undrained subscriber the publication time of the group's first buffered message. */
+  void sendBufferedFrom(Subscriber subscriber) {
+    MessageCursor cursor = channel.getCursor(group);
+    long publishMillis = 0;
+    if (cursor.getPendingSubscriberKey() == 0) {
+      Subscriber first = channel.getSubscriber(group.getFirstSubscriberKey());
+      BufferedMessage message = cursor.searchFirst(first).message();
+      publishMillis = message == null ? 0 : message.getPublishTimeMillis();
+    } else {
+      Delivery delivery = findDelivery(cursor.getPendingSubscriberKey());
+      publishMillis = delivery == null ? 0 : delivery.getMessages(0).getPublishTimeMillis();
+    }
+    if (publishMillis != 0) {
+      execution.sendSlotCommand(
+          Keys.getSlot(subscriber.getKey()),
+          SlotCommand.newBuilder()
+              .setSubscription(createAddress(subscriber))
+              .setBufferedFromMillis(publishMillis));
+    }
+  }
+
   Outcome deliverNext(Subscriber subscriber) {
     MessageCursor cursor = channel.getCursor(group, subscriber);
     if (cursor.getPendingSubscriberKey() != 0) {
@@ -232,6 +253,11 @@ final class Deliveries {
           || !subscriptionBarrier.acceptsInput(instance, null)) {
         return sendBatch(cursor, subscriber, message);
       }
+    } else if (execution
+        .getSubscriptions()
+        .mustDeferMessage(instance, subscription, message.getPublishTimeMillis())) {
+      // The subscription's open is in the outbox, and its resend repeats the matching.
+      return Outcome.WAITING;
     }
     DeliveredMessage delivered = createDelivered(subscriber, message).build();
     long lastAppliedKey = subscription.getLastAppliedMessageKey();
@@ -240,7 +266,7 @@ final class Deliveries {
         .applyMessage(instance, subscription, delivered, delivered.getMatchTimeMillis())) {
       return Outcome.DELIVERED;
     }
-    if (isLive && !subscriptionBarrier.mayConfirmMessages(instance, channel.getName())) {
+    if (isLive && !subscriptionBarrier.isSettled(instance)) {
       holdAnswer(cursor, subscriber, delivered, instance);
       return Outcome.WAITING;
     }
@@ -282,7 +308,7 @@ final class Deliveries {
         .getSubscriptionBarrier()
         .holdLocalAnswer(
             new SubscriptionBarrier.LocalAnswer(
-                instance, channel.getName(), subscriber.getKey(), onSettled, onUnsettled));
+                instance, subscriber.getKey(), onSettled, onUnsettled));
   }
 
   private Outcome sendBatch(MessageCursor cursor, Subscriber subscriber, BufferedMessage first) {

@@ -12,7 +12,6 @@ import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.OutboxRecord;
-import io.tierflow.engine.schema.SignalRenewal;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StartSubscription;
 import io.tierflow.engine.schema.ThrownSignal;
@@ -29,9 +28,6 @@ import io.tierflow.protocol.Slots;
  * round of the {@link SignalBarrier}, and matches exactly the subscribers registered by then.
  */
 public final class Signals {
-  /** The least advance of a throw time, because each renewal rewrites the outbox entry. */
-  private static final long RENEWAL_INTERVAL_MILLIS = 30_000;
-
   private final Execution execution;
 
   /** The source of a held input that sends a thrown signal. */
@@ -43,13 +39,15 @@ public final class Signals {
 
   /**
    * Broadcasts a signal exactly once, and completes {@code thrower} when it is acknowledged. It
-   * goes through the outbox even within one slot.
+   * goes through the outbox even within one slot. The acknowledgement has no event time, so the
+   * entry holds the purge bound at the logical time from which the thrower's next waits count.
    */
   public void throwSignal(Element thrower, String name, ByteString variables) {
     long outboxId = execution.getTransaction().generateKey();
     sendSignal(
         ThrownSignal.newBuilder().setOutboxId(outboxId).setName(name).setThrower(thrower.getRef()),
-        variables);
+        variables,
+        thrower.getInstance().getClock().getMillis());
   }
 
   /**
@@ -64,22 +62,6 @@ public final class Signals {
     } else {
       subscriptionBarrier.tryHoldInput(
           instance, new HeldInputs.Input(new UnsentSignal(signal.getOutboxId()), 0, retry));
-      requestRenewal(signal);
-    }
-  }
-
-  private void requestRenewal(ThrownSignal signal) {
-    if (isRenewalDue(signal, execution.getTimeMillis())) {
-      execution.sendSlotCommand(
-          Slots.getSlotOfCorrelationKey(signal.getName()),
-          SlotCommand.newBuilder().setHeldSignal(signal.toBuilder().clearVariables()));
-    }
-  }
-
-  /** The signal may have been sent and published before its instance became unsettled. */
-  public void answerHeldSignal(ThrownSignal signal) {
-    if (!isPublished(signal) && !mayBePurged(signal)) {
-      offerRenewal(signal);
     }
   }
 
@@ -131,7 +113,8 @@ public final class Signals {
             .setName("\0" + outboxId)
             .setStart(start)
             .setStartMessageKey(messageKey),
-        variables);
+        variables,
+        execution.getTimeMillis());
   }
 
   /**
@@ -168,34 +151,7 @@ public final class Signals {
           new SignalBarrier.NamedSource(signal.getOutboxId(), signal.getName()),
           signal.getSerializedSize(),
           task);
-      offerRenewal(signal);
     }
-  }
-
-  /** Requires that {@code signal} is unpublished, so no dedup record needs its purge bound. */
-  private void offerRenewal(ThrownSignal signal) {
-    if (isRenewalDue(signal, execution.getTimeMillis())) {
-      SignalRenewal.Builder renewal =
-          SignalRenewal.newBuilder()
-              .setOutboxId(signal.getOutboxId())
-              .setTimeMillis(execution.getTimeMillis());
-      execution.sendSlotCommand(
-          Keys.getSlot(signal.getOutboxId()), SlotCommand.newBuilder().setSignalRenewal(renewal));
-    }
-  }
-
-  /** Advances the throw time and the purge bound, but never beyond the time of the publication. */
-  public void renewSignal(SignalRenewal renewal) {
-    Outbox outbox = execution.getServices().signalOutbox();
-    OutboxRecord entry = outbox.findEntry(execution.getTransaction(), renewal.getOutboxId());
-    long timeMillis = Math.min(renewal.getTimeMillis(), execution.getTimeMillis());
-    if (entry != null && isRenewalDue(entry.getCommand().getSignal(), timeMillis)) {
-      putOutboxEntry(entry.getCommand().getSignal().toBuilder(), timeMillis);
-    }
-  }
-
-  private static boolean isRenewalDue(ThrownSignal signal, long timeMillis) {
-    return timeMillis - signal.getThrowTimeMillis() >= RENEWAL_INTERVAL_MILLIS;
   }
 
   public void onAcknowledged(long outboxId) {
@@ -245,17 +201,14 @@ public final class Signals {
             services, transaction, delayed -> new Signals(delayed).receiveSignal(signal, true));
   }
 
-  private void sendSignal(ThrownSignal.Builder signal, ByteString variables) {
-    putOutboxEntry(signal.setVariables(variables), execution.getTimeMillis());
-  }
-
-  private void putOutboxEntry(ThrownSignal.Builder signal, long throwTimeMillis) {
-    signal.setThrowTimeMillis(throwTimeMillis);
+  private void sendSignal(
+      ThrownSignal.Builder signal, ByteString variables, long purgeBoundMillis) {
+    signal.setVariables(variables).setThrowTimeMillis(execution.getTimeMillis());
     OutboxRecord entry =
         OutboxRecord.newBuilder()
             .setTargetSlot(Slots.getSlotOfCorrelationKey(signal.getName()))
             .setCommand(SlotCommand.newBuilder().setSignal(signal))
-            .setPurgeBoundMillis(throwTimeMillis)
+            .setPurgeBoundMillis(purgeBoundMillis)
             .build();
     execution.getState().getBudget().chargeBytes(signal.getVariables().size());
     execution
@@ -291,7 +244,7 @@ public final class Signals {
     }
   }
 
-  /** The sender may have renewed the throw time up to now, so an earlier one counts as now. */
+  /** The entry outlasts each copy of {@code signal} that {@link #mayBePurged} lets pass. */
   private BufferedMessage createLogEntry(ThrownSignal signal, ByteString variables) {
     long remainingMillis = getRetainedUntilMillis(signal) - execution.getTimeMillis();
     BufferedMessage entry =

@@ -87,6 +87,14 @@ public final class SubscriptionCommands {
     }
   }
 
+  public void recordBufferedFrom() {
+    Subscription subscription =
+        findSubscription(execution.getState().findInstance(address.getInstance()));
+    if (subscription != null) {
+      subscription.raiseBufferedFromMillis(command.getBufferedFromMillis());
+    }
+  }
+
   public void applyDelivery() {
     Instance instance = execution.getState().findInstance(address.getInstance());
     Subscription subscription = findSubscription(instance);
@@ -108,6 +116,14 @@ public final class SubscriptionCommands {
     for (DeliveredMessage message : listUnapplied(subscription)) {
       if (isOutdated(instance, subscription)) {
         break;
+      }
+      if (execution
+          .getSubscriptions()
+          .mustDeferMessage(instance, subscription, message.getPublishTimeMillis())) {
+        if (!message.equals(command.getDelivery().getMessages(0))) {
+          answerAccepted(subscription);
+        }
+        return;
       }
       SiblingOrder.getDrainingKey(instance, address.getCorrelationKey());
       if (!applyMessage(instance, subscription, message)
@@ -195,11 +211,6 @@ public final class SubscriptionCommands {
       return;
     }
     boolean hasApplied = unapplied.size() < command.getDelivery().getMessagesCount();
-    if (hasApplied && !mayConfirmDelivery(instance)) {
-      // A held delivery would block the loop's task. The channel repeats it instead.
-      answerDeferred();
-      return;
-    }
     if (hasApplied && !unapplied.isEmpty()) {
       // The next message may leave the instance unsettled, which must not delay this answer.
       answerAccepted(subscription);
@@ -215,26 +226,12 @@ public final class SubscriptionCommands {
         holdDelivery(instance);
         return;
       }
-      if (!mayConfirmDelivery(instance)) {
-        answerDeferred();
-        return;
-      }
       if (!execution.getState().getBudget().allowsDelivery()
           || subscriptionBarrier.hasEarlierTimer(instance, getSource())) {
         break;
       }
     }
     answerAccepted(subscription);
-  }
-
-  /** The delivery's own age counts too, since each of its repeats may find a new loop. */
-  private boolean mayConfirmDelivery(Instance settledInstance) {
-    long ageMillis =
-        command.getSentAtMillis() - command.getDelivery().getMessages(0).getMatchTimeMillis();
-    return ageMillis >= SubscriptionBarrier.QUIESCENCE_TIMEOUT_MILLIS
-        || execution
-            .getSubscriptionBarrier()
-            .mayConfirmMessages(settledInstance, address.getName());
   }
 
   /** Returns whether the message was applied and the subscription is still open. */

@@ -6,7 +6,6 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
-import io.tierflow.engine.execution.flow.TokenTimes;
 import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.execution.timer.TimerSteps;
 import io.tierflow.engine.hold.HeldInputs;
@@ -58,9 +57,6 @@ public final class Subscriptions {
 
   /** By subscription key: this transaction's opens in other slots. */
   private final Map<Long, SlotCommand.Builder> remoteOpens = new LinkedHashMap<>(2);
-
-  /** While a delivery's steps run, its match time; otherwise 0. */
-  private long matchTimeMillis;
 
   private record DetachedSubscription(Element process, Subscription record) {}
 
@@ -208,17 +204,8 @@ public final class Subscriptions {
     for (Instance instance : execution.getState().getLoadedInstances()) {
       InstanceAttributes.Builder attributes = instance.getAttributes();
       if (attributes.getHeldClosesCount() > 0 && subscriptionBarrier.isSettled(instance)) {
-        List<HeldClose> kept = new ArrayList<>(0);
-        for (HeldClose close : attributes.getHeldClosesList()) {
-          if (close.getLastAppliedMessageKey() == 0
-              || subscriptionBarrier.mayConfirmMessages(
-                  instance, close.getSubscription().getName())) {
-            sendClose(close, true);
-          } else {
-            kept.add(close);
-          }
-        }
-        attributes.clearHeldCloses().addAllHeldCloses(kept);
+        attributes.getHeldClosesList().forEach(close -> sendClose(close, true));
+        attributes.clearHeldCloses();
       }
     }
   }
@@ -242,18 +229,17 @@ public final class Subscriptions {
     boolean isLive = owner.isLive();
     if (isLive) {
       subscription.setLastAppliedMessageKey(message.getKey());
-      TimerSteps.recordMessage(execution, owner, startMillis);
+      instance.getClock().advanceTo(startMillis);
+      TimerSteps.recordMessage(execution, instance);
       FlowNode event = owner.getDefinition().getNode(subscription.getEventIndex());
       execution.getState().getBudget().chargeBytes(message.getVariables().size());
       execution.getEvents().receiveMessage(owner, event, message.getVariables());
     } else {
       detachSubscriptions(owner, _ -> true);
     }
-    matchTimeMillis = startMillis;
     execution.runSteps();
-    matchTimeMillis = 0;
     if (execution.getInterpreter().hasDeferredSteps(instance)) {
-      StepQueue.restartSteps(instance, startMillis);
+      StepQueue.restartSteps(instance);
     }
     return isLive;
   }
@@ -264,28 +250,63 @@ public final class Subscriptions {
    */
   private boolean tryFireEarlierTimer(
       Instance instance, Subscription subscription, long publishMillis) {
-    TimerEntries entries = new TimerEntries(execution, instance);
-    if (publishMillis <= 0 || entries.findTimerBefore(publishMillis, subscription) == null) {
+    if (publishMillis <= 0) {
       return false;
     }
-    long sameKeyCount =
-        instance.getLoadedElements().stream()
-            .flatMap(element -> element.listSubscriptionKeys().stream())
-            .map(key -> requireNonNull(instance.findSubscription(key)))
-            .filter(other ->
-                !other.isDrained()
-                    && other.getCorrelationKey().equals(subscription.getCorrelationKey()))
-            .count();
+    TimerEntries entries = new TimerEntries(execution, instance);
+    boolean needsIndex = !instance.tryLoadDueElements();
+    if (!needsIndex && entries.findTimerBefore(publishMillis, subscription) == null) {
+      return false;
+    }
     HeldInputs inputs = execution.getServices().holds().getInputs();
-    TimerId timer =
-        entries.findTimerBefore(
-            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())), subscription);
-    if (timer == null || sameKeyCount < instance.getAttributes().getUndrainedSubscriptionCount()) {
+    long boundMillis =
+        Math.min(
+            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())),
+            getOtherKeysBoundMillis(instance, subscription)
+                - DeliveryDelayEstimator.MIN_DELAY_MILLIS);
+    if (needsIndex) {
+      return execution.getDueTasks().tryRunIndexedTimer(instance, boundMillis);
+    }
+    TimerId timer = entries.findTimerBefore(boundMillis, subscription);
+    if (timer == null) {
       return false;
     }
     execution.getSubscriptionBarrier().setTimerDueMillis(timer.getDueMillis());
     entries.fireBeforeEntry(timer);
     return true;
+  }
+
+  /**
+   * Returns whether an input that is not known yet may precede the buffered message with {@code
+   * publishMillis}. That is the channel's own timestamp: all competing instances compare the same
+   * values, so their waits form no cycle.
+   */
+  boolean mustDeferMessage(Instance instance, Subscription subscription, long publishMillis) {
+    long earliestMillis = publishMillis - DeliveryDelayEstimator.MIN_DELAY_MILLIS;
+    if (earliestMillis <= instance.getClock().getMillis()
+        || execution.getInterpreter().hasDeferredSteps(instance)) {
+      return false;
+    }
+    subscription.raiseBufferedFromMillis(publishMillis);
+    return getOtherKeysBoundMillis(instance, subscription) < earliestMillis
+        || execution.getDueTasks().awaitsScan(instance, null, publishMillis);
+  }
+
+  /** Returns the minimum buffered-from time of the undrained subscriptions for other keys. */
+  private static long getOtherKeysBoundMillis(Instance instance, Subscription subscription) {
+    int ownCount = subscription.isDrained() ? 0 : 1;
+    if (instance.getAttributes().getUndrainedSubscriptionCount() == ownCount) {
+      return Long.MAX_VALUE;
+    }
+    instance.getRoot().loadDescendants();
+    return instance.getLoadedElements().stream()
+        .flatMap(element -> element.listSubscriptionKeys().stream())
+        .map(key -> requireNonNull(instance.findSubscription(key)))
+        .filter(other ->
+            !other.isDrained()
+                && !other.getCorrelationKey().equals(subscription.getCorrelationKey()))
+        .mapToLong(Subscription::getBufferedFromMillis)
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /**
@@ -304,7 +325,6 @@ public final class Subscriptions {
   private boolean mayBeTakenOverLater(DetachedSubscription subscription) {
     Instance instance = subscription.process().getInstance();
     return execution.getInterpreter().hasDeferredSteps(instance)
-        && StepQueue.isFarFromEndless(instance, execution.getState().getBudget())
         && subscription.process().isLive()
         && !subscription.record().getName().equals(Channel.SIGNAL_NAME);
   }
@@ -360,31 +380,12 @@ public final class Subscriptions {
     }
   }
 
-  /**
-   * A wait that a delivery causes began when that delivery was matched, however late it arrived,
-   * and one that a timer causes began when that timer was due. A wait for a signal matches by log
-   * position alone, so its time is later than any expiry.
-   */
+  /** A wait for a signal matches by log position alone, so its time is later than any expiry. */
   private long getWaitStartMillis(Element owner, Subscription subscription) {
     if (subscription.getName().equals(Channel.SIGNAL_NAME)) {
       return Long.MAX_VALUE;
     }
-    long nowMillis = execution.getTimeMillis();
-    long startMillis = getStepStartMillis(owner.getInstance());
-    return startMillis == nowMillis
-        ? nowMillis
-        : Math.clamp(TokenTimes.getMinStartMillis(owner), startMillis, nowMillis);
-  }
-
-  /** Returns the time from which the running step of {@code instance} counts. */
-  public long getStepStartMillis(Instance instance) {
-    long nowMillis = execution.getTimeMillis();
-    long startMillis =
-        matchTimeMillis == 0 ? instance.getAttributes().getTimerWaitStartMillis() : matchTimeMillis;
-    if (startMillis == 0) {
-      startMillis = StepQueue.getStartMillis(instance);
-    }
-    return startMillis == 0 ? nowMillis : Math.min(nowMillis, startMillis);
+    return owner.getInstance().getClock().getMillis();
   }
 
   private boolean isLocal(Subscription subscription) {

@@ -6,11 +6,9 @@ import com.google.protobuf.ByteString;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.execution.message.MainKeys;
 import io.tierflow.engine.execution.message.PendingCorrelations;
 import io.tierflow.engine.execution.message.Signals;
-import io.tierflow.engine.execution.timer.TimerSteps;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.DeferredStartsRecord;
 import io.tierflow.engine.schema.StartSubscription;
@@ -84,12 +82,11 @@ public final class EventStarts {
     } else {
       Instance instance =
           startInstance(start, channel.getRef(), message.getKey(), message.getVariables());
-      TimerSteps.continueStep(
+      long startMillis =
           execution
               .getStartLockTransitions()
-              .readPredecessor(channel.getMailbox(), start.getProcessId()),
-          instance,
-          message.getPublishTimeMillis());
+              .getStartMillis(channel.getMailbox(), start.getProcessId());
+      instance.getClock().startAt(Math.max(startMillis, message.getPublishTimeMillis()));
       PendingCorrelations.onStarted(channel, message.getKey(), instance.getKey());
     }
   }
@@ -174,7 +171,7 @@ public final class EventStarts {
       Instance instance =
           startInstance(start, record.getChannel(), messageKey, record.getVariables());
       // Its first waits match the messages that had not expired at the publication.
-      StepQueue.restartSteps(instance, record.getPublishTimeMillis());
+      instance.getClock().startAt(record.getPublishTimeMillis());
       execution.runUntilIdle();
     }
   }

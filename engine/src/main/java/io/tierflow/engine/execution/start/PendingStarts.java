@@ -98,9 +98,7 @@ public final class PendingStarts {
   /** Must follow {@link Execution#runUntilIdle}. */
   public void countLocalStarts() {
     for (LocalStart start : uncountedStarts) {
-      if (!execution
-          .getSubscriptionBarrier()
-          .mayConfirmMessages(start.instance(), start.channel().getName())) {
+      if (!execution.getSubscriptionBarrier().isSettled(start.instance())) {
         start.instance().getAttributes().setStartMessageKey(start.messageKey());
         addStart(start.channel(), start.messageKey());
         extendHeldAnswers(start);
@@ -124,11 +122,7 @@ public final class PendingStarts {
 
   public void onInstanceSettled(Instance instance) {
     long messageKey = instance.getAttributes().getStartMessageKey();
-    if (messageKey == 0) {
-      return;
-    }
-    String channelName = requireNonNull(findRecord(messageKey)).getChannel().getName();
-    if (execution.getSubscriptionBarrier().mayConfirmMessages(instance, channelName)) {
+    if (messageKey != 0) {
       instance.getAttributes().clearStartMessageKey();
       removeStart(messageKey);
     }

@@ -3,11 +3,9 @@ package io.tierflow.engine.execution.start;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.execution.Execution;
-import io.tierflow.engine.execution.timer.TimerSteps;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.schema.HeldClose;
 import io.tierflow.engine.schema.InstanceAttributes;
-import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.schema.Succession;
@@ -46,7 +44,7 @@ public final class StartLockTransitions {
     List<Channel> channels = listStartChannels(mailbox, processId);
     requestStarts(channels, processId);
     if (lock.getPredecessorKey() != 0) {
-      TimerSteps.continueStep(instance.getAttributes(), loadPredecessor(lock), 0);
+      loadPredecessor(lock).getClock().advanceTo(instance.getClock().getMillis());
     } else if (channels.isEmpty()) {
       finishTransition(mailbox, lock, 0);
     } else {
@@ -90,19 +88,15 @@ public final class StartLockTransitions {
     return oldest;
   }
 
-  /** Returns the time at which a start message must not have expired. */
+  /**
+   * Returns the time at which a start message must not have expired: the logical time of the
+   * instance that has released the lock, or else the present.
+   */
   public long getStartMillis(Mailbox mailbox, String processId) {
-    long dueMillis = readPredecessor(mailbox, processId).getTimerWaitStartMillis();
-    long nowMillis = execution.getTimeMillis();
-    return dueMillis == 0 ? nowMillis : Math.min(dueMillis, nowMillis);
-  }
-
-  /** Returns the default instance unless an ended instance waits for the lock's transition. */
-  InstanceAttributesOrBuilder readPredecessor(Mailbox mailbox, String processId) {
     StartLock lock = mailbox.findStartLock(processId);
     return lock == null || lock.getPredecessorKey() == 0
-        ? InstanceAttributes.getDefaultInstance()
-        : loadPredecessor(lock).getAttributes();
+        ? execution.getTimeMillis()
+        : loadPredecessor(lock).getClock().getMillis();
   }
 
   /** Lets {@link #advanceNext} see the ended instance, if any, that waits for this matching. */
@@ -114,7 +108,7 @@ public final class StartLockTransitions {
   }
 
   /** Returns whether {@code instance} holds a lock, but is not yet its visible holder. */
-  public boolean isStarting(Instance instance) {
+  boolean isStarting(Instance instance) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
     return attributes.getHoldsStartLock()
         && (instance.isNew() || attributes.getStartMessageKey() != 0)

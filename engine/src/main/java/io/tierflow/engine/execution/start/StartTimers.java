@@ -187,8 +187,8 @@ public final class StartTimers {
     execution
         .getLifecycle()
         .startInstance(definition, eventIndex, "", ByteString.EMPTY)
-        .getAttributes()
-        .setTimerWaitStartMillis(dueMillis);
+        .getClock()
+        .startAt(dueMillis);
   }
 
   /** See {@link DateTimerRescheduler}. */

@@ -176,11 +176,11 @@ public final class TimerEntries {
 
   /**
    * Returns, in order, the entries through which the due timers of the loaded elements fire, except
-   * for those whose date follows {@code boundMillis}.
+   * for those whose event time follows {@code boundMillis}.
    */
   public List<TimerId> listDueEntries(long boundMillis) {
     List<DueTimer> timers = listDueTimers();
-    timers.removeIf(timer -> timer.dateMillis() > boundMillis);
+    timers.removeIf(timer -> timer.readyMillis() > boundMillis);
     if (timers.isEmpty()) {
       return List.of();
     }
@@ -199,12 +199,12 @@ public final class TimerEntries {
       for (TimerRecord timer : owner.getDetails().getTimersList()) {
         long dueMillis = timer.getDueMillis();
         if (dueMillis <= execution.getTimeMillis() && owner.isLive()) {
-          long delayMillis = Timers.getStartDelayMillis(timer);
+          long delayMillis = timer.getStartDelayMillis();
           timers.add(
               new DueTimer(
                   createId(owner.getKey(), timer),
-                  dueMillis - (delayMillis == 0 ? timer.getDeferredMillis() : delayMillis),
-                  dueMillis - Math.max(timer.getOverdueMillis(), timer.getInheritedDelayMillis()),
+                  dueMillis - delayMillis,
+                  dueMillis - Math.max(timer.getOverdueMillis(), delayMillis),
                   new Timers(execution.getTransaction()).getWaitEndMillis(timer),
                   timer.getWaitMillis() > 0 && !timer.getHasDates()));
         }

@@ -3,21 +3,16 @@ package io.tierflow.engine.execution.timer;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.CaughtNames;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
-import io.tierflow.engine.execution.flow.TokenTimes;
 import io.tierflow.engine.schema.InstanceAttributes;
-import io.tierflow.engine.schema.InstanceAttributesOrBuilder;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimerSteps {
   public static final int MARKER_INDEX = 0;
-
-  /** Bounds the definitions that one transaction loads for their signal names. */
-  private static final int MAX_CALLED_PROCESS_COUNT = 32;
 
   private TimerSteps() {}
 
@@ -50,9 +42,7 @@ public final class TimerSteps {
     if (firedDueMillis != 0
         && attributes.getTimerStepDueMillis() == 0
         && (!signals.isEmpty() || events.hasMessages())) {
-      long waitStartMillis = attributes.getTimerWaitStartMillis();
-      attributes.setTimerStepDueMillis(
-          waitStartMillis == 0 ? firedDueMillis : Math.min(firedDueMillis, waitStartMillis));
+      attributes.setTimerStepDueMillis(Math.min(firedDueMillis, instance.getClock().getMillis()));
       execution.getDueTasks().putStepMarker(instance);
     }
     TimerProgress progress = execution.getServices().timerProgress();
@@ -83,13 +73,7 @@ public final class TimerSteps {
             () -> progress.onLateTimer(entryMillis - delayMillis, entryMillis, names, hasMessages));
   }
 
-  /** Notes a message whose waits begin at {@code startMillis}, if it continues a timer's step. */
-  public static void recordMessage(Execution execution, Element owner, long startMillis) {
-    Instance instance = owner.getInstance();
-    if (instance.getAttributes().getTimerWaitStartMillis() != 0) {
-      instance.getAttributes().setTimerWaitStartMillis(startMillis);
-      TokenTimes.recordMessage(owner, startMillis);
-    }
+  public static void recordMessage(Execution execution, Instance instance) {
     if (instance.getAttributes().getTimerStepDueMillis() != 0) {
       Set<String> names = listSignalNames(execution, instance);
       TimerProgress progress = execution.getServices().timerProgress();
@@ -98,23 +82,13 @@ public final class TimerSteps {
     }
   }
 
-  /** Passes the time of a timer's step, if any, on within a succession. */
-  public static void continueStep(
-      InstanceAttributesOrBuilder source, Instance target, long minMillis) {
-    long startMillis = source.getTimerWaitStartMillis();
-    target
-        .getAttributes()
-        .setTimerWaitStartMillis(startMillis == 0 ? 0 : Math.max(startMillis, minMillis))
-        .setTimerInheritanceCount(source.getTimerInheritanceCount());
-  }
-
   /** Ends the timer's step, if any, of an instance that has settled. */
   public static void endStep(Execution execution, Instance instance) {
     InstanceAttributes.Builder attributes = instance.getAttributes();
     if (attributes.getTimerStepDueMillis() != 0) {
       execution.getTransaction().delete(execution.getDueTasks().createStepMarkerKey(instance));
     }
-    attributes.clearTimerStepDueMillis().clearTimerWaitStartMillis().clearTimerInheritanceCount();
+    attributes.clearTimerStepDueMillis();
   }
 
   /** Loads the marker's instance, which {@link SubscriptionBarrier} then reports. */
@@ -140,33 +114,8 @@ public final class TimerSteps {
     return !getCaughtNames(execution, instance, ExecutableProcess::getCaughtMessages).isEmpty();
   }
 
-  /**
-   * Returns the constant signal names of the instance's process, of its loaded called instances,
-   * and of the processes that those can call by a constant id.
-   */
   private static Set<String> listSignalNames(Execution execution, Instance instance) {
-    CaughtNames own = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
-    if (!own.hasUnknownNames()) {
-      return own.constantNames();
-    }
-    Deque<CaughtNames> pending = new ArrayDeque<>(List.of(own));
-    for (Element element : instance.getLoadedElements()) {
-      if (element.isProcess() && !element.isRoot()) {
-        pending.add(element.getDefinition().process().getCaughtSignals());
-      }
-    }
-    Set<String> names = new HashSet<>();
-    Set<String> calledIds = new HashSet<>();
-    while (!pending.isEmpty()) {
-      CaughtNames next = pending.remove();
-      names.addAll(next.constantNames());
-      for (String processId : next.calledProcessIds()) {
-        if (calledIds.size() < MAX_CALLED_PROCESS_COUNT && calledIds.add(processId)) {
-          Definition called = execution.getState().getDefinitions().findLatest(processId);
-          pending.add(called == null ? CaughtNames.NONE : called.process().getCaughtSignals());
-        }
-      }
-    }
-    return names;
+    CaughtNames names = getCaughtNames(execution, instance, ExecutableProcess::getCaughtSignals);
+    return names.hasUnknownNames() ? Set.of(SignalBarrier.ANY_NAME) : names.constantNames();
   }
 }

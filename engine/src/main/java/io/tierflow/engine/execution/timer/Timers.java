@@ -8,9 +8,9 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.timer.TimerDefinition;
 import io.tierflow.bpmn.timer.TimerSchedule;
 import io.tierflow.engine.api.Transaction;
-import io.tierflow.engine.execution.flow.StepQueue;
 import io.tierflow.engine.schema.TimerRecord;
-import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.Element;
+import io.tierflow.engine.state.instance.InstanceClock;
 import io.tierflow.protocol.schema.TimeOffset;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class Timers {
   private static final Logger LOG = LoggerFactory.getLogger(Timers.class);
   private static final long MIN_CHECK_INTERVAL_MILLIS = 1_000;
-
-  /** A loop must not keep one due time, or it would take old messages and stop their purge. */
-  private static final int MAX_INHERITANCE_COUNT = 16;
 
   private final long slotMillis;
   private final long calendarMillis;
@@ -91,37 +88,29 @@ public final class Timers {
   /** Returns the slot time from which {@code timer} was due both in slot and in calendar time. */
   public long getWaitEndMillis(TimerRecord timer) {
     return Math.max(timer.getDueMillis(), getCalendarDueMillis(timer) + offset.getMillis())
-        - getStartDelayMillis(timer);
+        - timer.getStartDelayMillis();
   }
 
-  /** Returns by how much the timer before {@code timer} has delayed its index entry. */
-  public static long getStartDelayMillis(TimerRecord timer) {
-    return timer.getIsStartedLate() ? timer.getOverdueMillis() : timer.getInheritedDelayMillis();
-  }
-
-  /** Adds to a timer that is due at once how the step that starts it was delayed. */
-  public TimerRecord recordStartDelay(Instance instance, TimerRecord timer) {
+  /**
+   * Gives a timer that is due at once its event time: the later of its date and the logical time.
+   * An event that has already fired at that time is due 1 ms from now, so each cycle advances the
+   * clock.
+   */
+  public TimerRecord recordStartDelay(Element owner, TimerRecord timer) {
     boolean isPastDate = timer.getOverdueMillis() != 0;
-    boolean isZeroDuration = lacksWait(timer) && timer.getFiredCount() == 0;
-    if (!isPastDate && !isZeroDuration) {
+    boolean isDueAtOnce = isPastDate || (timer.getWaitMillis() == 0 && timer.getFiredCount() == 0);
+    if (!isDueAtOnce) {
       return timer;
     }
-    TimerRecord.Builder delayed = timer.toBuilder();
-    long waitStartMillis = instance.getAttributes().getTimerWaitStartMillis();
-    if (isPastDate) {
-      long runStartMillis = StepQueue.getStartMillis(instance);
-      long dateMillis = timer.getDueMillis() - timer.getOverdueMillis();
-      delayed
-          .setDeferredMillis(runStartMillis == 0 ? 0 : slotMillis - runStartMillis)
-          .setIsStartedLate(waitStartMillis != 0 && dateMillis > waitStartMillis);
+    InstanceClock clock = owner.getInstance().getClock();
+    long dateMillis = timer.getHasDates() ? timer.getDueMillis() - timer.getOverdueMillis() : 0;
+    if (dateMillis <= clock.getMillis() && clock.hasFired(owner, timer.getEventIndex())) {
+      return setDueTime(timer.toBuilder(), calendarMillis + 1, false);
     }
-    int count = instance.getAttributes().getTimerInheritanceCount();
-    if (waitStartMillis != 0 && !delayed.getIsStartedLate() && count < MAX_INHERITANCE_COUNT) {
-      delayed
-          .setInheritedDelayMillis(Math.max(0, timer.getDueMillis() - waitStartMillis))
-          .setInheritanceCount(count + 1);
-    }
-    return delayed.build();
+    long eventMillis = Math.max(dateMillis, clock.getMillis());
+    return timer.toBuilder()
+        .setStartDelayMillis(Math.max(0, timer.getDueMillis() - eventMillis))
+        .build();
   }
 
   /** Returns the timer after the firing that was due. */
@@ -184,8 +173,8 @@ public final class Timers {
     // A past date fires now, so that no index entry is ever placed behind a scan's cursor.
     long waitMillis = Math.max(0, dueMillis - calendarMillis);
     timer.setWaitMillis(waitMillis).setHasDates(schedule.hasDates());
-    timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis)).clearDeferredMillis();
-    timer.clearIsStartedLate().clearInheritedDelayMillis().clearInheritanceCount();
+    timer.setOverdueMillis(Math.max(0, calendarMillis - dueMillis));
+    timer.clearStartDelayMillis();
     return setDueTime(timer, calendarMillis + waitMillis, schedule.hasDates());
   }
 

@@ -57,7 +57,9 @@ public final class Element {
       details =
           stored.details.isEmpty()
               ? ElementDetails.getDefaultInstance()
-              : Records.parseRecord(ElementDetails.parser(), stored.details.asByteString());
+              : Version3TimeMigration.migrateDetails(
+                  instance,
+                  Records.parseRecord(ElementDetails.parser(), stored.details.asByteString()));
     }
     return details;
   }
@@ -293,7 +295,7 @@ public final class Element {
     editDetails().setStartTimeMillis(instance.getState().getTransaction().getCalendarMillis());
   }
 
-  void loadDescendants() {
+  public void loadDescendants() {
     for (Element child = findFirstChild();
         child != null;
         child = findLinked(child.stored.nextKey)) {

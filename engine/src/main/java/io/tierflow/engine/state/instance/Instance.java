@@ -94,6 +94,7 @@ public final class Instance {
       // Versions 1 and 2 do not record whether the creation had an idempotency key.
       attributes.setHasIdempotentResult(true);
     }
+    Version3TimeMigration.migrateAttributes(attributes);
     for (int index = attributes.getCompletionsCount() - 1; index >= 0; index--) {
       if (attributes.getCompletions(index).getExpiryMillis()
           <= state.getTransaction().getTimeMillis()) {
@@ -142,6 +143,7 @@ public final class Instance {
       instance.attributes.setIndexedPlacementKey(mailbox.getCorrelationKey());
       state.getTransaction().put(instance.createPlacementKey(), ByteString.EMPTY);
     }
+    instance.getClock().startAt(state.getTransaction().getTimeMillis());
     instance.addElement(key, 0).initializeProcess(definition);
     return instance;
   }
@@ -152,6 +154,10 @@ public final class Instance {
 
   public InstanceAttributes.Builder getAttributes() {
     return attributes;
+  }
+
+  public InstanceClock getClock() {
+    return new InstanceClock(attributes, state.getTransaction().getTimeMillis());
   }
 
   public InstanceRef getRef() {

@@ -1,0 +1,56 @@
+package io.tierflow.engine.state.instance;
+
+import io.tierflow.engine.schema.FiredTimer;
+import io.tierflow.engine.schema.InstanceAttributes;
+
+/**
+ * The logical time of an instance: the latest event time among the inputs that it has applied. Each
+ * wait begins at that time, so a delay of an input does not change which messages its waits take. A
+ * call's event time is its arrival, a timer's is its due time, and a delivery's is its match time.
+ * All are slot times. See journal/instance-clock.md.
+ */
+public final class InstanceClock {
+  private final InstanceAttributes.Builder attributes;
+  private final long nowMillis;
+
+  InstanceClock(InstanceAttributes.Builder attributes, long nowMillis) {
+    this.attributes = attributes;
+    this.nowMillis = nowMillis;
+  }
+
+  /** An instance of record version 3 or earlier has the transaction's time until its next input. */
+  public long getMillis() {
+    return attributes.getLogicalMillis() == 0 ? nowMillis : attributes.getLogicalMillis();
+  }
+
+  /** Sets the time of a new instance, before its first step. */
+  public void startAt(long eventMillis) {
+    attributes.setLogicalMillis(Math.min(eventMillis, nowMillis));
+  }
+
+  /** Must precede the steps of each input that changes the instance. */
+  public void advanceTo(long eventMillis) {
+    long millis = Math.min(eventMillis, nowMillis);
+    if (millis > attributes.getLogicalMillis()) {
+      attributes.setLogicalMillis(millis).clearFiredTimers();
+    }
+  }
+
+  /** Notes that a timer event without a wait has fired at the present logical time. */
+  public void recordFiring(Element owner, int eventIndex) {
+    if (!hasFired(owner, eventIndex)) {
+      attributes.addFiredTimers(createFiredTimer(owner, eventIndex));
+    }
+  }
+
+  public boolean hasFired(Element owner, int eventIndex) {
+    return attributes.getFiredTimersList().contains(createFiredTimer(owner, eventIndex));
+  }
+
+  private static FiredTimer createFiredTimer(Element owner, int eventIndex) {
+    return FiredTimer.newBuilder()
+        .setDefinitionKey(owner.getDefinition().getKey())
+        .setEventIndex(eventIndex)
+        .build();
+  }
+}
