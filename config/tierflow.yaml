@@ -26,6 +26,9 @@
 # The cluster addresses of the initial members, at first the same on every node. Later, the nodes to contact; it must agree with the recorded addresses. Default: this node alone. (ID=HOST:PORT,...)
 #members:
 
+# Create a cluster without 'tierflow cluster init' if all initial members are empty. Only for tests and throwaway clusters. Its variable is TIERFLOW_AUTO_INIT. (true|false)
+#auto-init: false
+
 # The certificates and tokens from 'tierflow certificates'. Turns TLS on for all ports. (DIR)
 #security-dir:
 

@@ -163,6 +163,7 @@ public final class Main {
             basePort,
             isSteppingClocks ? libfaketime : null)) {
       cluster.startNodes();
+      cluster.initCluster();
       Recorder recorder =
           options.startRecorder(cluster.getAddresses(), List.of(cluster.getDuplicateAddress()));
       FaultInjector injector = new FaultInjector(cluster, recorder, seed);

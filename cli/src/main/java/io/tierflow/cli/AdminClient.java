@@ -35,6 +35,15 @@ public final class AdminClient implements AutoCloseable {
 
   record Answer<R>(String address, R response) {}
 
+  /** None of the addresses has answered. */
+  static final class NoAnswerException extends CommandException {
+    private NoAnswerException(String causes) {
+      super(
+          "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address. A cluster with TLS requires --ca-file and --token-file"
+              .formatted(causes));
+    }
+  }
+
   private final List<String> addresses;
   private final Credentials credentials;
   private final Map<String, ManagedChannel> channelByAddress = new HashMap<>();
@@ -50,6 +59,15 @@ public final class AdminClient implements AutoCloseable {
 
   ClusterView getClusterView() {
     return getClusterView(ClusterViewRequest.getDefaultInstance());
+  }
+
+  /** Returns the view of the node at {@code address}. */
+  ClusterView queryNode(String address) {
+    return callNode(
+        address,
+        AdminService.GET_CLUSTER_VIEW,
+        ClusterViewRequest.getDefaultInstance(),
+        VIEW_TIMEOUT_MILLIS);
   }
 
   ControlResponse submitOperation(ControlRequest.Builder request) {
@@ -115,11 +133,7 @@ public final class AdminClient implements AutoCloseable {
           answers, Comparator.comparingInt(answer -> rank.applyAsInt(answer.response())));
     }
     String causes = String.join("; ", failures);
-    throw new CommandException(
-        hasAnswer
-            ? causes
-            : "No node answered (%s). Start the cluster, or pass the gRPC address of a node with --address. A cluster with TLS requires --ca-file and --token-file"
-                .formatted(causes));
+    throw hasAnswer ? new CommandException(causes) : new NoAnswerException(causes);
   }
 
   /** Sends {@code request} once: a repeat after a lost response is a duplicate, or is refused. */

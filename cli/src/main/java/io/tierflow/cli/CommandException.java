@@ -1,7 +1,7 @@
 package io.tierflow.cli;
 
 /** An expected failure of a command. The message names the cause and the corrective action. */
-public final class CommandException extends RuntimeException {
+public class CommandException extends RuntimeException {
   public CommandException(String message) {
     super(message);
   }

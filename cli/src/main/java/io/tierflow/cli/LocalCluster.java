@@ -7,6 +7,7 @@ import io.tierflow.node.config.Setting;
 import io.tierflow.node.security.NodeSecurity;
 import io.tierflow.node.security.Role;
 import io.tierflow.node.status.StatusDocument;
+import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -149,9 +150,7 @@ public final class LocalCluster {
     }
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     try (AdminClient client = new AdminClient(getAddresses(), readCredentials())) {
-      for (String reason = findUnreadyReason(client);
-          reason != null;
-          reason = findUnreadyReason(client)) {
+      for (String reason = advanceStart(client); reason != null; reason = advanceStart(client)) {
         checkProcesses(started);
         if (System.nanoTime() > deadlineNanos) {
           throw new CommandException(
@@ -203,14 +202,29 @@ public final class LocalCluster {
     }
   }
 
-  /** Returns null if all nodes answer and every partition has an engine. */
-  private static @Nullable String findUnreadyReason(AdminClient client) {
-    JsonNode status;
+  /** Does what the nodes need from an operator. Returns null if the cluster serves. */
+  private @Nullable String advanceStart(AdminClient client) {
     try {
-      status = StatusDocument.renderJson(client.getClusterView());
+      ClusterView view = client.getClusterView();
+      if (view.getMetadata().getClusterId() == 0) {
+        return isEveryNodeEmpty(client)
+            ? ClusterCommand.requestCreation(client).getObstacle()
+            : "a node has not joined the cluster";
+      }
+      return findUnreadyReason(StatusDocument.renderJson(view));
     } catch (CommandException failure) {
       return failure.getMessage();
     }
+  }
+
+  /** A node that was added later may hold the cluster. Throws if a node does not answer yet. */
+  private boolean isEveryNodeEmpty(AdminClient client) {
+    return getAddresses().stream()
+        .allMatch(address -> client.queryNode(address).getMetadata().getClusterId() == 0);
+  }
+
+  /** Returns null if all nodes answer and every partition has an engine. */
+  private static @Nullable String findUnreadyReason(JsonNode status) {
     boolean serving =
         !status.path("partitions").isEmpty()
             && status.path("control").path("term").asLong() > 0

@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       NodeCommand.class,
+      ClusterCommand.class,
       LocalCommand.class,
       StatusCommand.class,
       ResizeCommand.class,

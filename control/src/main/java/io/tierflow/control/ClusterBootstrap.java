@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Gets a node its first metadata, and answers the probes of others.
@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * after a node has told a wiped creator that there is no cluster, no delayed message can put it
  * into one.
  *
- * <p>The initial members may all be empty while a cluster of later members exists. That cluster
- * probes its members that are down, and the creator leaves it {@code discoveryMillis} to do so.
+ * <p>Erased initial members that no later member reaches have the inputs of a first start, so the
+ * creator also needs an operator's request. See journal/cluster-init.md.
  */
 final class ClusterBootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterBootstrap.class);
@@ -36,23 +36,25 @@ final class ClusterBootstrap {
   private static final long DOWN_PROBE_INTERVAL_MILLIS = 300;
   private static final long WAIT_LOG_INTERVAL_MILLIS = 10_000;
 
+  /** The command repeats its request, so one that has ended creates no cluster later. */
+  private static final long REQUEST_LIFETIME_MILLIS = 2_000;
+
   private final ControlChannel channel;
   private final MetadataCopy copy;
   private final ControlSettings settings;
   private final Member localMember;
   private final List<Integer> initialNodeIds;
   private final Deque<Integer> probedIds;
-  private final Set<Integer> unansweredIds;
   private final Map<Integer, Member> answerByNode = new TreeMap<>();
   private long nonce;
   private long answeredCreatorNonce;
   private boolean clusterExists;
+  private long existingClusterId;
+  private String creatorObstacle = "";
   private String refusal = "";
   private long nextWaitLogMillis;
   private long nextDownProbeMillis;
-
-  /** When the creator last learnt of a member, or had a reason to suspect an existing cluster. */
-  private long discoveryStartMillis;
+  private long requestEndMillis = Long.MIN_VALUE;
 
   ClusterBootstrap(
       ControlChannel channel, MetadataCopy copy, ControlSettings settings, Member localMember) {
@@ -62,7 +64,6 @@ final class ClusterBootstrap {
     this.localMember = localMember;
     initialNodeIds = List.copyOf(settings.initialMembers().keySet());
     probedIds = new ArrayDeque<>(initialNodeIds.subList(1, initialNodeIds.size()));
-    unansweredIds = new TreeSet<>(probedIds);
     answerByNode.put(localMember.getNodeId(), localMember);
     nonce = channel.createNonce();
   }
@@ -94,13 +95,32 @@ final class ClusterBootstrap {
     createClusterIfAnswered();
   }
 
-  void startDiscovery() {
-    discoveryStartMillis = channel.getNowMillis();
+  /** Call while the node has no metadata. The request lapses unless it is repeated. */
+  void requestCreation() {
+    if (isCreator() && !isCreationRequested()) {
+      restartRound();
+    }
+    requestEndMillis = channel.getNowMillis() + REQUEST_LIFETIME_MILLIS;
+  }
+
+  private boolean isCreationRequested() {
+    return settings.initializesAutomatically() || channel.getNowMillis() < requestEndMillis;
+  }
+
+  /** A member may have joined an existing cluster, or changed its disk, since its last answer. */
+  private void restartRound() {
+    nonce = channel.createNonce();
+    answerByNode.keySet().retainAll(Set.of(localMember.getNodeId()));
+  }
+
+  /** Returns the id of a cluster that has answered a probe of this node, or 0. */
+  long getExistingClusterId() {
+    return existingClusterId;
   }
 
   /** Call while the node has no metadata, for a message of a node that belongs to a cluster. */
   void onClusterContact(int fromNodeId) {
-    startDiscovery();
+    requestEndMillis = Long.MIN_VALUE;
     sendProbe(fromNodeId);
   }
 
@@ -150,7 +170,9 @@ final class ClusterBootstrap {
           answeredCreatorNonce = probe.getNonce();
           nonce = channel.createNonce();
         }
-        reply.addAllInitialNodeIds(initialNodeIds);
+        reply.addAllInitialNodeIds(initialNodeIds).setRequestsCreation(isCreationRequested());
+      } else if (isCreator()) {
+        reply.setCreationObstacle(describeObstacle());
       }
       reply.setMember(localMember);
     } else if (published.getIndex() > probe.getMetadataIndex()) {
@@ -168,23 +190,54 @@ final class ClusterBootstrap {
   }
 
   /** Call while the node has no metadata. */
-  void onProbeReply(int fromNodeId, ControlMessage.ProbeReply reply) {
+  void onProbeReply(int fromNodeId, long clusterId, ControlMessage.ProbeReply reply) {
     if (reply.getNonce() != nonce) {
       return;
     }
     if (reply.getInitialized()) {
       clusterExists = true;
+      existingClusterId = clusterId == 0 ? existingClusterId : clusterId;
       refusal = reply.getRefusal();
       copy.acceptSnapshot(reply.getSnapshot());
+    } else if (fromNodeId == initialNodeIds.getFirst()) {
+      creatorObstacle = reply.getCreationObstacle();
     } else if (isCreator() && !reply.getInitialNodeIdsList().equals(initialNodeIds)) {
       refusal =
           "node %d is configured with other initial members than %s"
               .formatted(fromNodeId, initialNodeIds);
-    } else if (isCreator() && unansweredIds.remove(fromNodeId)) {
-      startDiscovery();
+    } else if (isCreator() && initialNodeIds.contains(fromNodeId)) {
       answerByNode.put(fromNodeId, reply.getMember());
+      if (reply.getRequestsCreation()) {
+        requestCreation();
+      }
       createClusterIfAnswered();
     }
+  }
+
+  /** Returns why this node has no metadata. */
+  String describeObstacle() {
+    if (!refusal.isEmpty()) {
+      return refusal;
+    }
+    if (copy.isInitialized() || clusterExists) {
+      return ("%s has belonged to a cluster, but its metadata is damaged or quarantined, so one of the nodes %s must send a copy."
+              + " To give up the cluster's data and create a new one, empty the data directories of all nodes")
+          .formatted(clusterExists ? "another node" : "this node", initialNodeIds);
+    }
+    if (!initialNodeIds.contains(localMember.getNodeId())) {
+      return "node %d is none of the initial members %s, and needs 'tierflow node add'"
+          .formatted(localMember.getNodeId(), initialNodeIds);
+    }
+    if (!isCreator()) {
+      return creatorObstacle.isEmpty()
+          ? "the initial member %d has not answered".formatted(initialNodeIds.getFirst())
+          : creatorObstacle;
+    }
+    List<Integer> unansweredIds =
+        initialNodeIds.stream().filter(nodeId -> !answerByNode.containsKey(nodeId)).toList();
+    return unansweredIds.isEmpty()
+        ? "all initial members are empty. If the cluster is new, run 'tierflow cluster init'"
+        : "the initial members %s have not answered".formatted(unansweredIds);
   }
 
   private boolean isCreator() {
@@ -194,21 +247,26 @@ final class ClusterBootstrap {
   }
 
   /** An existing cluster ignores the initial partition count, so only its creation checks it. */
-  private void checkReplicaLimit() {
+  private boolean checkReplicaLimit() {
     try {
       ReplicaLimit.checkPartitionCount(
           settings.initialPartitionCount(),
           settings.initialReplicationFactor(),
           initialNodeIds.size());
+      return true;
     } catch (RefusalException e) {
-      throw new IllegalArgumentException("Cannot create the cluster: " + e.getMessage(), e);
+      if (settings.initializesAutomatically()) {
+        throw new IllegalArgumentException("Cannot create the cluster: " + e.getMessage(), e);
+      }
+      refusal = String.valueOf(e.getMessage());
+      return false;
     }
   }
 
   private void createClusterIfAnswered() {
-    if (unansweredIds.isEmpty()
-        && channel.getNowMillis() - discoveryStartMillis >= settings.discoveryMillis()) {
-      checkReplicaLimit();
+    if (isCreationRequested()
+        && answerByNode.size() == initialNodeIds.size()
+        && checkReplicaLimit()) {
       Metadata genesis =
           Genesis.createMetadata(
               answerByNode.values(),
@@ -241,19 +299,7 @@ final class ClusterBootstrap {
       return;
     }
     nextWaitLogMillis = nowMillis + WAIT_LOG_INTERVAL_MILLIS;
-    if (!refusal.isEmpty()) {
-      LOG.warn("Waiting to join the cluster: {}", refusal);
-    } else if (copy.isInitialized()) {
-      LOG.warn(
-          "The local metadata is damaged or quarantined; waiting for a copy from one of the nodes {}."
-              + " To give up the cluster's data and create a new one, empty the data directories of all nodes",
-          initialNodeIds);
-    } else if (isCreator() && unansweredIds.isEmpty()) {
-      LOG.info("Creating a cluster, unless an existing one contacts this node first");
-    } else if (isCreator()) {
-      LOG.info("Waiting for the initial members {} to create the cluster", unansweredIds);
-    } else {
-      LOG.info("Waiting for the metadata from one of the nodes {}", initialNodeIds);
-    }
+    LOG.atLevel(refusal.isEmpty() && !copy.isInitialized() ? Level.INFO : Level.WARN)
+        .log("Waiting for a cluster: {}", describeObstacle());
   }
 }

@@ -9,6 +9,7 @@ import io.tierflow.protocol.schema.ControlMessage;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.GroupReport;
+import io.tierflow.protocol.schema.InitClusterResponse;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
@@ -105,7 +106,6 @@ public final class ControlPlane {
     settings.initialMembers().forEach(channel::setPeerAddress);
     copy.loadFiles(() -> {
       bootstrap.checkReplicationFactor();
-      bootstrap.startDiscovery();
       if (channel.getClusterId() == 0 || addressCheck.checkMetadata(copy.getNewest())) {
         onReplicasAllowed.run();
       }
@@ -129,13 +129,30 @@ public final class ControlPlane {
     if (message.hasProbe()) {
       bootstrap.onProbe(fromNodeId, message.getProbe());
     } else if (clusterId == 0 && message.hasProbeReply()) {
-      bootstrap.onProbeReply(fromNodeId, message.getProbeReply());
+      bootstrap.onProbeReply(fromNodeId, message.getClusterId(), message.getProbeReply());
     } else if (clusterId != 0 && message.getClusterId() == clusterId) {
       dispatchMessage(fromNodeId, message);
     }
     if (message.hasProbeReply() && bootstrap.isOwnNonce(message.getProbeReply().getNonce())) {
       metadataFreshnessCheck.onProbeReply(fromNodeId, message.getClusterId() != 0);
     }
+  }
+
+  /**
+   * Asks for the creation of a cluster, unless one exists. The caller repeats it until the response
+   * has a cluster id.
+   */
+  public InitClusterResponse initCluster() {
+    InitClusterResponse.Builder response = InitClusterResponse.newBuilder();
+    if (!copy.isLoaded() || channel.getClusterId() != 0) {
+      response.setClusterId(copy.getPublished().getClusterId());
+    } else {
+      bootstrap.requestCreation();
+      response
+          .setClusterId(bootstrap.getExistingClusterId())
+          .setObstacle(bootstrap.describeObstacle());
+    }
+    return response.build();
   }
 
   /** Returns whether the Raft messages, hints and commands of {@code nodeId} may take effect. */

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * @param replacementDelayMillis how long a node is down before its replicas are rebuilt elsewhere
  * @param moveBytesPerSecond the rate limit of all slot moves that write to one node
  * @param hotPartitionDelayMillis how long a partition is overloaded before slots leave it
- * @param discoveryMillis how long empty initial members wait to be contacted by an existing cluster
+ * @param initializesAutomatically whether empty initial members need no {@code cluster init}
  */
 public record ControlSettings(
     Member localMember,
@@ -30,7 +30,7 @@ public record ControlSettings(
     long replacementDelayMillis,
     long moveBytesPerSecond,
     long hotPartitionDelayMillis,
-    long discoveryMillis) {
+    boolean initializesAutomatically) {
   public static final int MAX_PARTITION_COUNT = ResizeCoordinator.MAX_PARTITION_COUNT;
   public static final int MAX_REPLICAS_PER_NODE = ReplicaLimit.MAX_REPLICAS_PER_NODE;
 
@@ -70,7 +70,7 @@ public record ControlSettings(
         300_000,
         48 << 20,
         60_000,
-        0);
+        false);
   }
 
   public ControlSettings withZone(String zone) {
@@ -96,8 +96,8 @@ public record ControlSettings(
     return copyWith(copy -> copy.hotPartitionDelay = delayMillis);
   }
 
-  public ControlSettings withDiscoveryMillis(long millis) {
-    return copyWith(copy -> copy.discovery = millis);
+  public ControlSettings withAutomaticInit(boolean isAutomatic) {
+    return copyWith(copy -> copy.isInitAutomatic = isAutomatic);
   }
 
   private ControlSettings copyWith(Consumer<MutableCopy> change) {
@@ -111,7 +111,7 @@ public record ControlSettings(
         copy.replacementDelay,
         copy.moveRate,
         copy.hotPartitionDelay,
-        copy.discovery);
+        copy.isInitAutomatic);
   }
 
   private final class MutableCopy {
@@ -121,7 +121,7 @@ public record ControlSettings(
     long replacementDelay = replacementDelayMillis;
     long moveRate = moveBytesPerSecond;
     long hotPartitionDelay = hotPartitionDelayMillis;
-    long discovery = discoveryMillis;
+    boolean isInitAutomatic = initializesAutomatically;
   }
 
   private static void requirePositive(String name, long value) {

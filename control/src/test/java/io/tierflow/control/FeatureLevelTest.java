@@ -92,7 +92,7 @@ class FeatureLevelTest {
             settings.replacementDelayMillis(),
             settings.moveBytesPerSecond(),
             settings.hotPartitionDelayMillis(),
-            settings.discoveryMillis());
+            settings.initializesAutomatically());
   }
 
   private static ControlRequest createRaise(int level) {

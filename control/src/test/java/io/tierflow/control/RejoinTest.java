@@ -150,11 +150,11 @@ class RejoinTest {
   }
 
   private static TestCluster startCluster(int nodeCount) {
-    return new TestCluster(
-            1,
-            nodeCount,
-            settings -> settings.withDiscoveryMillis(2_000).withReplacementDelayMillis(1_000))
-        .startNodes();
+    TestCluster cluster =
+        new TestCluster(1, nodeCount, settings -> settings.withReplacementDelayMillis(1_000))
+            .startNodes();
+    cluster.nodes.forEach(node -> node.settings = node.settings.withAutomaticInit(false));
+    return cluster;
   }
 
   private static void addNodes(TestCluster cluster, int count) {

@@ -94,8 +94,8 @@ final class TestCluster {
             this,
             id,
             customizer.apply(
-                ControlSettings.createDefault(
-                    getAddress(id), "grpc:1", "http:1", initialMembers))));
+                ControlSettings.createDefault(getAddress(id), "grpc:1", "http:1", initialMembers)
+                    .withAutomaticInit(true))));
     return nodes.getLast();
   }
 

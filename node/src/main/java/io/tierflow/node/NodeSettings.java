@@ -36,9 +36,6 @@ record NodeSettings(
     StorageSettings storage,
     @Nullable NodeSecurity security) {
 
-  /** Several times the interval at which a cluster probes a member that is down. */
-  private static final long DISCOVERY_MILLIS = 2_000;
-
   static NodeSettings create(NodeConfig config) {
     return new NodeSettings(
         config.getNodeId(),
@@ -99,7 +96,7 @@ record NodeSettings(
             config.getAdvertisedAddress(Setting.GRPC_PORT),
             config.getAdvertisedAddress(Setting.HTTP_PORT),
             members)
-        .withDiscoveryMillis(DISCOVERY_MILLIS)
+        .withAutomaticInit(config.getBoolean(Setting.AUTO_INIT))
         .withZone(config.getString(Setting.ZONE))
         .withInitialPartitions(
             config.getInt(Setting.PARTITIONS, 1, ControlSettings.MAX_PARTITION_COUNT),

@@ -72,15 +72,26 @@ public final class TrainingRun {
             .collect(Collectors.joining(","));
     Map<Setting, String> settings =
         Map.of(
-            Setting.ID, Integer.toString(nodeId),
-            Setting.DATA_DIR, directory.resolve("node-" + nodeId).toString(),
-            Setting.GRPC_PORT, getPort(nodeId, 0),
-            Setting.HTTP_PORT, getPort(nodeId, 1),
-            Setting.CLUSTER_PORT, getPort(nodeId, 2),
-            Setting.MEMBERS, members,
-            Setting.STATE_MEMORY, "128MiB",
-            Setting.MIN_FREE_DISK, "64MiB",
-            Setting.WARM_UP, warmUpDuration);
+            Setting.ID,
+            Integer.toString(nodeId),
+            Setting.DATA_DIR,
+            directory.resolve("node-" + nodeId).toString(),
+            Setting.GRPC_PORT,
+            getPort(nodeId, 0),
+            Setting.HTTP_PORT,
+            getPort(nodeId, 1),
+            Setting.CLUSTER_PORT,
+            getPort(nodeId, 2),
+            Setting.MEMBERS,
+            members,
+            Setting.AUTO_INIT,
+            "true",
+            Setting.STATE_MEMORY,
+            "128MiB",
+            Setting.MIN_FREE_DISK,
+            "64MiB",
+            Setting.WARM_UP,
+            warmUpDuration);
     nodes.add(NodeProcess.start(new NodeConfig(null, Map.of(), settings)));
   }
 

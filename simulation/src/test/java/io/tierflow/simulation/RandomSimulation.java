@@ -120,6 +120,7 @@ final class RandomSimulation {
     // In the other runs the faults also hit the creation of the cluster.
     if (random.nextInt(5) > 0) {
       workload.waitForDeployment();
+      cluster.requireInitCommand();
     }
     faults.startFaults(
         faultTypes, Duration.ofMillis(random.nextLong(60, random.nextBoolean() ? 400 : 2_500)));

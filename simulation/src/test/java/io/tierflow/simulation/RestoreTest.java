@@ -16,6 +16,7 @@ import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.cluster.RunningNode;
 import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -382,13 +383,15 @@ class RestoreTest {
     scenario.cluster.forgetHistory();
 
     machines.forEach(Machine::start);
-    scenario.runForMillis(20_000);
+    for (int second = 0; second < 20; second++) {
+      scenario.cluster.getRunningNodes().forEach(RunningNode::initCluster);
+      scenario.runForMillis(1_000);
+    }
 
     assertThat(scenario.cluster.getNewestMetadata().getClusterId()).isZero();
   }
 
   @Test
-  @ExpectedFailure(message = "cluster id of the erased member")
   void erasedInitialMemberThatIsCutOffCreatesNoSecondCluster() {
     Scenario scenario = createScenario(1, 1, 1);
     Machine first = scenario.cluster.getMachine(0);

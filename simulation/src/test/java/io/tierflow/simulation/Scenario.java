@@ -54,6 +54,7 @@ final class Scenario {
     cluster.getMachines().forEach(Machine::start);
     workload.deployModels();
     workload.waitForDeployment();
+    cluster.requireInitCommand();
     waitForConvergence();
   }
 

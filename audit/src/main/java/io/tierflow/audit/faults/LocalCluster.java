@@ -80,6 +80,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Earlier releases lack the command and need none. Any other failure shows in the status. */
+  public void initCluster() throws IOException, InterruptedException {
+    runCommand(launcher, "cluster", "init", "--address", String.join(",", getAddresses()));
+  }
+
   void startNode(int nodeId) throws IOException {
     processes.put(
         nodeId,

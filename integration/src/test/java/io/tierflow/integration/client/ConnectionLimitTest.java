@@ -88,6 +88,7 @@ class ConnectionLimitTest {
             "--grpc-port=" + grpcPort,
             "--http-port=" + (grpcPort + 1),
             "--cluster-port=" + (grpcPort + 2),
+            "--auto-init",
             "--state-memory=128MiB",
             "--min-free-disk=1MiB",
             "--warm-up=0s"));

@@ -39,7 +39,8 @@ public final class FixtureNode implements AutoCloseable {
     child =
         ChildProcess.start(
             dataDirectory.getParent(),
-            Map.of(),
+            // Earlier releases ignore the variable, and would refuse the flag.
+            Map.of("TIERFLOW_AUTO_INIT", "true"),
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of(System.getProperty("tierflow.home"), "config", "node-jvm.options"),

@@ -1,5 +1,6 @@
 package io.tierflow.node.admin;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
@@ -14,6 +15,7 @@ import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.InitClusterResponse;
 import io.tierflow.runtime.EventLoop;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -33,6 +35,11 @@ public final class AdminService {
           "SubmitOperation",
           ControlRequest.getDefaultInstance(),
           ControlResponse.getDefaultInstance());
+
+  /** Asks for the creation of a cluster. The caller repeats it until the response names one. */
+  public static final MethodDescriptor<Empty, InitClusterResponse> INIT_CLUSTER =
+      describeMethod(
+          "InitCluster", Empty.getDefaultInstance(), InitClusterResponse.getDefaultInstance());
 
   /** Applies to the node that receives the call. */
   public static final MethodDescriptor<ConfirmDiskRequest, ControlResponse> CONFIRM_DISK =
@@ -66,6 +73,12 @@ public final class AdminService {
                     core.getControlPlane().submitRequest(request, CONTROL_TIMEOUT_MILLIS, callback);
                   }
                 }))
+        .addMethod(
+            INIT_CLUSTER,
+            createHandler(
+                loop,
+                (Empty _, Consumer<InitClusterResponse> callback) ->
+                    callback.accept(core.getControlPlane().initCluster())))
         .addMethod(
             CONFIRM_DISK,
             createHandler(

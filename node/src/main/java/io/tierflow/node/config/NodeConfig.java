@@ -63,8 +63,10 @@ public final class NodeConfig {
     }
     boolean hasServiceLinks = environment.containsKey(ENVIRONMENT_PREFIX + "SERVICE_HOST");
     environment.forEach((name, value) -> {
-      if (name.startsWith(ENVIRONMENT_PREFIX)
-          && !(hasServiceLinks && SERVICE_LINK.matcher(name).matches())) {
+      boolean isSetting =
+          name.startsWith(ENVIRONMENT_PREFIX)
+              || name.equals(Setting.AUTO_INIT.getEnvironmentVariable());
+      if (isSetting && !(hasServiceLinks && SERVICE_LINK.matcher(name).matches())) {
         values.put(findSetting(name, Setting::getEnvironmentVariable, "the environment"), value);
       }
     });

@@ -16,6 +16,13 @@ public enum Setting {
       "ID=HOST:PORT,...",
       "",
       "The cluster addresses of the initial members, at first the same on every node. Later, the nodes to contact; it must agree with the recorded addresses. Default: this node alone."),
+  // Gain: a new cluster needs no 'cluster init'. Off because erased initial members then create a
+  // second, empty cluster. Turn it on only for a cluster whose data does not matter. See
+  // journal/cluster-init.md.
+  AUTO_INIT(
+      "true|false",
+      "false",
+      "Create a cluster without 'tierflow cluster init' if all initial members are empty. Only for tests and throwaway clusters. Its variable is TIERFLOW_AUTO_INIT."),
   SECURITY_DIR(
       "DIR",
       "",
@@ -84,7 +91,7 @@ public enum Setting {
   }
 
   public String getEnvironmentVariable() {
-    return NodeConfig.ENVIRONMENT_PREFIX + name();
+    return (this == AUTO_INIT ? "TIERFLOW_" : NodeConfig.ENVIRONMENT_PREFIX) + name();
   }
 
   public String getValueLabel() {

@@ -51,7 +51,7 @@ public final class StatusDocument {
     ArrayNode partitions = root.putArray("partitions");
     if (metadata.getClusterId() == 0) {
       problems.add(
-          "This node has not joined a cluster: it waits for all initial members, or for 'tierflow node add'");
+          "This node has not joined a cluster: a new cluster needs 'tierflow cluster init', a further node 'tierflow node add', and an erased member a connection to the other members");
     } else if (!view.hasControlStatus()) {
       problems.add(
           "The control group did not answer; deployments and topology changes wait, and this node's copy of the record may be outdated");

@@ -162,7 +162,8 @@ public final class ScratchCluster implements AutoCloseable {
             new CoreSettings(
                 RaftSettings.createDefault(),
                 ControlSettings.createDefault(
-                    clusterAddress, UNUSED_ADDRESS, UNUSED_ADDRESS, MEMBERS),
+                        clusterAddress, UNUSED_ADDRESS, UNUSED_ADDRESS, MEMBERS)
+                    .withAutomaticInit(true),
                 PartitionSettings.createDefault(),
                 GatewaySettings.createDefault()),
             new NodeDisk(

@@ -66,6 +66,14 @@ class NodeConfigTest {
         .hasMessageContaining("Unknown setting");
   }
 
+  @Test
+  void onlyItsOwnVariableTurnsAutomaticInitOn() {
+    Map<String, String> environment = Map.of("TIERFLOW_AUTO_INIT", "true");
+
+    assertThat(new NodeConfig(null, environment, Map.of()).getBoolean(Setting.AUTO_INIT)).isTrue();
+    assertThat(new NodeConfig(null, Map.of(), Map.of()).getBoolean(Setting.AUTO_INIT)).isFalse();
+  }
+
   private NodeConfig readConfig(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("node.yaml"), text + "\n", ISO_8859_1);
     return new NodeConfig(file, Map.of(), Map.of());

@@ -162,7 +162,7 @@ public record ClusterSettings(
     return (nodeId + partitionCount) % (tuning.maxPartitionLoopCount + 1);
   }
 
-  CoreSettings createCoreSettings(int nodeId) {
+  CoreSettings createCoreSettings(int nodeId, boolean initializesAutomatically) {
     Map<Integer, String> initialMembers = new TreeMap<>();
     IntStream.range(0, nodeCount).forEach(id -> initialMembers.put(id, getClusterAddress(id)));
     ControlSettings control =
@@ -172,6 +172,7 @@ public record ClusterSettings(
                 "node" + nodeId + ":26501",
                 initialMembers)
             .withZone(zoneCount == 0 ? "" : "zone" + nodeId % zoneCount)
+            .withAutomaticInit(initializesAutomatically)
             .withInitialPartitions(partitionCount, replicationFactor)
             .withReplacementDelayMillis(tuning.replacementDelayMillis)
             .withMoveBytesPerSecond(tuning.moveBytesPerSecond)

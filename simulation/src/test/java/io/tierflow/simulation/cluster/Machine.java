@@ -141,7 +141,7 @@ public final class Machine {
     NodeCore core =
         new NodeCore(
             contexts,
-            settings.createCoreSettings(nodeId),
+            settings.createCoreSettings(nodeId, cluster.isInitAutomatic()),
             opened,
             PROCESS_CACHE,
             new EngineEvents());

@@ -5,6 +5,7 @@ import io.tierflow.node.core.NodeCore;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.CreateInstance;
+import io.tierflow.protocol.schema.InitClusterResponse;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.EventLoop;
@@ -45,6 +46,13 @@ public record RunningNode(
         .filter(replica -> replica.groupId() == groupId)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Sends one of the requests that {@code tierflow cluster init} repeats. */
+  public List<InitClusterResponse> initCluster() {
+    List<InitClusterResponse> responses = new ArrayList<>();
+    loop.execute(() -> responses.add(core.getControlPlane().initCluster()));
+    return responses;
   }
 
   /** Runs this node's part of {@code tierflow node continue-without}. */

@@ -52,6 +52,7 @@ public final class SimulatedCluster {
   private int brokenNodeId = -1;
   private int ignoredNodeId = -1;
   private boolean duplicatedMessages;
+  private boolean isInitAutomatic = true;
 
   /** Creates the initial members, which are not started. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -93,6 +94,15 @@ public final class SimulatedCluster {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /** Processes that start from now on have the default: they need {@code cluster init}. */
+  public void requireInitCommand() {
+    isInitAutomatic = false;
+  }
+
+  boolean isInitAutomatic() {
+    return isInitAutomatic;
   }
 
   /** Returns a stopped machine with the next node id. */

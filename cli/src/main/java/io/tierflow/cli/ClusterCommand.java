@@ -1,0 +1,77 @@
+package io.tierflow.cli;
+
+import com.google.protobuf.Empty;
+import io.tierflow.node.admin.AdminService;
+import io.tierflow.protocol.schema.InitClusterResponse;
+import java.io.PrintWriter;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(name = "cluster", description = "Creates a cluster.")
+@SuppressWarnings("NullAway.Init") // picocli injects the spec.
+final class ClusterCommand {
+  private static final Duration INIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration PROGRESS_DELAY = Duration.ofSeconds(2);
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  @Spec CommandSpec command;
+
+  @Command(
+      name = "init",
+      description =
+          "Creates the cluster from its running, empty initial members, and waits up to 60 s for them. On an existing cluster it changes nothing. Run it once: erased members that are cut off from their cluster would create a second one.")
+  void initCluster(@Mixin ConnectionOptions connection) throws InterruptedException {
+    try (AdminClient client = connection.openClient()) {
+      command.commandLine().getOut().println(ensureCluster(client, command.commandLine().getErr()));
+    }
+  }
+
+  /** Returns the result for the operator. */
+  private static String ensureCluster(AdminClient client, PrintWriter progress)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    boolean isRequested = false;
+    String reportedObstacle = "";
+    while (true) {
+      InitClusterResponse response;
+      try {
+        response =
+            isRequested
+                ? requestCreation(client)
+                : InitClusterResponse.newBuilder()
+                    .setClusterId(client.getClusterView().getMetadata().getClusterId())
+                    .build();
+        if (response.getClusterId() != 0) {
+          return (isRequested
+                  ? "Cluster %016x is initialized"
+                  : "Cluster %016x exists already; nothing has changed")
+              .formatted(response.getClusterId());
+        }
+        isRequested = true;
+      } catch (AdminClient.NoAnswerException failure) {
+        response = InitClusterResponse.newBuilder().setObstacle(failure.getMessage()).build();
+      }
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      if (elapsed.compareTo(INIT_TIMEOUT) > 0) {
+        throw new CommandException(
+            "No cluster was created within %d s: %s"
+                .formatted(INIT_TIMEOUT.toSeconds(), response.getObstacle()));
+      }
+      if (elapsed.compareTo(PROGRESS_DELAY) > 0
+          && !response.getObstacle().isEmpty()
+          && !response.getObstacle().equals(reportedObstacle)) {
+        reportedObstacle = response.getObstacle();
+        progress.println("Waiting: " + reportedObstacle);
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  /** The request is safe to repeat, on any node. */
+  static InitClusterResponse requestCreation(AdminClient client) {
+    return client.queryAnyNode(AdminService.INIT_CLUSTER, Empty.getDefaultInstance()).response();
+  }
+}

@@ -1,0 +1,46 @@
+package io.tierflow.integration.operator;
+
+import static io.tierflow.integration.support.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.integration.support.NodeEndpoints;
+import io.tierflow.integration.support.TestCluster;
+import io.tierflow.integration.support.TestCluster.CommandResult;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("process")
+class ClusterCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void erasedMembersWaitForInitWhichIsSafeToRepeat() throws Exception {
+    try (TestCluster cluster =
+        new TestCluster(directory, 2, Map.of("partitions", "1", "warm-up", "0s"))) {
+      NodeEndpoints second = NodeEndpoints.forNode(cluster, 1);
+      cluster.faults.killNodes(List.of(0, 1));
+      for (int nodeId : List.of(0, 1)) {
+        cluster.faults.wipeDataDirectory(nodeId);
+        cluster.faults.startNode(nodeId);
+      }
+      waitUntil("node 1 listens", () -> second.fetchStatusCode("/status") == 200);
+      assertThat(second.fetchPage("/status").body()).contains("tierflow cluster init");
+      String address = "--address=127.0.0.1:" + cluster.getGrpcPort(1);
+
+      CommandResult created = TestCluster.runCommand("cluster", "init", address);
+      second.waitUntilReady();
+      CommandResult repeated = TestCluster.runCommand("cluster", "init", address);
+
+      String clusterId = second.fetchJson("/status").path("clusterId").asText();
+      assertThat(created.output())
+          .as(created.errorOutput())
+          .contains(clusterId + " is initialized");
+      assertThat(repeated.output()).contains(clusterId + " exists already");
+      assertThat(List.of(created.exitCode(), repeated.exitCode())).containsOnly(0);
+    }
+  }
+}
