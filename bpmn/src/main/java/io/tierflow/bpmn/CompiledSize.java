@@ -37,11 +37,11 @@ final class CompiledSize {
     CompiledSize estimate = new CompiledSize();
     estimate.addElement(process.dom());
     List.copyOf(estimate.referencedElements).forEach(estimate::addElement);
-    // For every element, an inclusive gateway has three bits, and each flow into it has one.
+    // For every element, an inclusive gateway has two bits, and so has each flow into it.
     long reachabilityBytes =
         estimate.inclusiveGatewayCount == 0
             ? 0
-            : estimate.elementCount * estimate.elementCount / Byte.SIZE;
+            : 2 * estimate.elementCount * estimate.elementCount / Byte.SIZE;
     return estimate.sizeBytes + reachabilityBytes;
   }
 

@@ -6,14 +6,17 @@ import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
 import static io.tierflow.engine.Models.createEnd;
+import static io.tierflow.engine.Models.createEventSubProcess;
 import static io.tierflow.engine.Models.createMessage;
 import static io.tierflow.engine.Models.createNode;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tierflow.runtime.testing.ExpectedFailure;
-import java.util.ArrayList;
-import java.util.List;
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.Response;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,11 @@ class InclusiveJoinTest extends EngineFixture {
   private static final String MERGE = createNode("exclusiveGateway", "merge");
   private static final String SPLIT = createNode("parallelGateway", "split");
   private static final String JOIN = createNode("inclusiveGateway", "join");
+  private static final String SYMMETRIC_JOINS =
+      connectItems(START, SPLIT)
+          + END
+          + createSymmetricBranch("left", "right")
+          + createSymmetricBranch("right", "left");
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -250,7 +258,7 @@ class InclusiveJoinTest extends EngineFixture {
   }
 
   @Test
-  void joinsDoNotWaitForEachOtherIfALoopReturnsIntoAnInnerBranch() {
+  void joinsWaitForEachOtherIfALoopReturnsIntoAnInnerBranch() {
     long key =
         deployAndStart(
             "{}",
@@ -268,6 +276,8 @@ class InclusiveJoinTest extends EngineFixture {
             connectItems("split", createTask("book"), "outerJoin"));
 
     Stream.of("book", "taken").forEach(type -> client.completeJob(type, "{}"));
+    assertThat(getIncidentKeys(key)).containsOnlyKeys("join", "outerJoin");
+    client.resolveIncident(getIncidentKeys(key).get("join"));
 
     assertThat(client.getActiveElementIds(key)).as("active elements").containsExactly("check");
   }
@@ -370,40 +380,71 @@ class InclusiveJoinTest extends EngineFixture {
   }
 
   /**
-   * Both runs are equal until a join fires, and need opposite orders, so no rule passes this test.
-   * By the rule of BPMN 2.0, neither join ever fires.
+   * Both runs are equal until a join fires, and need opposite orders, so no rule can choose. By the
+   * rule of BPMN 2.0, neither join ever fires.
    */
+  @ParameterizedTest
+  @CsvSource({"left, right", "right, left"})
+  void symmetricJoinsFireOnceWhicheverTaskContinuesToTheOther(String firstId, String secondId) {
+    long key = deployAndStart("{}", SYMMETRIC_JOINS);
+    restartPartitions();
+    Map<String, Long> incidentKeys = getIncidentKeys(key);
+    assertThat(incidentKeys).containsOnlyKeys("leftJoin", "rightJoin");
+    assertThat(client.queryInstance(key).getInstance().getIncidentsList())
+        .allSatisfy(incident ->
+            assertThat(incident.getErrorMessage()).contains("'leftJoin'", "'rightJoin'"));
+
+    client.resolveIncident(incidentKeys.get(firstId + "Join"));
+
+    assertThat(client.resolveIncident(incidentKeys.get(secondId + "Join")).getStatus())
+        .isEqualTo(Response.Status.NOT_FOUND);
+    assertThat(client.getActiveElementIds(key)).containsExactly(firstId);
+    client.completeJob(firstId, "{'continues':true}");
+    assertThat(client.getActiveElementIds(key)).containsExactly(secondId);
+    client.completeJob(secondId, "{'continues':false}");
+    assertThat(client.isRunning(key)).isFalse();
+  }
+
   @Test
-  @ExpectedFailure(message = "completed tasks")
-  void symmetricJoinsFireOnceWhicheverTaskContinuesToTheOther() {
-    client.deployResource(
-        Models.createProcess(
-            PROCESS,
-            connectItems(START, SPLIT),
-            END,
-            createSymmetricBranch("left", "right"),
-            createSymmetricBranch("right", "left")));
-    for (String continuingId : List.of("left", "right")) {
-      long key = client.createInstance(PROCESS, "k", "{}");
-      List<String> completedIds = new ArrayList<>();
-      while (client.isRunning(key)) {
-        String id = client.getActiveElementIds(key).getFirst();
-        client.completeJob(id, "{'continues':" + id.equals(continuingId) + "}");
-        completedIds.add(id);
-      }
-      assertThat(completedIds).as("completed tasks").containsExactlyInAnyOrder("left", "right");
+  void deadlockKeepsItsIncidentsWhileOtherBranchesRun() {
+    long key =
+        deployAndStart(
+            "{}", SYMMETRIC_JOINS, connectItems("split", createTask("other"), createTask("next")));
+    Map<String, Long> incidentKeys = getIncidentKeys(key);
+
+    client.completeJob("other", "{}");
+    client.completeJob("next", "{}");
+
+    assertThat(getIncidentKeys(key)).hasSize(2).isEqualTo(incidentKeys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationRemovesTheIncidentsOfADeadlock(boolean isCancelled) {
+    long key =
+        deployAndStart(
+            "{'key':'k'}",
+            SYMMETRIC_JOINS,
+            createEventSubProcess("handler", true, createMessage("scan"), createTask("handle")));
+    assertThat(getIncidentKeys(key)).hasSize(2);
+
+    if (isCancelled) {
+      client.cancelInstance(key);
+    } else {
+      client.publishMessage("scan", "k", 0, "{}");
+      assertThat(getIncidentKeys(key)).isEmpty();
+      client.completeJob("handle", "{}");
     }
+
+    assertThat(client.isRunning(key)).isFalse();
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.INCIDENT);
   }
 
   /** Parallel joins leave the state that the inclusive joins of releases 0.1.0 and 0.2.0 left. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void variableUpdateEndsAStoredDeadlock(boolean isInSubProcess) {
-    String joins =
-        connectItems(START, SPLIT)
-            + END
-            + createSymmetricBranch("left", "right")
-            + createSymmetricBranch("right", "left");
+  void variableUpdateRaisesTheIncidentsOfAStoredDeadlock(boolean isInSubProcess) {
+    String joins = SYMMETRIC_JOINS;
     String subProcess =
         connectItems(createNode("startEvent", "outer"), createNode("subProcess", "scope", joins));
     String xml = Models.createProcess(PROCESS, isInSubProcess ? subProcess : joins);
@@ -427,6 +468,7 @@ class InclusiveJoinTest extends EngineFixture {
             ? client.queryInstance(key).getInstance().getActiveElements(0).getElementInstanceKey()
             : key,
         "{'continues':false}");
+    client.resolveIncident(getIncidentKeys(key).get("leftJoin"));
 
     Stream.of("left", "right").forEach(type -> client.completeJob(type, "{}"));
     assertThat(client.isRunning(key)).isFalse();
@@ -452,6 +494,11 @@ class InclusiveJoinTest extends EngineFixture {
 
     assertThat(client.getIncident(key).getElementId()).isEqualTo("join");
     assertThat(client.getActiveElementIds(key)).contains("ship");
+  }
+
+  private Map<String, Long> getIncidentKeys(long instanceKey) {
+    return client.queryInstance(instanceKey).getInstance().getIncidentsList().stream()
+        .collect(Collectors.toMap(IncidentView::getElementId, IncidentView::getIncidentKey));
   }
 
   private static String createSymmetricBranch(String id, String otherId) {

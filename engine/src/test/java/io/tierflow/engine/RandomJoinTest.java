@@ -11,25 +11,37 @@ import static io.tierflow.engine.Models.createSubProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.reference.JoinBounds;
 import io.tierflow.engine.reference.JoinModel;
 import io.tierflow.engine.reference.JoinModel.Vertex;
-import io.tierflow.runtime.testing.ExpectedFailure;
+import io.tierflow.protocol.schema.IncidentView;
+import io.tierflow.protocol.schema.LeasedJob;
+import io.tierflow.protocol.schema.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares inclusive joins in random graphs with {@link JoinModel}. A jump that is never taken may
- * delay a join, but no join fires early, waits forever or depends on the order of the document.
+ * Runs inclusive joins in random graphs. Every state must lie within the two rules of {@link
+ * JoinBounds}, and joins that wait for each other must have incidents. While no jump is taken and
+ * the inner join of each deadlock is resolved, no join fires early by the count of {@link
+ * JoinModel} either, or depends on the order of the document.
  */
+@Tag("slow")
 class RandomJoinTest {
   private static final int SEED_COUNT = Integer.getInteger("engine.joinSeeds", 200);
+  private static final int MAX_STEP_COUNT = 40;
   private static final String INNER_SUFFIX = "Inner";
 
   /** The elements that represent a model's tasks and jumps. */
@@ -45,16 +57,37 @@ class RandomJoinTest {
   void joinsFireOncePerSplitInAnyDocumentOrder(int jumpCount) {
     for (int seed = 1; seed <= SEED_COUNT; seed++) {
       assertThat(runModel(seed, jumpCount, 1))
-          .as("active tasks of seed %d in another document order", seed)
+          .as("states of seed %d in another document order", seed)
           .isEqualTo(runModel(seed, jumpCount, 2));
     }
   }
 
   /** Jumps bypass both joins of a deadlock, so the graph does not say which is the inner one. */
   @Test
-  @ExpectedFailure(message = "active tasks of seed 905")
-  void innerJoinFiresFirstInADeadlockThatJumpsEnterAndLeaveOnBothSides() {
-    runModel(905, 4, 1);
+  void deadlockThatJumpsEnterAndLeaveOnBothSidesRaisesIncidents() {
+    assertThat(runModel(905, 4, 1)).anyMatch(state -> state.incidentIds().size() > 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void joinsStayWithinBothRulesIfJumpsAreTakenAndAnyIncidentIsResolved(int jumpCount) {
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      Run run = new Run(seed, jumpCount, 1, Variant.PLAIN);
+      SplittableRandom random = new SplittableRandom(-seed);
+      for (int step = 0; step < MAX_STEP_COUNT; step++) {
+        State state = run.readState();
+        List<String> ids = new ArrayList<>(state.taskIds());
+        ids.addAll(state.incidentIds());
+        if (ids.isEmpty()) {
+          assertThat(!run.isRunning() || run.bounds.mayLackParallelToken())
+              .as("instance of seed %d has ended, or waits at a parallel join", seed)
+              .isTrue();
+          break;
+        }
+        run.client.setVariables(run.key, run.model.selectSuccessorsAndJumps());
+        run.leaveElement(ids.get(random.nextInt(ids.size())), "{}");
+      }
+    }
   }
 
   /** Jumps make a branch of the join look like a loop from behind it. */
@@ -80,45 +113,106 @@ class RandomJoinTest {
     }
   }
 
-  private static List<List<String>> runModel(long seed, int jumpCount, long documentSeed) {
+  private static List<State> runModel(long seed, int jumpCount, long documentSeed) {
     return runModel(seed, jumpCount, documentSeed, Variant.PLAIN);
   }
 
-  /** Returns the active tasks before each completion. */
-  private static List<List<String>> runModel(
+  /** Returns the state before each completion and resolution. */
+  private static List<State> runModel(
       long seed, int jumpCount, long documentSeed, Variant variant) {
-    JoinModel model = new JoinModel(seed, jumpCount);
-    TestClient client = new TestClient(new MemoryCluster(seed));
-    client.deployResource(formatModel(model, documentSeed, variant));
-    long key = client.createInstance("process", "k", "{'items':[1]}");
+    Run run = new Run(seed, jumpCount, documentSeed, variant);
     SplittableRandom random = new SplittableRandom(-seed);
-    List<List<String>> trace = new ArrayList<>();
-    while (!model.getActiveTaskIds().isEmpty()) {
-      List<String> taskIds = listActiveTaskIds(client, key, variant);
+    List<State> trace = new ArrayList<>();
+    for (State state = run.readState(); run.isRunning(); state = run.readState()) {
+      trace.add(state);
+      List<String> taskIds = state.taskIds();
+      List<String> expectedIds = run.model.getActiveTaskIds();
       assertThat(taskIds)
           .as("active tasks of seed %d", seed)
-          .isNotEmpty()
           .doesNotHaveDuplicates()
-          .isSubsetOf(model.getActiveTaskIds());
+          .isSubsetOf(expectedIds);
       if (jumpCount == 0) {
-        assertThat(taskIds).as("active tasks of seed %d", seed).isEqualTo(model.getActiveTaskIds());
+        assertThat(state).as("state of seed %d", seed).isEqualTo(new State(expectedIds, List.of()));
       }
-      trace.add(taskIds);
-      String taskId = taskIds.get(random.nextInt(taskIds.size()));
-      client.completeJob(taskId, model.completeTask(taskId));
+      if (state.incidentIds().isEmpty()) {
+        assertThat(taskIds).as("active tasks of seed %d", seed).isNotEmpty();
+        String taskId = taskIds.get(random.nextInt(taskIds.size()));
+        run.leaveElement(taskId, run.model.completeTask(taskId));
+      } else {
+        run.leaveElement(state.incidentIds().getFirst(), "{}");
+      }
     }
-    assertThat(client.isRunning(key)).as("instance of seed %d is running", seed).isFalse();
+    assertThat(run.model.getActiveTaskIds()).as("remaining tasks of seed %d", seed).isEmpty();
     return trace;
   }
 
-  private static List<String> listActiveTaskIds(TestClient client, long key, Variant variant) {
-    List<String> ids = new ArrayList<>(client.getActiveElementIds(key));
-    ids.removeIf(id -> id.endsWith(INNER_SUFFIX));
-    if (variant == Variant.MULTI_INSTANCE) {
-      // A body and its only instance have the same id.
-      Set.copyOf(ids).forEach(ids::remove);
+  /** The tasks are sorted by id, and the joins with an incident from the innermost. */
+  private record State(List<String> taskIds, List<String> incidentIds) {}
+
+  /** An instance of a model, and its bounds. */
+  private static final class Run {
+    final long seed;
+    final Variant variant;
+    final JoinModel model;
+    final JoinBounds bounds;
+    final TestClient client;
+    final long key;
+    final Map<String, Long> incidentKeysById = new HashMap<>();
+    final Map<String, Deque<LeasedJob>> jobsByType = new HashMap<>();
+
+    Run(long seed, int jumpCount, long documentSeed, Variant variant) {
+      this.seed = seed;
+      this.variant = variant;
+      model = new JoinModel(seed, jumpCount);
+      bounds = new JoinBounds(model);
+      client = new TestClient(new MemoryCluster(seed));
+      client.deployResource(formatModel(model, documentSeed, variant));
+      key = client.createInstance("process", "k", "{'items':[1]}");
     }
-    return ids.stream().sorted().toList();
+
+    boolean isRunning() {
+      return client.isRunning(key);
+    }
+
+    /** Also checks the state against the bounds. */
+    State readState() {
+      incidentKeysById.clear();
+      for (IncidentView incident : client.queryInstance(key).getInstance().getIncidentsList()) {
+        assertThat(incident.getErrorMessage()).contains("wait for each other");
+        assertThat(incidentKeysById.put(incident.getElementId(), incident.getIncidentKey()))
+            .isNull();
+      }
+      List<String> ids = new ArrayList<>(client.getActiveElementIds(key));
+      ids.removeIf(id -> id.endsWith(INNER_SUFFIX) || incidentKeysById.containsKey(id));
+      if (variant == Variant.MULTI_INSTANCE) {
+        // A body and its only instance have the same id.
+        Set.copyOf(ids).forEach(ids::remove);
+      }
+      State state =
+          new State(
+              ids.stream().sorted().toList(),
+              model.getVertices().stream()
+                  .map(vertex -> vertex.id)
+                  .filter(incidentKeysById::containsKey)
+                  .toList());
+      assertThat(bounds.retainMarkings(state.taskIds(), incidentKeysById.keySet(), isRunning()))
+          .as("both rules allow %s of seed %d", state, seed)
+          .isTrue();
+      return state;
+    }
+
+    /** Resolves a join's incident, or completes a task with {@code variables}. */
+    void leaveElement(String id, String variables) {
+      if (incidentKeysById.containsKey(id)) {
+        assertThat(client.resolveIncident(incidentKeysById.get(id)).getStatus())
+            .isEqualTo(Response.Status.OK);
+      } else {
+        Deque<LeasedJob> jobs = jobsByType.computeIfAbsent(id, _ -> new ArrayDeque<>());
+        jobs.addAll(client.activateJobs(id));
+        client.completeJob(jobs.remove(), variables);
+      }
+      bounds.leaveVertex(id);
+    }
   }
 
   private static String formatTask(String id, Variant variant) {
@@ -132,13 +226,14 @@ class RandomJoinTest {
   }
 
   private static String formatJump(Vertex source, Vertex target, Variant variant) {
+    String condition = "=%sJump = \"%s\"".formatted(source.id, target.id);
     if (variant != Variant.LINK_EVENTS) {
-      return connectItems(source.id, "=false", target.id);
+      return connectItems(source.id, condition, target.id);
     }
     String name = source.id + target.id;
     String link = "<linkEventDefinition name='" + name + "'/>";
     String throwEvent = createNode("intermediateThrowEvent", name + "Throw", link);
-    return connectItems(source.id, "=false", throwEvent)
+    return connectItems(source.id, condition, throwEvent)
         + connectItems(createCatch(name + "Catch", link), target.id);
   }
 
@@ -156,7 +251,7 @@ class RandomJoinTest {
         } else if (vertex.jumpTargets.isEmpty()) {
           parts.add(connectItems(vertex.id, target.id));
         } else {
-          parts.add(connectItems(vertex.id, "=true", target.id));
+          parts.add(connectItems(vertex.id, "=" + vertex.id + "Jump = null", target.id));
         }
       }
       vertex.jumpTargets.forEach(target -> parts.add(formatJump(vertex, target, variant)));

@@ -48,28 +48,28 @@ final class Reachability {
     ownIndex.set(gateway.getIndex());
     gateway.downstreamIndexes =
         searchGraph(gateway.getOutgoing(), ownIndex, Reachability::listSuccessors);
-    gateway.undominatedIndexes = searchGraph(startEvents, ownIndex, Reachability::listSuccessors);
-    gateway.bypassingIndexes = searchGraph(endNodes, ownIndex, this::listNormalPredecessors);
+    gateway.upstreamIndexes = findUpstreamIndexes(gateway, ownIndex);
+    BitSet undominatedIndexes = searchGraph(startEvents, ownIndex, Reachability::listSuccessors);
+    // These reach an end without passing the gateway or a boundary event.
+    BitSet bypassingIndexes = searchGraph(endNodes, ownIndex, this::listNormalPredecessors);
 
     BitSet excluded = findLoopReturns(gateway);
     excluded.set(gateway.getIndex());
     BitSet loopIndexes = searchGraph(gateway.getOutgoing(), excluded, Reachability::listSuccessors);
-    excluded.or(findDependentJoins(gateway));
-    Map<Integer, BitSet> upstreamIndexes = new HashMap<>();
-    for (SequenceFlow flow : gateway.getIncoming()) {
-      upstreamIndexes.put(
-          flow.getIndex(), searchGraph(List.of(flow), excluded, this::listPredecessors));
-    }
-    gateway.upstreamIndexes = Map.copyOf(upstreamIndexes);
+    excluded.or(findDependentJoins(gateway, undominatedIndexes, bypassingIndexes));
+    gateway.iterationIndexes =
+        excluded.equals(ownIndex)
+            ? gateway.upstreamIndexes
+            : findUpstreamIndexes(gateway, excluded);
 
     // Only an element that reaches several flows can reach both an empty one and a token.
-    BitSet sharedLoopIndexes = findSharedIndexes(upstreamIndexes.values());
+    BitSet sharedLoopIndexes = findSharedIndexes(gateway.iterationIndexes.values());
     sharedLoopIndexes.and(loopIndexes);
     if (!sharedLoopIndexes.isEmpty()) {
-      BitSet continuation = findContinuation(gateway, loopIndexes, excluded);
+      BitSet continuation = findContinuation(gateway, loopIndexes, excluded, undominatedIndexes);
       sharedLoopIndexes.andNot(findSingleBranchElements(gateway, continuation, excluded));
       BitSet behindIndexes = (BitSet) sharedLoopIndexes.clone();
-      behindIndexes.and(gateway.bypassingIndexes);
+      behindIndexes.and(bypassingIndexes);
       behindIndexes.or(continuation);
       sharedLoopIndexes.andNot(
           searchGraph(startEvents, behindIndexes, Reachability::listSuccessors));
@@ -78,12 +78,21 @@ final class Reachability {
     gateway.branchIndexes = searchGraph(gateway.getIncoming(), excluded, this::listPredecessors);
   }
 
+  private Map<Integer, BitSet> findUpstreamIndexes(InclusiveGateway gateway, BitSet excluded) {
+    Map<Integer, BitSet> indexes = new HashMap<>();
+    for (SequenceFlow flow : gateway.getIncoming()) {
+      indexes.put(flow.getIndex(), searchGraph(List.of(flow), excluded, this::listPredecessors));
+    }
+    return Map.copyOf(indexes);
+  }
+
   /**
    * Returns {@code gateway} and the elements of {@code loopIndexes} that always follow it. They are
    * behind it even if a flow bypasses it. If they include a dominator of one of its flows, the loop
    * returns unconditionally, and only a fork that can return to another flow is known to be behind.
    */
-  private BitSet findContinuation(InclusiveGateway gateway, BitSet loopIndexes, BitSet excluded) {
+  private BitSet findContinuation(
+      InclusiveGateway gateway, BitSet loopIndexes, BitSet excluded, BitSet undominatedIndexes) {
     BitSet continuation =
         searchGraph(
             List.of(gateway),
@@ -100,7 +109,7 @@ final class Reachability {
       returningIndexes.or(sources);
       flowDominators.or(dominatorIndexes);
     }
-    flowDominators.and(gateway.undominatedIndexes);
+    flowDominators.and(undominatedIndexes);
     // A later join dominates a flow that returns from it, but merges unrelated branches.
     flowDominators.andNot(joinIndexes);
 
@@ -194,11 +203,12 @@ final class Reachability {
    * Returns the joins behind {@code gateway} that have a flow which it alone supplies. No token
    * passes one while {@code gateway} waits. A join to which a loop returns is not behind it.
    */
-  private BitSet findDependentJoins(InclusiveGateway gateway) {
+  private BitSet findDependentJoins(
+      InclusiveGateway gateway, BitSet undominatedIndexes, BitSet bypassingIndexes) {
     BitSet indexes = new BitSet();
     for (FlowNode join : joins) {
-      if (join.getIncoming().stream().anyMatch(gateway::dominatesFlow)
-          && !gateway.postdominatesNode(join)) {
+      if (join.getIncoming().stream().anyMatch(flow -> !undominatedIndexes.get(flow.getIndex()))
+          && bypassingIndexes.get(join.getIndex())) {
         indexes.set(join.getIndex());
       }
     }

@@ -8,12 +8,19 @@ import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.flow.Joins;
 import io.tierflow.engine.state.instance.Element;
 import java.util.ArrayList;
 import java.util.List;
 
 /** An exclusive gateway takes the first eligible flow, an inclusive gateway all of them. */
 record ConditionalGatewayBehavior(ConditionalGateway gateway) implements Behavior {
+  /** A gateway is active only as the owner of a deadlock's incident, which a user has resolved. */
+  @Override
+  public void resumeElement(Execution execution, Element element) {
+    Joins.fireGateway(execution, element.getParent(), gateway);
+  }
+
   @Override
   public void leaveElement(Execution execution, Element element) throws StepFailure {
     SequenceFlow defaultFlow = gateway.getDefaultFlow();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.model.FlowContainer;
 import io.tierflow.bpmn.model.FlowNode;
-import io.tierflow.bpmn.model.InclusiveGateway;
 import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.flow.Behavior;
@@ -32,12 +31,7 @@ record ContainerBehavior(FlowContainer container) implements Behavior {
   @Override
   public void resumeElement(Execution execution, Element element) {
     if (element.getDetails().getJoinTokensCount() > 0) {
-      InclusiveGateway gateway = Joins.takeReadyInclusiveGateway(element);
-      if (gateway != null) {
-        execution.getInterpreter().activateElement(element, gateway);
-        // Another gateway may be ready too, and this one may never end.
-        execution.getInterpreter().scheduleElement(element);
-      }
+      Joins.resumeJoins(execution, element);
     } else if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);
     }

@@ -15,8 +15,8 @@ public final class JoinModel {
   public static final String TASK = "serviceTask";
 
   private static final String EXCLUSIVE = "exclusiveGateway";
-  private static final String INCLUSIVE = "inclusiveGateway";
-  private static final String PARALLEL = "parallelGateway";
+  static final String INCLUSIVE = "inclusiveGateway";
+  static final String PARALLEL = "parallelGateway";
 
   /** A flow node. Its id is random, so that it says nothing about its position. */
   public static final class Vertex {
@@ -31,6 +31,7 @@ public final class JoinModel {
     private Vertex join = this;
 
     private int expectedTokenCount;
+    private Vertex takenJumpTarget;
 
     private Vertex(String type, String id) {
       this.type = type;
@@ -40,6 +41,13 @@ public final class JoinModel {
     /** A decision reads the ids of its selected successors from the variable with its own id. */
     public boolean isDecision() {
       return successors.size() > 1 && !type.equals(PARALLEL);
+    }
+
+    List<Vertex> getTakenTargets() {
+      if (takenJumpTarget != null) {
+        return List.of(takenJumpTarget);
+      }
+      return isDecision() ? selectedSuccessors : successors;
     }
   }
 
@@ -83,21 +91,49 @@ public final class JoinModel {
     Vertex task =
         activeTasks.stream().filter(active -> active.id.equals(id)).findAny().orElseThrow();
     activeTasks.remove(task);
-    Vertex next = task.successors.getFirst();
-    Vertex selected = selectVertex(next.successors);
-    next.selectedSuccessors.clear();
-    next.successors.stream()
-        .filter(other ->
-            other.equals(selected) || (next.type.equals(INCLUSIVE) && random.nextBoolean()))
-        .forEach(next.selectedSuccessors::add);
+    String variable = selectSuccessors(task.successors.getFirst());
     leaveVertex(task);
-    return next.selectedSuccessors.stream()
+    return "{" + variable + "}";
+  }
+
+  /**
+   * Decides every gateway anew, and returns the variables. Some now take a jump, so the counted
+   * tokens no longer apply. A jump back to a gateway is never taken: it could form a cycle without
+   * a task.
+   */
+  public String selectSuccessorsAndJumps() {
+    List<String> variables = new ArrayList<>();
+    for (Vertex vertex : vertices) {
+      if (vertex.isDecision()) {
+        variables.add(selectSuccessors(vertex));
+      } else if (!vertex.jumpTargets.isEmpty()) {
+        Vertex target = selectVertex(vertex.jumpTargets);
+        boolean isTaken =
+            random.nextInt(3) == 0
+                && (target.type.equals(TASK)
+                    || vertices.indexOf(target) > vertices.indexOf(vertex));
+        vertex.takenJumpTarget = isTaken ? target : null;
+        variables.add("'%sJump':%s".formatted(vertex.id, isTaken ? "'" + target.id + "'" : "null"));
+      }
+    }
+    return "{" + String.join(",", variables) + "}";
+  }
+
+  /** Returns the variable as a property of a JSON object. */
+  private String selectSuccessors(Vertex vertex) {
+    Vertex selected = selectVertex(vertex.successors);
+    vertex.selectedSuccessors.clear();
+    vertex.successors.stream()
+        .filter(other ->
+            other.equals(selected) || (vertex.type.equals(INCLUSIVE) && random.nextBoolean()))
+        .forEach(vertex.selectedSuccessors::add);
+    return vertex.selectedSuccessors.stream()
         .map(successor -> successor.id)
-        .collect(Collectors.joining("','", "{'" + next.id + "':['", "']}"));
+        .collect(Collectors.joining("','", "'" + vertex.id + "':['", "']"));
   }
 
   private void leaveVertex(Vertex vertex) {
-    List<Vertex> targets = vertex.isDecision() ? vertex.selectedSuccessors : vertex.successors;
+    List<Vertex> targets = vertex.getTakenTargets();
     if (!vertex.join.equals(vertex)) {
       vertex.join.expectedTokenCount = targets.size();
     }

@@ -1,82 +1,84 @@
 package io.tierflow.engine.execution.flow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.InclusiveGateway;
+import io.tierflow.bpmn.model.ParallelGateway;
 import io.tierflow.bpmn.model.SequenceFlow;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The wait-for graph of a scope's inclusive joins that await only tokens at other joins. A loop
- * that returns into one branch of a join can give it a cycle, and one of those joins must then
- * fire.
+ * The wait-for graph of a scope's joins that have tokens. A loop that returns into one branch of an
+ * inclusive join can give it a cycle.
  */
 final class JoinWaitGraph {
+  private final Set<FlowNode> joins;
   private final Predicate<SequenceFlow> isEmptyFlow;
-  private final Map<InclusiveGateway, List<FlowNode>> awaitedJoinsByGateway = new HashMap<>();
+  private final Map<FlowNode, List<FlowNode>> awaitedJoinsByJoin = new LinkedHashMap<>();
 
-  JoinWaitGraph(Predicate<SequenceFlow> isEmptyFlow) {
+  JoinWaitGraph(Set<FlowNode> joins, Predicate<SequenceFlow> isEmptyFlow) {
+    this.joins = joins;
     this.isEmptyFlow = isEmptyFlow;
   }
 
+  /** Adds an inclusive gateway that awaits only the tokens at {@code awaitedJoins}. */
   void addGateway(InclusiveGateway gateway, List<FlowNode> awaitedJoins) {
-    awaitedJoinsByGateway.put(gateway, awaitedJoins);
+    awaitedJoinsByJoin.put(gateway, awaitedJoins);
+    for (FlowNode join : awaitedJoins) {
+      if (join instanceof ParallelGateway) {
+        awaitedJoinsByJoin.computeIfAbsent(join, this::listSuppliers);
+      }
+    }
   }
 
   /**
-   * Returns the first gateway of a deadlock, or null. A cycle has no first node, so the paths out
-   * of it decide, then the paths into it, and then the id.
+   * Returns each inclusive gateway for which all joins that it awaits also wait, with the joins
+   * that it awaits directly.
    */
-  @Nullable InclusiveGateway selectDeadlockedGateway() {
+  Map<FlowNode, List<FlowNode>> findDeadlockedGateways() {
     Map<FlowNode, Set<FlowNode>> closures = new HashMap<>();
-    awaitedJoinsByGateway.keySet().forEach(gateway -> closures.put(gateway, findClosure(gateway)));
-    List<InclusiveGateway> deadlocked =
-        awaitedJoinsByGateway.keySet().stream()
-            .filter(gateway -> isDeadlocked(gateway, closures))
-            .toList();
-    return deadlocked.stream()
-        .min(
-            Comparator.<InclusiveGateway>comparingLong(
-                    gateway -> deadlocked.stream().filter(gateway::postdominatesNode).count())
-                .thenComparingLong(gateway ->
-                    deadlocked.stream().filter(other -> dependsOn(gateway, other)).count())
-                .thenComparing(InclusiveGateway::getId))
-        .orElse(null);
+    awaitedJoinsByJoin.keySet().forEach(join -> closures.put(join, findClosure(join)));
+    Map<FlowNode, List<FlowNode>> deadlocked = new LinkedHashMap<>();
+    awaitedJoinsByJoin.forEach((join, awaitedJoins) -> {
+      if (join instanceof InclusiveGateway
+          && requireNonNull(closures.get(join)).stream()
+              .allMatch(other -> closures.getOrDefault(other, Set.of()).contains(join))) {
+        deadlocked.put(join, awaitedJoins);
+      }
+    });
+    return deadlocked;
   }
 
-  /** Returns {@code gateway} and the joins that it awaits, directly or through others. */
-  private Set<FlowNode> findClosure(InclusiveGateway gateway) {
+  /** Returns the waiting inclusive gateways that lead to an empty flow of {@code parallelJoin}. */
+  private List<FlowNode> listSuppliers(FlowNode parallelJoin) {
+    List<SequenceFlow> emptyFlows =
+        parallelJoin.getIncoming().stream().filter(isEmptyFlow).toList();
+    return joins.stream()
+        .filter(join ->
+            join instanceof InclusiveGateway gateway
+                && emptyFlows.stream().anyMatch(gateway::leadsTo))
+        .toList();
+  }
+
+  /** Returns {@code start} and the joins that it awaits, directly or through others. */
+  private Set<FlowNode> findClosure(FlowNode start) {
     Set<FlowNode> closure = new HashSet<>();
-    Deque<FlowNode> pending = new ArrayDeque<>(List.of(gateway));
+    Deque<FlowNode> pending = new ArrayDeque<>(List.of(start));
     while (!pending.isEmpty()) {
       FlowNode join = pending.pop();
       if (closure.add(join)) {
-        pending.addAll(awaitedJoinsByGateway.getOrDefault(join, List.of()));
+        pending.addAll(awaitedJoinsByJoin.getOrDefault(join, List.of()));
       }
     }
     return closure;
-  }
-
-  /** Returns whether each join that {@code gateway} awaits also waits for it. */
-  private boolean isDeadlocked(InclusiveGateway gateway, Map<FlowNode, Set<FlowNode>> closures) {
-    return closures.getOrDefault(gateway, Set.of()).stream()
-        .allMatch(join ->
-            join instanceof InclusiveGateway
-                ? closures.getOrDefault(join, Set.of()).contains(gateway)
-                : join.getIncoming().stream().filter(gateway::leadsTo).anyMatch(isEmptyFlow));
-  }
-
-  /** Returns whether {@code gateway} lacks a token that only {@code other} can supply. */
-  private boolean dependsOn(InclusiveGateway gateway, InclusiveGateway other) {
-    return !other.equals(gateway)
-        && gateway.getIncoming().stream().filter(other::dominatesFlow).anyMatch(isEmptyFlow);
   }
 }

@@ -12,7 +12,6 @@ import io.tierflow.engine.state.instance.Element;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The tokens that wait at a scope's parallel and inclusive gateways. */
 public final class Joins {
@@ -33,44 +32,47 @@ public final class Joins {
     if (!target.getIncoming().stream().allMatch(incoming -> hasToken(scope, incoming))) {
       return false;
     }
-    consumeTokens(scope, target);
+    consumeTokens(execution, scope, target);
     return true;
   }
 
-  /** Consumes the tokens of an inclusive gateway that expects no more, and returns it, or null. */
-  public static @Nullable InclusiveGateway takeReadyInclusiveGateway(Element scope) {
+  /**
+   * Fires an inclusive gateway of {@code scope} that expects no more tokens. Without one, raises
+   * the incidents of the gateways that wait for each other, and ends those of all others.
+   */
+  public static void resumeJoins(Execution execution, Element scope) {
     Set<FlowNode> joins = new LinkedHashSet<>();
     for (IndexCount tokens : scope.getDetails().getJoinTokensList()) {
       joins.add(getFlow(scope, tokens).getTarget());
     }
-    InclusiveGateway gateway = findReadyGateway(scope, joins);
-    if (gateway != null) {
-      consumeTokens(scope, gateway);
-    }
-    return gateway;
-  }
-
-  /** {@code joins} are the gateways at which tokens wait. */
-  private static @Nullable InclusiveGateway findReadyGateway(Element scope, Set<FlowNode> joins) {
-    JoinWaitGraph waits = new JoinWaitGraph(flow -> !hasToken(scope, flow));
+    JoinWaitGraph waits = new JoinWaitGraph(joins, flow -> !hasToken(scope, flow));
     for (FlowNode join : joins) {
       if (join instanceof InclusiveGateway gateway && !awaitsElement(scope, gateway)) {
         List<FlowNode> awaitedJoins =
             joins.stream().filter(other -> isAwaited(scope, gateway, other)).toList();
         if (awaitedJoins.isEmpty()) {
-          return gateway;
+          fireGateway(execution, scope, gateway);
+          return;
         }
         waits.addGateway(gateway, awaitedJoins);
       }
     }
-    return waits.selectDeadlockedGateway();
+    JoinIncidents.updateIncidents(execution, scope, waits.findDeadlockedGateways());
+  }
+
+  /** Activates {@code gateway} with the tokens that it has. */
+  public static void fireGateway(Execution execution, Element scope, FlowNode gateway) {
+    consumeTokens(execution, scope, gateway);
+    execution.getInterpreter().activateElement(scope, gateway);
+    // Another gateway may be ready too, and this one may never end.
+    execution.getInterpreter().scheduleElement(scope);
   }
 
   private static boolean awaitsElement(Element scope, InclusiveGateway gateway) {
     for (Element child = scope.findLastLiveChild();
         child != null;
         child = child.findPreviousLiveSibling()) {
-      if (isAwaited(scope, gateway, child.getNode())) {
+      if (!JoinIncidents.isIncidentOwner(child) && isAwaited(scope, gateway, child.getNode())) {
         return true;
       }
     }
@@ -78,27 +80,32 @@ public final class Joins {
   }
 
   /**
-   * A token is awaited if it can reach an incoming flow without a token. A loop into the gateway's
-   * branches lets unrelated tokens reach it too. As in BPMN 2.0, those must not also reach a flow
-   * with a token.
+   * A token is awaited if BPMN 2.0 awaits it, or if it can still arrive in this iteration. So a
+   * gateway never fires where BPMN 2.0 waits, and never waits unless a token can reach an empty
+   * flow, which is Camunda's rule.
    */
   private static boolean isAwaited(Element scope, InclusiveGateway gateway, FlowNode position) {
     chargeTokenSearch(scope, gateway);
     boolean reachesEmptyFlow = false;
     boolean reachesToken = false;
+    boolean reachesEmptyFlowInIteration = false;
+    boolean reachesTokenInIteration = false;
     for (SequenceFlow flow : gateway.getIncoming()) {
       if (!gateway.canReach(position, flow)) {
         continue;
       }
       if (hasToken(scope, flow)) {
         reachesToken = true;
-      } else if (gateway.isOnBranch(position)) {
-        return true;
+        reachesTokenInIteration |= gateway.canReachInIteration(position, flow);
       } else {
         reachesEmptyFlow = true;
+        reachesEmptyFlowInIteration |= gateway.canReachInIteration(position, flow);
       }
     }
-    return reachesEmptyFlow && !reachesToken;
+    // A loop into the branches lets unrelated tokens reach them, so those get BPMN's exception.
+    return (reachesEmptyFlow && !reachesToken)
+        || (reachesEmptyFlowInIteration
+            && (!reachesTokenInIteration || gateway.isOnBranch(position)));
   }
 
   /** Charges for one pass over the gateway's incoming flows, each of which searches the tokens. */
@@ -110,7 +117,8 @@ public final class Joins {
         .chargeCost(WorkBudget.UNITS_PER_STEP + comparisonCount / COMPARISONS_PER_UNIT);
   }
 
-  private static void consumeTokens(Element scope, FlowNode gateway) {
+  private static void consumeTokens(Execution execution, Element scope, FlowNode gateway) {
+    JoinIncidents.removeIncident(execution, scope, gateway.getIndex());
     gateway.getIncoming().forEach(incoming -> addTokens(scope, incoming, -1));
   }
 
