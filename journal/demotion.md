@@ -22,7 +22,7 @@ The price cannot be avoided on three nodes: if A and a restarted B may serve wit
 
 | Rule | Patch | Without it |
 | --- | --- | --- |
-| Demote by joint consensus, one voter at most, never below two | `demotion`, `two-voters` | A restart waits for the dead node; a sole voter cannot detect its rollback |
+| Demote by joint consensus, never below two voters | `demotion`, `two-voters` | A restart waits for the dead node; a sole voter cannot detect its rollback |
 | Announce every promotion, and promote at first contact | `announcement` | Two leaders in one term |
 | Query demoted replicas too, but wait only for voters and announced ones | `query-demoted` | An old disk waits for a voter that has since been demoted |
 | Sync the commit index when a configuration commits | `configuration-commit-synced` | After a power loss, both voters wait for the demoted one |
@@ -43,7 +43,7 @@ These were argued and simulated, but not model-checked.
   configuration. The first design named the survivor and made it the sole voter. That is wrong in a joint
   configuration, where the lost node and the third may have committed more, and it forks a group if it is run for two survivors.
 - **A node in a joint configuration is not ready.** A rolling restart would otherwise stop an outgoing voter that the group still needs.
-- With five voters, one is demoted and a quorum is three of four.
+- With five voters, one was demoted, and a quorum was three of four. [Now two are](demotion-in-groups-of-five.md).
 
 ## What a stress run found
 

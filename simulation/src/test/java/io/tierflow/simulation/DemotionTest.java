@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group with the leader A and the followers B and C, of which C falls silent. */
 @Tag("simulation")
@@ -117,6 +118,39 @@ class DemotionTest {
     nodeC.getNode().process().setDiskStalled(false);
     scenario.network.healLinks();
     scenario.finishAndVerify();
+  }
+
+  @Test
+  void shortageOfCpuDoesNotDelayTheDemotion() {
+    nodeC.stop(Termination.POWER_LOSS);
+    for (int period = 0; period < 110; period++) {
+      pauseMachines(60, nodeA, nodeB);
+      scenario.runForMillis(40);
+    }
+
+    assertThat(getVoterIds()).containsExactlyInAnyOrder(nodeA.getNodeId(), nodeB.getNodeId());
+  }
+
+  /** Both followers have been silent for the whole pause, but only C stays so. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40})
+  void pauseOfAllNodesDemotesNoRunningVoter(int delayMillis) {
+    scenario.runForMillis(delayMillis);
+    pauseMachines(60, nodeB, nodeC);
+    nodeC.stop(Termination.POWER_LOSS);
+    nodeB.getNode().process().setPaused(true);
+    pauseMachines(20_000, nodeA);
+    scenario.runForMillis(100);
+    nodeB.getNode().process().setPaused(false);
+    scenario.runForMillis(12_000);
+
+    assertThat(getVoterIds()).containsExactlyInAnyOrder(nodeA.getNodeId(), nodeB.getNodeId());
+  }
+
+  private void pauseMachines(long millis, Machine... machines) {
+    Stream.of(machines).forEach(machine -> machine.getNode().process().setPaused(true));
+    scenario.runForMillis(millis);
+    Stream.of(machines).forEach(machine -> machine.getNode().process().setPaused(false));
   }
 
   @Test

@@ -73,6 +73,7 @@ public final class StatusCollector {
               .setCommitIndex(replica.commitIndex())
               .setAppliedIndex(replica.appliedIndex())
               .setLastIndex(replica.lastIndex())
+              .setConfiguration(replica.configuration())
               .setAdmitted(replica.admitted())
               .setAwaitsRecord(replica.awaitsRecord())
               .setHasLostEntries(replica.hasLostEntries())

@@ -1,5 +1,6 @@
 package io.tierflow.raft.api;
 
+import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
 
@@ -7,7 +8,8 @@ import java.util.List;
  * The state of one local replica, for operators and metrics.
  *
  * @param leaderNodeId {@link #NO_LEADER} if the leader of {@code term} is unknown or suspected
- * @param voters the voters of the newest configuration in the log; of both sets if it is joint
+ * @param configuration the newest one in the log
+ * @param voters the voters of {@code configuration}; of both sets if it is joint
  * @param requiredNodeIds the other nodes without which that configuration has no quorum
  * @param awaitedNodeIds the nodes on whose answers or logs the votes of this replica still depend
  * @param awaitsRecord whether this is the group's only replica, and needs {@link
@@ -25,6 +27,7 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     long lastIndex,
+    Configuration configuration,
     List<ReplicaId> voters,
     List<Integer> requiredNodeIds,
     boolean admitted,

@@ -6,6 +6,7 @@ import io.tierflow.protocol.schema.ReplicaId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -98,12 +99,41 @@ public final class Configurations {
         .toList();
   }
 
-  /** Sets the voters of {@code configuration} to {@code members} without {@code demoted}. */
+  /**
+   * Sets the voters of {@code configuration} to {@code members} without {@code demoted}. Fewer than
+   * half of {@code members} may lose their disks, so a quorum has at least half of them: two of
+   * three remaining voters could both lose a commit of a group of five.
+   */
   static Configuration.Builder setMembers(
       Configuration.Builder configuration, List<ReplicaId> members, List<ReplicaId> demoted) {
     List<ReplicaId> voters = members.stream().filter(member -> !demoted.contains(member)).toList();
-    configuration.clearVoters().addAllVoters(voters).clearMembers();
+    configuration
+        .clearVoters()
+        .addAllVoters(voters)
+        .setQuorumSize(encodeQuorumSize(voters, Math.ceilDiv(members.size(), 2)))
+        .clearMembers();
     return voters.size() < members.size() ? configuration.addAllMembers(members) : configuration;
+  }
+
+  /** Makes {@code next} the joint configuration that follows {@code current}. */
+  static Configuration.Builder setOutgoing(Configuration.Builder next, Configuration current) {
+    return next.addAllOutgoingVoters(current.getVotersList())
+        .setOutgoingQuorumSize(current.getQuorumSize())
+        .setOutgoingEpoch(current.getEpoch());
+  }
+
+  /** Returns the final configuration that follows {@code joint}. */
+  static Configuration.Builder clearOutgoing(Configuration joint) {
+    return joint.toBuilder().clearOutgoingVoters().clearOutgoingQuorumSize().clearOutgoingEpoch();
+  }
+
+  private static int encodeQuorumSize(List<ReplicaId> voters, int minQuorumSize) {
+    int size = Math.min(minQuorumSize, voters.size());
+    return size > decodeQuorumSize(voters, 0) ? size : 0;
+  }
+
+  private static int decodeQuorumSize(List<ReplicaId> voters, int encodedSize) {
+    return Math.max(voters.size() / 2 + 1, encodedSize);
   }
 
   /** Returns the voters of the incoming set and the demoted replicas, in rank order. */
@@ -124,27 +154,41 @@ public final class Configurations {
   }
 
   /**
-   * Demotes node {@code nodeId} in each set with an even number of voters. A majority of the others
-   * is half of such a set and intersects all its quorums, so it loses no entry and repeats no term.
+   * Demotes voters on the nodes {@code nodeIds} in each set, and shrinks its quorum by as many. The
+   * smaller quorum must intersect all quorums of the set, so that it loses no entry and repeats no
+   * term. That excludes one of two or four voters, and two of three that all form the quorum.
    */
-  static Configuration excludeFromEvenSets(Configuration configuration, int nodeId) {
+  static Configuration excludeLostNodes(Configuration configuration, Set<Integer> nodeIds) {
     Configuration.Builder next = configuration.toBuilder();
-    List<ReplicaId> excluded = findInEvenSet(configuration.getVotersList(), nodeId);
+    List<ReplicaId> excluded =
+        findExcludable(configuration.getVotersList(), configuration.getQuorumSize(), nodeIds);
     setMembers(
         next,
         getRankedMembers(configuration),
         Stream.concat(getDemoted(configuration).stream(), excluded.stream()).toList());
+    next.setQuorumSize(
+        encodeQuorumSize(next.getVotersList(), configuration.getQuorumSize() - excluded.size()));
     List<ReplicaId> outgoing = new ArrayList<>(configuration.getOutgoingVotersList());
-    outgoing.removeAll(findInEvenSet(outgoing, nodeId));
-    next.clearOutgoingVoters().addAllOutgoingVoters(outgoing);
+    List<ReplicaId> excludedOutgoing =
+        findExcludable(outgoing, configuration.getOutgoingQuorumSize(), nodeIds);
+    outgoing.removeAll(excludedOutgoing);
+    next.clearOutgoingVoters()
+        .addAllOutgoingVoters(outgoing)
+        .setOutgoingQuorumSize(
+            encodeQuorumSize(
+                outgoing, configuration.getOutgoingQuorumSize() - excludedOutgoing.size()));
     return next.build().equals(configuration)
         ? configuration
         : next.setStep(configuration.getStep() + 1).clearAnnounced().build();
   }
 
-  private static List<ReplicaId> findInEvenSet(List<ReplicaId> voters, int nodeId) {
-    return getNodeIds(voters).size() == voters.size() && voters.size() % 2 == 0
-        ? voters.stream().filter(voter -> voter.getNodeId() == nodeId).toList()
+  private static List<ReplicaId> findExcludable(
+      List<ReplicaId> voters, int encodedQuorumSize, Set<Integer> nodeIds) {
+    return getNodeIds(voters).size() == voters.size()
+        ? voters.stream()
+            .filter(voter -> nodeIds.contains(voter.getNodeId()))
+            .limit(2L * decodeQuorumSize(voters, encodedQuorumSize) - voters.size() - 1)
+            .toList()
         : List.of();
   }
 
@@ -159,19 +203,23 @@ public final class Configurations {
         .toList();
   }
 
-  static boolean hasQuorum(Configuration configuration, Predicate<ReplicaId> isSupporter) {
+  public static boolean hasQuorum(Configuration configuration, Predicate<ReplicaId> isSupporter) {
     return getQuorumValue(configuration, voter -> isSupporter.test(voter) ? 1 : 0) == 1;
   }
 
   /** Returns the highest value that a quorum has reached, or 0 if there is no voter. */
   static long getQuorumValue(Configuration configuration, ToLongFunction<ReplicaId> getValue) {
-    long value = getMajorityValue(configuration.getVotersList(), getValue);
-    return isJoint(configuration)
-        ? Math.min(value, getMajorityValue(configuration.getOutgoingVotersList(), getValue))
-        : value;
+    long value =
+        getSetValue(configuration.getVotersList(), configuration.getQuorumSize(), getValue);
+    if (!isJoint(configuration)) {
+      return value;
+    }
+    List<ReplicaId> outgoing = configuration.getOutgoingVotersList();
+    return Math.min(value, getSetValue(outgoing, configuration.getOutgoingQuorumSize(), getValue));
   }
 
-  private static long getMajorityValue(List<ReplicaId> voters, ToLongFunction<ReplicaId> getValue) {
+  private static long getSetValue(
+      List<ReplicaId> voters, int encodedQuorumSize, ToLongFunction<ReplicaId> getValue) {
     if (voters.isEmpty()) {
       return 0;
     }
@@ -180,7 +228,7 @@ public final class Configurations {
       values[i] = getValue.applyAsLong(voters.get(i));
     }
     Arrays.sort(values);
-    return values[(values.length - 1) / 2];
+    return values[values.length - decodeQuorumSize(voters, encodedQuorumSize)];
   }
 
   public static List<Integer> getNodeIds(List<ReplicaId> replicas) {

@@ -86,7 +86,7 @@ final class Election {
 
   /** The lost node may itself have continued without this replica, and committed more entries. */
   private boolean isOutdatedSurvivor() {
-    return replica.lostNodeId != null
+    return !replica.lostNodeIds.isEmpty()
         && Configurations.isNewer(recovery.getNewestCommitted(), replica.getConfiguration());
   }
 
@@ -108,7 +108,7 @@ final class Election {
 
   /** The replica has received a message from the leader of its term, or has become that leader. */
   void onLeaderContact() {
-    replica.lostNodeId = null;
+    replica.lostNodeIds.clear();
     absentVoters.clear();
     restartTimeout();
     consecutiveElectionCount = 0;

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  * their announcement commits, then a joint configuration, then the final one. Each step follows
  * from the log and the target, so a new leader continues where its predecessor stopped.
  *
- * <p>It also demotes a silent or stalled voter, so that the others can restart without it, and
- * promotes it again when it responds. See journal/demotion.md.
+ * <p>It also demotes silent or stalled voters, so that the others can restart without them, and
+ * promotes each again when it responds. See journal/demotion.md.
  */
 final class MembershipChange {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipChange.class);
@@ -67,7 +67,7 @@ final class MembershipChange {
     if (Configurations.isJoint(current)) {
       // An outgoing leader transfers the leadership instead, so a leader is always a voter.
       return current.getVotersList().contains(replica.id)
-          ? Optional.of(current.toBuilder().clearOutgoingVoters().clearOutgoingEpoch())
+          ? Optional.of(Configurations.clearOutgoing(current))
           : Optional.empty();
     }
     Optional<Configuration.Builder> next =
@@ -77,9 +77,10 @@ final class MembershipChange {
         .or(() -> findWithdrawal(current));
   }
 
-  /** At most one voter is demoted at a time. */
+  /** A majority of the members remain voters: two of three, and three of five. */
   static boolean permitsDemotion(Configuration configuration) {
-    return configuration.getVotersCount() > MIN_VOTER_COUNT && configuration.getMembersCount() == 0;
+    return configuration.getVotersCount()
+        > Configurations.getRankedMembers(configuration).size() / 2 + 1;
   }
 
   /** Whether a voter that stopped now would, after its restart, wait for one that has failed. */
@@ -102,13 +103,15 @@ final class MembershipChange {
     return current.getVotersList().stream()
         .filter(this::isPresumedDead)
         .findFirst()
-        .flatMap(voter ->
-            beginChange(createStep(current, current.getVotersList(), List.of(voter)), List.of()));
+        .map(voter -> Stream.concat(Configurations.getDemoted(current).stream(), Stream.of(voter)))
+        .map(demoted ->
+            createStep(current, Configurations.getRankedMembers(current), demoted.toList()))
+        .flatMap(next -> beginChange(next, List.of()));
   }
 
   /**
-   * Does not wait for the catch-up: until the promotion, the loss of either voter stops the group.
-   * The replica has voted before, so only its own queries admit it.
+   * Does not wait for the catch-up: until the promotion, the loss of one more voter may stop the
+   * group. The replica has voted before, so only its own queries admit it.
    */
   private Optional<Configuration.Builder> findRepromotion(Configuration current) {
     List<ReplicaId> demoted = Configurations.getDemoted(current);
@@ -247,8 +250,7 @@ final class MembershipChange {
       next.addPromotedIncarnations(peer.getIncarnation());
       peer.health.onPromoted();
     }
-    return Optional.of(
-        next.addAllOutgoingVoters(current.getVotersList()).setOutgoingEpoch(current.getEpoch()));
+    return Optional.of(Configurations.setOutgoing(next, current));
   }
 
   private void logConfiguration(Configuration configuration) {

@@ -2,17 +2,24 @@ package io.tierflow.raft.core;
 
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.protocol.schema.RaftMessage.FollowerStatus;
+import io.tierflow.raft.api.RaftSettings;
+import java.util.concurrent.TimeUnit;
 
-/** A leader's view of how responsive one peer is and how closely it follows the log, in ticks. */
+/** A leader's view of how responsive one peer is and how closely it follows the log. */
 final class PeerHealth {
   private static final int RESPONSIVE_TICKS = 3;
   private static final int DEAD_ELECTION_TIMEOUTS = 20;
 
+  private final LocalConditions conditions;
   private final long electionTicks;
+  private final long deadTimeoutNanos;
   private long ticksSinceResponse;
 
   /** Ticks since the last response that reported no stalled storage. */
   private long ticksSinceWorkingResponse;
+
+  /** The monotonic time of the first tick after that response. */
+  private long silenceStartNanos;
 
   /** Ticks since the last response as an admitted replica, or since the start of the term. */
   private long ticksSinceVoterResponse;
@@ -25,8 +32,11 @@ final class PeerHealth {
   private long healthyTicks;
   private FollowerStatus status = FollowerStatus.getDefaultInstance();
 
-  PeerHealth(long electionTicks, long lastIndex) {
-    this.electionTicks = electionTicks;
+  PeerHealth(RaftSettings settings, LocalConditions conditions, long lastIndex) {
+    this.conditions = conditions;
+    electionTicks = settings.getElectionTicks();
+    deadTimeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(DEAD_ELECTION_TIMEOUTS * settings.electionTimeoutMillis());
     roundEndIndex = lastIndex;
   }
 
@@ -55,7 +65,9 @@ final class PeerHealth {
 
   void onTick(long commitIndex) {
     ticksSinceResponse++;
-    ticksSinceWorkingResponse++;
+    if (ticksSinceWorkingResponse++ == 0) {
+      silenceStartNanos = conditions.getMonotonicNanos();
+    }
     ticksSinceVoterResponse++;
     roundTicks++;
     if (status.getAppliedIndex() >= Math.max(1, roundEndIndex)) {
@@ -66,9 +78,14 @@ final class PeerHealth {
     healthyTicks = isCaughtUp() && acceptsLeadership() ? healthyTicks + 1 : 0;
   }
 
-  /** A node with a stalled disk stores no entry, and cannot connect to a restarted voter. */
+  /**
+   * A node with a stalled disk stores no entry, and cannot connect to a restarted voter. The
+   * timeout follows the clock, because a shortage of CPU delays each tick. A pause of the leader
+   * advances only the clock, so the peer first has an election timeout of ticks to respond.
+   */
   boolean isPresumedDead() {
-    return ticksSinceWorkingResponse > DEAD_ELECTION_TIMEOUTS * electionTicks;
+    return ticksSinceWorkingResponse > electionTicks
+        && conditions.getMonotonicNanos() - silenceStartNanos >= deadTimeoutNanos;
   }
 
   /** Also true from a reset, or the start of the term, until the next response. */

@@ -80,7 +80,7 @@ final class PeerReplicator {
     this.counters = counters;
     this.id = id;
     log = replica.log;
-    health = new PeerHealth(replica.settings.getElectionTicks(), log.getCommitIndex());
+    health = new PeerHealth(replica.settings, replica.conditions, log.getCommitIndex());
     nextIndex = log.getLastIndex() + 1;
     attempt = counters.createAttempt();
     retainedIndex = replica.retainedIndex;

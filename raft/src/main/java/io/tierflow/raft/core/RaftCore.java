@@ -186,6 +186,7 @@ public final class RaftCore {
         log.getCommitIndex(),
         log.getAppliedIndex(),
         log.getLastIndex(),
+        getConfiguration(),
         voters,
         Configurations.getNodeIds(
             voters.stream()
@@ -312,7 +313,7 @@ public final class RaftCore {
    */
   public void continueWithout(int nodeId) {
     if (roles.getLeaderId() == null && nodeId != replica.id.getNodeId()) {
-      replica.lostNodeId = nodeId;
+      replica.lostNodeIds.add(nodeId);
     }
   }
 

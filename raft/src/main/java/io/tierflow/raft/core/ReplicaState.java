@@ -11,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica that does not depend on its role. It refers to no part of the protocol.
@@ -60,8 +59,8 @@ final class ReplicaState {
   /** The node is shutting down, so a local leader transfers its leadership. */
   boolean handoverDue;
 
-  /** A node that an operator has declared lost. Cleared when the group has a leader. */
-  @Nullable Integer lostNodeId;
+  /** The nodes that an operator has declared lost. Cleared when the group has a leader. */
+  final Set<Integer> lostNodeIds = new LinkedHashSet<>();
 
   ReplicaState(
       int groupId,
@@ -110,10 +109,10 @@ final class ReplicaState {
 
   /** Returns the configuration whose quorum elects this replica, and which it then starts with. */
   Configuration getElectionConfiguration() {
-    if (lostNodeId == null) {
+    if (lostNodeIds.isEmpty()) {
       return getConfiguration();
     }
-    Configuration reduced = Configurations.excludeFromEvenSets(getConfiguration(), lostNodeId);
+    Configuration reduced = Configurations.excludeLostNodes(getConfiguration(), lostNodeIds);
     // A sole voter with a damaged disk cannot restart.
     return isIrreparableAmong(Configurations.getAllVoters(reduced)) ? getConfiguration() : reduced;
   }

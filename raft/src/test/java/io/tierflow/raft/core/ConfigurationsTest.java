@@ -6,6 +6,7 @@ import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.ReplicaId;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -55,6 +56,60 @@ class ConfigurationsTest {
       assertThat(settled.getEpoch()).isEqualTo(1);
       assertThat(settled.getReplicasList()).containsExactlyElementsOf(all);
     }
+  }
+
+  @Test
+  void everyQuorumHasMoreReplicasThanMayLoseTheirDisks() {
+    for (int memberCount = 1; memberCount <= NODE_COUNT; memberCount++) {
+      List<ReplicaId> members = createMembers(memberCount);
+      for (int voterCount = memberCount / 2 + 1; voterCount <= memberCount; voterCount++) {
+        Configuration current =
+            createConfiguration(1, members, members.subList(voterCount, memberCount), List.of());
+        Configuration promotion =
+            Configurations.setOutgoing(Configuration.newBuilder().addAllVoters(members), current)
+                .build();
+        List<ReplicaId> voters = current.getVotersList();
+        int expectedSize = Math.max(voterCount / 2, (memberCount - 1) / 2) + 1;
+        for (int count = 0; count <= voterCount; count++) {
+          List<ReplicaId> supporters = voters.subList(0, count);
+          assertThat(Configurations.hasQuorum(current, supporters::contains))
+              .isEqualTo(count >= expectedSize);
+          if (count < expectedSize) {
+            assertThat(
+                    Configurations.hasQuorum(
+                        promotion, id -> supporters.contains(id) || !voters.contains(id)))
+                .isFalse();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void quorumsAfterAnExclusionIntersectAllEarlierOnes() {
+    for (int i = 0; i < 2_000; i++) {
+      List<ReplicaId> members = createMembers(random.nextInt(1, NODE_COUNT + 1));
+      int voterCount = random.nextInt(members.size() / 2 + 1, members.size() + 1);
+      Configuration configuration =
+          createConfiguration(1, members, members.subList(voterCount, members.size()), List.of());
+      Configuration reduced =
+          Configurations.excludeLostNodes(
+              configuration, Set.copyOf(Configurations.getNodeIds(selectVoters())));
+
+      assertThat(reduced.getVotersList()).isNotEmpty();
+      for (int mask = 0; mask < 1 << members.size(); mask++) {
+        int supporterMask = mask;
+        Predicate<ReplicaId> isSupporter = id -> (supporterMask >> id.getNodeId() & 1) == 1;
+        assertThat(
+                Configurations.hasQuorum(reduced, isSupporter)
+                    && Configurations.hasQuorum(configuration, isSupporter.negate()))
+            .isFalse();
+      }
+    }
+  }
+
+  private static List<ReplicaId> createMembers(int count) {
+    return IntStream.range(0, count).mapToObj(nodeId -> createId(nodeId, 1)).toList();
   }
 
   private static Configuration createConfiguration(

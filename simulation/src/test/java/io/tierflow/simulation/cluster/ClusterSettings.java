@@ -153,6 +153,16 @@ public record ClusterSettings(
         nodeCount, partitionCount, factor, zoneCount, networkLatency, diskLatency, tuning);
   }
 
+  public ClusterSettings withZoneCount(int count) {
+    return new ClusterSettings(
+        nodeCount, partitionCount, replicationFactor, count, networkLatency, diskLatency, tuning);
+  }
+
+  /** Is empty in a cluster without zones. */
+  public String getZone(int nodeId) {
+    return zoneCount == 0 ? "" : "zone" + nodeId % zoneCount;
+  }
+
   public static String getClusterAddress(int nodeId) {
     return "node" + nodeId + ":26502";
   }
@@ -171,7 +181,7 @@ public record ClusterSettings(
                 "node" + nodeId + ":26500",
                 "node" + nodeId + ":26501",
                 initialMembers)
-            .withZone(zoneCount == 0 ? "" : "zone" + nodeId % zoneCount)
+            .withZone(getZone(nodeId))
             .withAutomaticInit(initializesAutomatically)
             .withInitialPartitions(partitionCount, replicationFactor)
             .withReplacementDelayMillis(tuning.replacementDelayMillis)

@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Runs the cases of demotion.cpp. Usage: demotion.sh [removals] [exhaustive] [walks]. Needs g++ and 9 GB.
+set -u
+build_directory=$(mktemp -d)
+trap 'rm -r "$build_directory"' EXIT
+g++ -O2 -std=c++20 -o "$build_directory/demotion" "$(dirname "$0")/demotion.cpp" || exit
+run_case() { "$build_directory/demotion" "$@"; }
+
+walks=(walks=1000000 terms=4 changes=4 writes=2 restarts=2 rollbacks=4)
+coarse=(coarse_actions=1 hash_bits=30 timeout_seconds=2400)
+for group in ${@:-removals exhaustive walks}; do
+  case $group in
+    removals) # Every case must fail.
+      run_case demoted=2 "${walks[@]}" enlarged_quorum=0
+      run_case demoted=2 "${walks[@]}" enlarged_outgoing_quorum=0
+      run_case demoted=2 "${walks[@]}" voter_minimum=0
+      run_case demoted=2 "${walks[@]}" log_floor=0
+      run_case demoted=2 "${walks[@]}" damage_limit=0
+      run_case demoted=2 wipes=1 terms=0 check_availability=1 resumption=0
+      run_case demoted=1 nodes=3 changes=1 rollbacks=2 announcement=0 ;;
+    exhaustive) # Every case of this and the next group must pass.
+      run_case demoted=2 rollbacks=2 wipes=2 terms=0 check_availability=1 "${coarse[@]}"
+      run_case demoted=2 rollbacks=2 "${coarse[@]}"
+      run_case demoted=2 rollbacks=2 writes=1 "${coarse[@]}"
+      run_case demoted=2 rollbacks=2 changes=1 terms=0 check_availability=1 "${coarse[@]}"
+      run_case demoted=2 rollbacks=1 changes=1 "${coarse[@]}"
+      run_case demoted=1 rollbacks=1 changes=1 "${coarse[@]}" ;;
+    walks)
+      for demoted in 0 1 2; do
+        run_case demoted=$demoted "${walks[@]}" wipes=2
+        run_case demoted=$demoted "${walks[@]}" wipes=2 walks=100000 check_availability=1
+      done ;;
+  esac
+done
