@@ -52,6 +52,10 @@ class InvalidModelTest {
             "adHocSubProcess 'x': this element type is not supported"),
         Arguments.of("<complexGateway id='x'/>", "complexGateway 'x'"),
         Arguments.of(
+            createElement(
+                "serviceTask", "x", "<zeebe:taskDefinition type='=camunda.vars.env.TYPE'/>", ""),
+            "serviceTask 'x': cluster variables (camunda.vars) are not supported"),
+        Arguments.of(
             "<task id='x'><standardLoopCharacteristics/></task>",
             "task 'x': standardLoopCharacteristics is not supported"),
         Arguments.of(

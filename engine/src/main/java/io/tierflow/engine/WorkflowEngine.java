@@ -48,6 +48,7 @@ import io.tierflow.runtime.KeyRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -142,6 +143,7 @@ public final class WorkflowEngine implements Engine {
             timerProgress,
             jobDispatcher,
             new ResultWaiters(host),
+            new LinkedHashSet<>(),
             holds,
             new RequestRecords(host));
     this.startTimerTasks = new StartTimerTasks(services);

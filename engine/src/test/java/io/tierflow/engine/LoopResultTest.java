@@ -127,4 +127,31 @@ class LoopResultTest extends EngineFixture {
         .filter(Response.Status.OK::equals)
         .count();
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callThatPropagatesNothingStillCollectsItsResultsAndEndsItsLoop(boolean isSequential) {
+    client.deployResource(
+        Models.createProcess(
+            "child",
+            connectItems(
+                START,
+                Models.createScript("print", "label", "=item * 10"),
+                Models.createScript("check", "isLast", "=item = 2"))));
+    String call =
+        Models.createNode(
+            "callActivity",
+            "call",
+            Models.createExtensions(
+                "<zeebe:calledElement processId='child' propagateAllChildVariables='false'/>"),
+            Models.createLoop(
+                isSequential, "outputCollection='labels' outputElement='=label + 1'", "=isLast"));
+
+    long key =
+        deployAndStart("{'items':[1,2]}", connectItems(START, call, Models.createTask("next")));
+
+    assertThat(client.getVariables(key))
+        .containsOnlyKeys("items", "labels")
+        .containsEntry("labels", "[11,21]");
+  }
 }

@@ -55,7 +55,7 @@ public final class Expression {
   }
 
   public static Expression createConstant(String text) {
-    return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1));
+    return new Expression(text, new FeelSyntax(new ConstString(text), List.of(), 1, false, false));
   }
 
   /** Returns the text as written in the model. */
@@ -71,6 +71,16 @@ public final class Expression {
   /** Returns the names that an evaluation may pass to the lookup, sorted. */
   public List<String> getVariableNames() {
     return syntax.variableNames();
+  }
+
+  /** Returns whether the expression calls {@code now()} or {@code today()}. */
+  public boolean readsClock() {
+    return syntax.readsClock();
+  }
+
+  /** Returns whether the expression has a path into {@code camunda.vars}. */
+  public boolean readsClusterVariables() {
+    return syntax.readsClusterVariables();
   }
 
   /**

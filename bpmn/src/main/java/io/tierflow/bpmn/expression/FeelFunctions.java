@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -112,6 +113,12 @@ final class FeelFunctions implements FunctionProvider {
         }
         case "from json" -> {
           return parseJson(text.value());
+        }
+        case "date", "time", "date and time" -> {
+          Object value = function.invoke().apply(toScalaList(arguments));
+          return value instanceof ValError
+              ? Objects.requireNonNullElse(TemporalText.tryParse(name, text.value()), value)
+              : value;
         }
         default -> {}
       }

@@ -9,7 +9,6 @@ import io.tierflow.bpmn.json.JsonScanner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -120,7 +119,7 @@ final class FeelJson {
     }
   }
 
-  /** Temporal values become ISO 8601 strings; functions and errors become null. */
+  /** Temporal values become {@linkplain TemporalText strings}; functions and errors become null. */
   byte[] writeValue(Val value) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = OUTPUT_FACTORY.createGenerator(output)) {
@@ -213,9 +212,9 @@ final class FeelJson {
       }
       case ValDateTime time -> {
         meter.chargeCost(FunctionCosts.SLOW_CALL_COST);
-        generator.writeString(time.value().format(DateTimeFormatter.ISO_ZONED_DATE_TIME));
+        generator.writeString(TemporalText.formatDateTime(time.value()));
       }
-      case ValTime time -> generator.writeString(time.value().formatToIso());
+      case ValTime time -> generator.writeString(TemporalText.formatTime(time.value()));
       case ValDayTimeDuration duration -> generator.writeString(duration.value().toString());
       // Java writes a zero period as P0D, which FEEL reads as a duration of days and time.
       case ValYearMonthDuration duration ->

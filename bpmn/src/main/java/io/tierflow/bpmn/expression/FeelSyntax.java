@@ -11,10 +11,12 @@ import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.camunda.feel.impl.parser.FeelParser$;
 import org.camunda.feel.syntaxtree.Exp;
+import org.camunda.feel.syntaxtree.FunctionInvocation;
 import org.camunda.feel.syntaxtree.JavaFunctionInvocation;
 import org.camunda.feel.syntaxtree.Ref;
 import scala.Function1;
@@ -27,14 +29,23 @@ import scala.collection.IterableOnce;
  * @param variableNames the first name of every reference, sorted. It includes names that the
  *     expression binds itself, because feel-engine's exact analysis misses the variable in {@code
  *     {a: a}}.
+ * @param readsClock whether it calls {@code now()} or {@code today()}
+ * @param readsClusterVariables whether it has a path into {@code camunda.vars}
  */
-public record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
+public record FeelSyntax(
+    Exp root,
+    List<String> variableNames,
+    int nodeCount,
+    boolean readsClock,
+    boolean readsClusterVariables) {
   static final int MAX_LENGTH = 65_536;
   static final int MAX_TREE_DEPTH = 200;
   private static final int MAX_NODE_COUNT = 50_000;
   private static final int MAX_RULE_DEPTH = 400;
   private static final int BASE_RULE_BUDGET = 20_000;
   private static final int RULE_BUDGET_PER_CHARACTER = 200;
+  private static final Set<String> CLOCK_FUNCTIONS = Set.of("now", "today");
+  private static final String CLUSTER_VARIABLES = InstanceContext.NAME + ".vars";
   private static final String TOO_DEEP = "it is nested too deeply";
 
   private static final Function1<ParsingRun<Object>, ParsingRun<Exp>> EXPRESSION_RULE =
@@ -69,7 +80,12 @@ public record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
       if (parsed instanceof Parsed.Success<Exp> success) {
         TreeScan scan = new TreeScan();
         scan.visitNode(success.value(), 0);
-        return new FeelSyntax(success.value(), List.copyOf(scan.variableNames), scan.nodeCount);
+        return new FeelSyntax(
+            success.value(),
+            List.copyOf(scan.variableNames),
+            scan.nodeCount,
+            scan.readsClock,
+            scan.readsClusterVariables);
       }
       throw new InvalidExpressionException(
           "syntax error at or after character " + (getFailureIndex(parsed) + 1));
@@ -131,6 +147,8 @@ public record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
   private static final class TreeScan {
     private final SortedSet<String> variableNames = new TreeSet<>();
     private int nodeCount;
+    private boolean readsClock;
+    private boolean readsClusterVariables;
 
     void visitNode(Object node, int parentDepth) {
       int depth = parentDepth;
@@ -142,8 +160,14 @@ public record FeelSyntax(Exp root, List<String> variableNames, int nodeCount) {
           throw new LimitExceededException("it has more than " + MAX_NODE_COUNT + " operations");
         }
       }
+      readsClock |=
+          node instanceof FunctionInvocation call && CLOCK_FUNCTIONS.contains(call.function());
       switch (node) {
-        case Ref reference -> variableNames.add(reference.names().head());
+        case Ref reference -> {
+          variableNames.add(reference.names().head());
+          readsClusterVariables |=
+              reference.names().take(2).mkString(".").equals(CLUSTER_VARIABLES);
+        }
         case JavaFunctionInvocation _ ->
             throw new LimitExceededException("external Java functions are not supported");
         case IterableOnce<?> collection -> visitAll(collection.iterator(), depth);

@@ -109,14 +109,14 @@ final class ActivityCompiler {
     return name;
   }
 
-  /** Skips headers without a key, which modelling tools leave behind. The last of a key wins. */
+  /** Skips headers without a key or a value, as Zeebe does. The last of a key wins. */
   private static List<JsonVariable> readHeaders(XmlElement owner) {
     Map<String, JsonVariable> headers = new LinkedHashMap<>();
     for (XmlElement header : owner.getExtensionItems("taskHeaders")) {
       String key = header.findAttribute("key");
-      if (key != null) {
-        headers.put(
-            key, new JsonVariable(key, JsonDocuments.encodeString(header.getAttribute("value"))));
+      String value = header.findAttribute("value");
+      if (key != null && value != null) {
+        headers.put(key, new JsonVariable(key, JsonDocuments.encodeString(value)));
       }
     }
     return List.copyOf(headers.values());

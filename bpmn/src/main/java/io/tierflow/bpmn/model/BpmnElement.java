@@ -29,6 +29,11 @@ public abstract sealed class BpmnElement permits FlowNode, SequenceFlow {
     return header.id();
   }
 
+  /** Returns the label in the diagram, or the empty string. */
+  public final String getName() {
+    return header.name();
+  }
+
   /** Returns the XML local name, such as {@code serviceTask}, or {@code multiInstanceBody}. */
   public final String getTypeName() {
     return header.typeName();

@@ -44,6 +44,11 @@ final class ExpressionCompiler {
     this.isDeployed = isDeployed;
   }
 
+  /** Returns whether the model was accepted before, possibly by a less strict release. */
+  boolean isDeployed() {
+    return isDeployed;
+  }
+
   Set<String> getVariableNames() {
     return Collections.unmodifiableSet(new LinkedHashSet<>(variableNames));
   }
@@ -60,6 +65,9 @@ final class ExpressionCompiler {
       } catch (InvalidExpressionException e) {
         report.addProblem(owner, requireNonNull(e.getMessage()));
         return Expression.createConstant(text);
+      }
+      if (expression.readsClusterVariables() && !isDeployed) {
+        report.addProblem(owner, "cluster variables (camunda.vars) are not supported");
       }
       expressionsByText.put(text, expression);
       variableNames.addAll(expression.getVariableNames());

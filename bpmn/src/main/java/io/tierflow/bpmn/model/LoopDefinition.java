@@ -1,6 +1,9 @@
 package io.tierflow.bpmn.model;
 
 import io.tierflow.bpmn.expression.Expression;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,16 @@ public record LoopDefinition(
   public boolean readsResult(String name) {
     return !name.equals(outputCollection)
         && (readsVariable(outputElement, name) || readsVariable(completionCondition, name));
+  }
+
+  /** Returns the names for which {@link #readsResult} holds. */
+  public List<String> listResultNames() {
+    return Stream.of(outputElement, completionCondition)
+        .filter(Objects::nonNull)
+        .flatMap(expression -> expression.getVariableNames().stream())
+        .filter(this::readsResult)
+        .distinct()
+        .toList();
   }
 
   private static boolean readsVariable(@Nullable Expression expression, String name) {

@@ -38,4 +38,15 @@ public final class UserTask extends Activity {
       throws EvaluationException {
     return properties.evaluateHeadersJson(lookup, nowMillis);
   }
+
+  /** Evaluates the properties of a task that is activated at {@code nowMillis}. */
+  public UserTaskAttributes evaluateAttributes(VariableLookup lookup, long nowMillis)
+      throws EvaluationException {
+    return properties.evaluateAttributes(lookup, nowMillis);
+  }
+
+  /** As {@link #evaluateAttributes}, but a property whose evaluation fails is unset. */
+  public UserTaskAttributes evaluateValidAttributes(VariableLookup lookup, long nowMillis) {
+    return properties.evaluateValidAttributes(lookup, nowMillis);
+  }
 }

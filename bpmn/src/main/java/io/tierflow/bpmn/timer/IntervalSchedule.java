@@ -46,6 +46,15 @@ final class IntervalSchedule extends TimerSchedule {
     }
   }
 
+  /** Returns whether {@code text} is well-formed, but has a zero or negative interval. */
+  static boolean hasNonPositiveInterval(String text) {
+    try {
+      return addInterval(0, RepeatingInterval.parse(text.strip()).getInterval()) <= 0;
+    } catch (RuntimeException e) {
+      return false;
+    }
+  }
+
   /** Months differ in length, so a cycle that counts them gets its creation as its start. */
   @Override
   public String getCycleText(long nowMillis) {

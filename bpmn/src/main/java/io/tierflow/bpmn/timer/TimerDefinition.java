@@ -3,6 +3,9 @@ package io.tierflow.bpmn.timer;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.Expression;
 import io.tierflow.bpmn.expression.VariableLookup;
+import io.tierflow.bpmn.json.JsonDocuments;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code timeDuration}, {@code timeDate} or {@code timeCycle} of a timer event. */
 public record TimerDefinition(Kind kind, Expression expression) {
@@ -17,6 +20,10 @@ public record TimerDefinition(Kind kind, Expression expression) {
     Kind(String expectedFormat) {
       this.expectedFormat = expectedFormat;
     }
+
+    public String getExpectedFormat() {
+      return expectedFormat;
+    }
   }
 
   /** Evaluates the timer when its element is activated at {@code nowMillis}. */
@@ -28,5 +35,24 @@ public record TimerDefinition(Kind kind, Expression expression) {
       throw expression.createFailure("must be " + kind.expectedFormat);
     }
     return schedule;
+  }
+
+  /**
+   * Returns whether the expression must be evaluated again after each firing of {@code cycle}, its
+   * previous result. An interval that is computed from the clock, as in {@code cycle(dueDate -
+   * now())}, holds only for the next firing. A cycle with dates names all of its firings.
+   */
+  public boolean needsReevaluation(TimerSchedule cycle) {
+    return !cycle.hasDates() && expression.readsClock();
+  }
+
+  /** Returns null if the cycle ends, because its result is null or its interval is not positive. */
+  public @Nullable TimerSchedule reevaluateCycle(VariableLookup lookup, long nowMillis)
+      throws EvaluationException {
+    boolean hasEnded =
+        Arrays.equals(expression.evaluateJson(lookup, nowMillis), JsonDocuments.encodeNull())
+            || IntervalSchedule.hasNonPositiveInterval(
+                expression.evaluateString(lookup, nowMillis));
+    return hasEnded ? null : evaluateSchedule(lookup, nowMillis);
   }
 }

@@ -46,6 +46,12 @@ public abstract sealed class TimerSchedule
     return schedule;
   }
 
+  /** Returns the time that {@code text} names in a format of {@code timeDate}, or null. */
+  public static @Nullable Long tryParseDate(String text) {
+    TimerSchedule schedule = tryParse(TimerDefinition.Kind.DATE, text.strip());
+    return schedule == null ? null : schedule.getFirstDueMillis(0);
+  }
+
   /**
    * Returns the text to store with a timer created at {@code nowMillis}; null unless it repeats.
    */

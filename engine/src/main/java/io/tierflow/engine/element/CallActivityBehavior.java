@@ -2,6 +2,7 @@ package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CallActivity;
+import io.tierflow.bpmn.model.MultiInstanceBody;
 import io.tierflow.engine.definition.Definition;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
@@ -48,6 +49,18 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
           .applyResult(
               element,
               child.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES));
+    } else if (activity.getFlowScope() instanceof MultiInstanceBody body) {
+      // What the loop reads of the result stays local, so nothing propagates.
+      List<String> names = body.getLoop().listResultNames();
+      if (!names.isEmpty()) {
+        element
+            .getVariables()
+            .setLocal(
+                child
+                    .getVariables()
+                    .selectVisible(names)
+                    .loadAll(VariableSelection.MAX_PASSED_BYTES));
+      }
     }
   }
 

@@ -1,10 +1,12 @@
 package io.tierflow.engine.element;
 
 import io.tierflow.bpmn.model.UserTask;
+import io.tierflow.bpmn.model.UserTaskAttributes;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.schema.UserTaskView;
 
@@ -13,13 +15,16 @@ record UserTaskBehavior(UserTask task) implements Behavior {
   @Override
   public void start(Execution execution, Element element) throws StepFailure {
     long nowMillis = execution.getCalendarMillis();
-    String headersJson =
-        StepFailure.evaluateOrFail(
-            () -> task.evaluateHeadersJson(element.getVariables(), nowMillis));
     if (task.isJobBased()) {
+      String headersJson =
+          StepFailure.evaluateOrFail(
+              () -> task.evaluateHeadersJson(element.getVariables(), nowMillis));
       execution.getJobs().createJob(element, task.getJob(), headersJson);
       return;
     }
+    UserTaskAttributes attributes =
+        StepFailure.evaluateOrFail(
+            () -> task.evaluateAttributes(element.getVariables(), nowMillis));
     UserTaskView view =
         UserTaskView.newBuilder()
             .setUserTaskKey(element.getKey())
@@ -30,6 +35,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             .setCreationTimeMillis(nowMillis)
             .setRootInstanceKey(element.getInstance().getKey())
             .addAllTags(element.getInstance().getAttributes().getTagsList())
+            .setProperties(UserTasks.describeProperties(element.getDefinition(), task, attributes))
             .build();
     element.indexKey();
     element.editDetails().setUserTask(true);

@@ -12,6 +12,7 @@ import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.job.JobDispatcher;
 import io.tierflow.engine.outbox.Outbox;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -19,6 +20,7 @@ import java.util.function.Function;
  *
  * @param signalOutbox the thrown signals. They wait for the barrier, which waits for {@code
  *     outbox}, so they must not use up that one's capacity.
+ * @param failedStartProcessIds the processes whose start timers must be reconciled again
  */
 public record EngineServices(
     EngineHost host,
@@ -33,5 +35,6 @@ public record EngineServices(
     TimerProgress timerProgress,
     JobDispatcher jobDispatcher,
     ResultWaiters resultWaiters,
+    Set<String> failedStartProcessIds,
     Holds holds,
     RequestRecords requestRecords) {}

@@ -9,6 +9,7 @@ import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.flow.Incidents;
 import io.tierflow.engine.execution.flow.Lifecycle;
+import io.tierflow.engine.execution.flow.UserTasks;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.VariableSelection;
@@ -19,6 +20,7 @@ import io.tierflow.protocol.schema.ConfirmHit;
 import io.tierflow.protocol.schema.GetInstance;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskProperties;
 import java.util.List;
 
 /** Describes a running instance with its variables, and a bounded number of its elements. */
@@ -57,6 +59,8 @@ public final class InstanceQuery {
         builder
             .setMayOmitElements(builder.getActiveElementsCount() == MAX_ELEMENT_COUNT)
             .setOmitsVariables(omitsVariables)
+            .setProcessName(process.getDefinition().process().getName())
+            .setVersionTag(process.getDefinition().process().getVersionTag())
             .setRootInstanceKey(process.getInstance().getKey())
             .setParentElementInstanceKey(process.isRoot() ? 0 : process.getParent().getKey())
             .build();
@@ -134,10 +138,14 @@ public final class InstanceQuery {
    */
   private Response readAttributes(long taskKey) throws Rejection {
     Instance instance = execution.getState().findInstanceOfKey(taskKey);
-    if (instance == null) {
+    UserTaskProperties properties =
+        instance == null
+            ? null
+            : UserTasks.restoreProperties(execution.getState(), instance, taskKey);
+    if (instance == null || properties == null) {
       throw Rejection.createNotFound("confirm", "element instance", taskKey);
     }
-    Response.Builder response = Response.newBuilder();
+    Response.Builder response = Response.newBuilder().setUserTaskProperties(properties);
     response
         .getInstanceBuilder()
         .setRootInstanceKey(instance.getKey())

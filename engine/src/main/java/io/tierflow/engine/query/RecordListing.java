@@ -13,6 +13,7 @@ import io.tierflow.engine.execution.flow.ListedRecords;
 import io.tierflow.engine.schema.IncidentRecord;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.protocol.Keys;
+import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.ListRecords;
@@ -37,6 +38,9 @@ public final class RecordListing {
   /** The records of a larger instance are found by a scan of its slot. */
   private static final int MAX_VISITED_ELEMENTS = 64;
 
+  /** A page ends early at this size, and the gateway asks for the rest. */
+  private static final int MAX_PAGE_BYTES = Limits.MAX_PAYLOAD_BYTES;
+
   private final EngineHost host;
   private final SearchCall call;
   private final RecordKind kind;
@@ -47,6 +51,8 @@ public final class RecordListing {
 
   /** A full slot or a marker discards the rest of a scan, so this is twice what the last used. */
   private int maxSlotCount = MAX_SLOTS_PER_SCAN;
+
+  private int pageBytes;
 
   public RecordListing(SearchCall call) {
     this.call = call;
@@ -227,14 +233,16 @@ public final class RecordListing {
           Incidents.describeIncident(Records.parseRecord(IncidentRecord.parser(), record));
       if (isSelected(incident.getInstanceKey())) {
         page.addIncidents(incident);
+        pageBytes += record.size();
         addHit(needsConfirmation, incident.getElementInstanceKey(), incident.getIncidentKey());
       }
     } else {
       UserTaskView task = Records.parseRecord(UserTaskView.parser(), record);
       if (isSelected(task.getInstanceKey())) {
         page.addUserTasks(task);
+        pageBytes += record.size();
         addHit(needsConfirmation, task.getElementInstanceKey(), 0);
-        if (task.getRootInstanceKey() == 0) {
+        if (!task.hasProperties()) {
           page.addUnconfirmedHitsBuilder().setKey(task.getUserTaskKey()).setReadsAttributes(true);
         }
       }
@@ -252,7 +260,9 @@ public final class RecordListing {
   }
 
   private int getRemainingCount() {
-    return limit - page.getIncidentsCount() - page.getUserTasksCount();
+    return pageBytes >= MAX_PAGE_BYTES
+        ? 0
+        : limit - page.getIncidentsCount() - page.getUserTasksCount();
   }
 
   private Response createResponse() {

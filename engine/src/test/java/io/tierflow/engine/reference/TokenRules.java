@@ -208,6 +208,8 @@ final class TokenRules {
     } else if (scope.node.kind == Kind.CALL
         && (scope.node.propagatesChildVariables || !scope.node.outputs.isEmpty())) {
       scope.acceptResult(token.variables);
+    } else if (scope.node.kind == Kind.CALL && scope.parent.node.kind == Kind.LOOP) {
+      scope.variables.put("result", token.variables.get("result"));
     } else if (token.node.kind == Kind.TERMINATE_END) {
       clearScope(scope);
     }

@@ -11,7 +11,6 @@ import io.tierflow.gateway.routing.CoreContext;
 import io.tierflow.gateway.routing.RequestRouter;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.ConfirmHit;
-import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
@@ -182,8 +181,8 @@ public final class RecordListings {
     /** The records of the previous scan, and their instances, that have ended. */
     private Set<Long> endedKeys = Set.of();
 
-    /** For tasks of formats 1 and 2. A repeated scan reads only those of its new tasks. */
-    private final Map<Long, InstanceView> attributesByTaskKey = new HashMap<>();
+    /** For tasks of formats 1 to 3. A repeated scan reads only those of its new tasks. */
+    private final Map<Long, Response> attributesByTaskKey = new HashMap<>();
 
     Scan(Request request, long deadlineNanos, BooleanSupplier isObsolete, ResultCallback callback) {
       this.request = request;
@@ -256,17 +255,19 @@ public final class RecordListings {
 
     private void recordAttributes(ConfirmHit hit, Response response) {
       if (hit.getReadsAttributes()) {
-        attributesByTaskKey.put(hit.getKey(), response.getInstance());
+        attributesByTaskKey.put(hit.getKey(), response);
       }
     }
 
     private Page addAttributes(Page scan) {
       Page.Builder page = scan.toBuilder();
       for (UserTaskView.Builder task : page.getUserTasksBuilderList()) {
-        InstanceView attributes = attributesByTaskKey.get(task.getUserTaskKey());
+        Response attributes = attributesByTaskKey.get(task.getUserTaskKey());
         if (attributes != null) {
-          task.setRootInstanceKey(attributes.getRootInstanceKey())
-              .addAllTags(attributes.getTagsList());
+          task.setRootInstanceKey(attributes.getInstance().getRootInstanceKey())
+              .clearTags()
+              .addAllTags(attributes.getInstance().getTagsList())
+              .setProperties(attributes.getUserTaskProperties());
         }
       }
       return page.build();

@@ -1,5 +1,7 @@
 package io.tierflow.gateway.rest;
 
+import static com.google.common.base.Strings.emptyToNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -21,6 +23,7 @@ import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,7 +38,6 @@ final class RestViews {
   private static final String ELEMENT_INSTANCE_KEY = "elementInstanceKey";
   private static final String ELEMENT_ID = "elementId";
   private static final String ROOT_KEY = "rootProcessInstanceKey";
-  private static final int DEFAULT_PRIORITY = 50;
   private static final String VARIABLES = "variables";
 
   private RestViews() {}
@@ -70,8 +72,10 @@ final class RestViews {
             .put("omitsVariables", instance.getOmitsVariables())
             .put("parentProcessInstanceKey", formatKey(instance.getParentInstanceKey()))
             .put("parentElementInstanceKey", formatKey(instance.getParentElementInstanceKey()))
-            .put(ROOT_KEY, formatKey(instance.getRootInstanceKey()));
-    putNulls(view, "processDefinitionName", "processDefinitionVersionTag", "endDate");
+            .put(ROOT_KEY, formatKey(instance.getRootInstanceKey()))
+            .put("processDefinitionName", emptyToNull(instance.getProcessName()))
+            .put("processDefinitionVersionTag", emptyToNull(instance.getVersionTag()))
+            .putNull("endDate");
     ArrayNode elements = view.putArray("activeElements");
     for (ElementView element : instance.getActiveElementsList()) {
       elements
@@ -91,7 +95,7 @@ final class RestViews {
     ObjectNode view =
         describeDefinition(instance.getDefinition())
             .put(INSTANCE_KEY, formatKey(instance.getInstanceKey()))
-            .put("businessId", instance.getBusinessId().isEmpty() ? null : instance.getBusinessId())
+            .put("businessId", emptyToNull(instance.getBusinessId()))
             .putRawValue(VARIABLES, embedObject(instance.getVariables()));
     instance.getTagsList().forEach(view.putArray("tags")::add);
     return view;
@@ -111,7 +115,7 @@ final class RestViews {
               .put(ELEMENT_INSTANCE_KEY, formatKey(job.getElementInstanceKey()))
               .put("retries", job.getRetries())
               .put("deadline", job.getLease().getDeadlineMillis() - job.getTimeOffsetMillis())
-              .putNull(ROOT_KEY)
+              .put(ROOT_KEY, formatKey(job.getRootInstanceKey()))
               .putNull("userTask")
               .put("kind", "BPMN_ELEMENT")
               .put("listenerEventType", "UNSPECIFIED")
@@ -210,6 +214,7 @@ final class RestViews {
   }
 
   static JsonNode describeUserTask(UserTaskView task) {
+    UserTaskProperties properties = task.getProperties();
     ObjectNode view =
         describeDefinition(task.getDefinition())
             .put("userTaskKey", formatKey(task.getUserTaskKey()))
@@ -218,14 +223,22 @@ final class RestViews {
             .put(ELEMENT_INSTANCE_KEY, formatKey(task.getElementInstanceKey()))
             .put("creationDate", formatTime(task.getCreationTimeMillis()))
             .put(ROOT_KEY, formatKey(task.getRootInstanceKey()))
-            .put("priority", DEFAULT_PRIORITY)
-            .put("state", "CREATED");
+            .put("name", emptyToNull(properties.getName()))
+            .put("processName", emptyToNull(properties.getProcessName()))
+            .put("assignee", emptyToNull(properties.getAssignee()))
+            .put(
+                "dueDate", properties.hasDueMillis() ? formatTime(properties.getDueMillis()) : null)
+            .put(
+                "followUpDate",
+                properties.hasFollowUpMillis() ? formatTime(properties.getFollowUpMillis()) : null)
+            .put("priority", properties.getPriority())
+            .put("externalFormReference", emptyToNull(properties.getExternalFormReference()))
+            .put("state", "CREATED")
+            .putRawValue("customHeaders", embedObject(properties.getCustomHeaders()));
     task.getTagsList().forEach(view.putArray("tags")::add);
-    view.putArray("candidateGroups");
-    view.putArray("candidateUsers");
-    view.putObject("customHeaders");
-    putNulls(view, "name", "processName", "assignee", "formKey", "externalFormReference");
-    return putNulls(view, "completionDate", "dueDate", "followUpDate");
+    properties.getCandidateGroupsList().forEach(view.putArray("candidateGroups")::add);
+    properties.getCandidateUsersList().forEach(view.putArray("candidateUsers")::add);
+    return putNulls(view, "formKey", "completionDate");
   }
 
   /** The API's description requires these fields, and generated clients fail without them. */

@@ -13,6 +13,7 @@ import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -80,15 +81,18 @@ class RecordListingsTest {
           readKeys.add(key);
           return key == 2
               ? Response.newBuilder().setStatus(Response.Status.NOT_FOUND)
-              : Response.newBuilder().setInstance(InstanceView.newBuilder().addTags("tag" + key));
+              : Response.newBuilder()
+                  .setInstance(InstanceView.newBuilder().addTags("tag" + key))
+                  .setUserTaskProperties(UserTaskProperties.newBuilder().setPriority((int) key));
         };
 
     core.listRecords(LIST, 1_000, results::add);
     fixture.runMillis(900);
 
     assertThat(results.getFirst().response().getPage().getUserTasksList())
-        .map(task -> task.getUserTaskKey() + ":" + task.getTagsList())
-        .containsExactly("3:[tag3]", "4:[tag4]");
+        .map(task ->
+            task.getUserTaskKey() + ":" + task.getTagsList() + task.getProperties().getPriority())
+        .containsExactly("3:[tag3]3", "4:[tag4]4");
     assertThat(readKeys).containsExactly(2L, 3L, 4L);
   }
 

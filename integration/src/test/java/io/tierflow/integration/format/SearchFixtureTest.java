@@ -62,6 +62,7 @@ class SearchFixtureTest {
       for (JsonNode task : tasks) {
         long instanceKey = task.path("processInstanceKey").asLong();
         assertThat(task.path("tags")).map(JsonNode::asText).containsExactly("urgent");
+        assertThat(task.path("priority").asInt()).isEqualTo(50);
         String filter = "{\"processInstanceKey\":\"%d\"}".formatted(instanceKey);
         assertThat(node.searchItems("user-tasks", filter)).containsExactly(task);
       }

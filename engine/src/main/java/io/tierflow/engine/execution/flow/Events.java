@@ -211,7 +211,12 @@ public final class Events {
         }
       }
       if (owner.getState() == ElementState.ACTIVE) {
-        startTimer(owner, postponed == null ? calculator.advanceTimer(timer) : postponed);
+        startTimer(
+            owner,
+            postponed == null
+                ? StepFailure.evaluateOrFail(
+                    () -> calculator.advanceTimer(timer, event, owner.getVariables()))
+                : postponed);
       }
       if (postponed == null) {
         triggerEvent(owner, event, List.of());

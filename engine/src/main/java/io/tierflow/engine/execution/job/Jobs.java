@@ -328,6 +328,7 @@ public final class Jobs {
     LeasedJob.Builder job =
         LeasedJob.newBuilder()
             .setInstanceKey(element.getProcess().getKey())
+            .setRootInstanceKey(element.getInstance().getKey())
             .setDefinition(element.getDefinition().metadata())
             .setElementId(element.getNode().getId())
             .setElementInstanceKey(element.getKey())

@@ -4,7 +4,6 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -17,11 +16,12 @@ public final class StartTimerTasks {
   private static final long RETRY_INTERVAL_MILLIS = 10_000;
 
   private final EngineServices services;
-  private final Set<String> failedProcessIds = new LinkedHashSet<>();
+  private final Set<String> failedProcessIds;
   private long nextRetryMillis;
 
   public StartTimerTasks(EngineServices services) {
     this.services = services;
+    failedProcessIds = services.failedStartProcessIds();
   }
 
   /** Does nothing unless this partition owns the slot of {@code processId}. */
@@ -60,9 +60,6 @@ public final class StartTimerTasks {
     StartTimers timers = new StartTimers(execution, processId);
     if (!timers.reconcileTimers()) {
       timers.retryInvalidTimer();
-    }
-    if (timers.hasInvalidTimer()) {
-      execution.getTransaction().runAfterSuccess(() -> failedProcessIds.add(processId));
     }
   }
 }

@@ -129,7 +129,7 @@ public final class StartTimers {
   }
 
   /** A timer's expression is checked at deployment, but its result can depend on the time. */
-  boolean hasInvalidTimer() {
+  private boolean hasInvalidTimer() {
     return record.getInvalidEventIndexesCount() > 0;
   }
 
@@ -170,7 +170,11 @@ public final class StartTimers {
             calculator.tryPostpone(timer, getEvent(timer), VariableLookup.EMPTY);
         isPostponed = postponed != null;
         dueMillis = calculator.getWaitEndMillis(timer);
-        addTimer(postponed == null ? calculator.advanceTimer(timer) : postponed);
+        if (postponed == null) {
+          repeatTimer(timer);
+        } else {
+          addTimer(postponed);
+        }
       } else {
         record.addTimers(timer);
       }
@@ -178,6 +182,16 @@ public final class StartTimers {
     saveTimers();
     if (!isPostponed) {
       startInstance(eventIndex, dueMillis);
+    }
+  }
+
+  private void repeatTimer(TimerRecord timer) {
+    try {
+      addTimer(
+          new Timers(execution.getTransaction())
+              .advanceTimer(timer, getEvent(timer), VariableLookup.EMPTY));
+    } catch (EvaluationException e) {
+      record.addInvalidEventIndexes(timer.getEventIndex());
     }
   }
 
@@ -220,7 +234,7 @@ public final class StartTimers {
     if (firedCount == 0) {
       addTimer(timer);
     } else if (firedCount != Long.MAX_VALUE) {
-      addTimer(calculator.advanceTimer(timer.toBuilder().setFiredCount(firedCount - 1).build()));
+      repeatTimer(timer.toBuilder().setFiredCount(firedCount - 1).build());
     }
   }
 
@@ -275,5 +289,10 @@ public final class StartTimers {
 
   private void saveTimers() {
     execution.getTransaction().put(storageKey, record.build().toByteString());
+    if (hasInvalidTimer()) {
+      execution
+          .getTransaction()
+          .runAfterSuccess(() -> execution.getServices().failedStartProcessIds().add(processId));
+    }
   }
 }

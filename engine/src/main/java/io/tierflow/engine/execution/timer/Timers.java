@@ -114,7 +114,8 @@ public final class Timers {
   }
 
   /** Returns the timer after the firing that was due. */
-  public TimerRecord advanceTimer(TimerRecord timer) {
+  public TimerRecord advanceTimer(TimerRecord timer, FlowNode event, VariableLookup variables)
+      throws EvaluationException {
     TimerRecord.Builder next = timer.toBuilder().setFiredCount(timer.getFiredCount() + 1);
     TimerSchedule cycle = parseCycle(timer);
     if (cycle == null) {
@@ -125,8 +126,24 @@ public final class Timers {
         cycle.hasDates() ? getCalendarDueMillis(timer) : timer.getDueMillis() - offset.getMillis();
     // A due time in the future was computed during a clock error.
     long previousMillis = Math.min(dueMillis, calendarMillis);
+    if (getDefinition(event).needsReevaluation(cycle)) {
+      // At the due time itself, the interval until that date would be zero.
+      return restartCycle(next, event, variables, Math.max(calendarMillis, previousMillis + 1));
+    }
     return startWait(
         next, cycle, cycle.getNextDueMillis(previousMillis, next.getFiredCount(), calendarMillis));
+  }
+
+  private TimerRecord restartCycle(
+      TimerRecord.Builder timer, FlowNode event, VariableLookup variables, long nowMillis)
+      throws EvaluationException {
+    TimerSchedule cycle = getDefinition(event).reevaluateCycle(variables, nowMillis);
+    if (cycle == null) {
+      return timer.setDueMillis(TimerSchedule.NEVER).build();
+    }
+    timer.setCycle(Objects.requireNonNull(cycle.getCycleText(nowMillis)));
+    return startWait(
+        timer, cycle, cycle.getNextDueMillis(nowMillis, timer.getFiredCount(), nowMillis));
   }
 
   /** Release 0.1.0 stored neither the length nor the kind of a wait. */

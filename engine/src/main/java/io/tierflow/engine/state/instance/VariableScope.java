@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.DetachedEvaluation;
+import io.tierflow.bpmn.expression.InstanceContext;
 import io.tierflow.bpmn.expression.VariableLookup;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.MultiInstanceBody;
@@ -78,7 +79,10 @@ public final class VariableScope implements VariableLookup {
         return loadCharged(scope, name);
       }
     }
-    return null;
+    return name.equals(InstanceContext.NAME)
+        ? InstanceContext.encodeContext(
+            element.getProcess().getKey(), element.getInstance().getAttributes().getBusinessId())
+        : null;
   }
 
   private byte[] loadCharged(VariableScope scope, String name) {

@@ -1,0 +1,26 @@
+package io.tierflow.bpmn.expression;
+
+import io.tierflow.bpmn.json.JsonDocuments;
+import io.tierflow.bpmn.json.JsonVariable;
+import java.util.List;
+
+/** The context {@code camunda} that expressions see, unless a variable has that name. */
+public final class InstanceContext {
+  public static final String NAME = "camunda";
+
+  private InstanceContext() {}
+
+  /** Returns the context as JSON. An empty {@code businessId} becomes null. */
+  public static byte[] encodeContext(long processInstanceKey, String businessId) {
+    byte[] instance =
+        JsonDocuments.joinObject(
+            List.of(
+                new JsonVariable("key", JsonDocuments.encodeLong(processInstanceKey)),
+                new JsonVariable(
+                    "businessId",
+                    businessId.isEmpty()
+                        ? JsonDocuments.encodeNull()
+                        : JsonDocuments.encodeString(businessId))));
+    return JsonDocuments.joinObject(List.of(new JsonVariable("processInstance", instance)));
+  }
+}

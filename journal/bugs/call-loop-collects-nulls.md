@@ -1,0 +1,12 @@
+# A multi-instance call activity collected nulls
+
+**Found by** a model tester who replayed issues of Camunda's tracker.
+
+**Symptom.** With `propagateAllChildVariables="false"` and no output mapping, the output collection had only nulls, and a completion condition never saw the result.
+
+**Cause.** The called process's variables were read only if they propagated or a mapping selected from them. The reference interpreter had the same rule.
+
+**Fix.** The variables that the output element and the completion condition name become local to the loop's instance, in sequential loops too. Copying all of them would load
+large values that nothing reads, and could exceed the limit on passed variables.
+
+**Tests.** `LoopResultTest.callThatPropagatesNothingStillCollectsItsResultsAndEndsItsLoop`, and `RandomModelTest` with the corrected reference.
