@@ -26,6 +26,8 @@
     <module>control</module>
     <module>partition</module>
     <module>gateway</module>
+    <module>history</module>
+    <module>export</module>
     <module>node</module>
     <module>loadtest</module>
     <module>cli</module>

@@ -36,6 +36,8 @@ class ModuleDependencyTest {
     "control, protocol runtime raft",
     "partition, protocol runtime raft engine",
     "gateway, protocol runtime bpmn",
+    "history, protocol",
+    "export, protocol history",
     "loadtest, ''",
     "node, protocol runtime raft storage transport bpmn engine control partition gateway",
     "cli, protocol node loadtest"

@@ -1,0 +1,31 @@
+package io.tierflow.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.util.JsonFormat;
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.ReadResponse;
+
+/** The exported form: protobuf's standard JSON on one line, in which 64-bit numbers are strings. */
+final class EventJson {
+  private static final JsonFormat.Printer PRINTER =
+      JsonFormat.printer().omittingInsignificantWhitespace().sortingMapKeys();
+
+  private EventJson() {}
+
+  static byte[] encodeEvent(Event event) throws InvalidProtocolBufferException {
+    return encodeMessage(event);
+  }
+
+  /** Returns an object whose only property is {@code gap}, which no event has. */
+  static byte[] encodeGap(Gap gap) throws InvalidProtocolBufferException {
+    return encodeMessage(ReadResponse.newBuilder().setGap(gap).build());
+  }
+
+  private static byte[] encodeMessage(Message message) throws InvalidProtocolBufferException {
+    return PRINTER.print(message).getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,100 @@
+package io.tierflow.export;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.history.store.Database;
+import io.tierflow.history.stream.PermanentFailureException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.Properties;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLState;
+
+/** A PostgreSQL database. The tables are in the connection's current schema. */
+public final class PostgresDatabase implements Database {
+  private final String url;
+
+  /** The parameters of {@code url}, a JDBC URL, override this class's defaults. */
+  public PostgresDatabase(String url) {
+    if (Driver.parseURL(url, null) == null) {
+      // The URL can contain a password, so the message omits it.
+      throw new IllegalArgumentException(
+          "The PostgreSQL URL must have the form jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
+    }
+    this.url = url;
+  }
+
+  @Override
+  public Connection openWriter() throws SQLException {
+    // A writer that is cut off must not keep the lock from its successor.
+    return openConnection("SET idle_in_transaction_session_timeout = '60s'");
+  }
+
+  @Override
+  public Connection openReader(Duration timeout) throws SQLException {
+    return openConnection(
+        "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ READ ONLY;"
+            + " SET statement_timeout = "
+            + Math.max(1, timeout.toMillis()));
+  }
+
+  private Connection openConnection(String settings) throws SQLException {
+    Properties properties = new Properties();
+    PGProperty.APPLICATION_NAME.set(properties, "tierflow");
+    PGProperty.REWRITE_BATCHED_INSERTS.set(properties, true);
+    PGProperty.SOCKET_TIMEOUT.set(properties, 600);
+    // Keeps users' data out of error messages, and so out of the log.
+    PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
+    Connection connection = requireNonNull(new Driver().connect(url, properties));
+    try (Statement statement = connection.createStatement()) {
+      requireUtf8(statement);
+      statement.execute(settings);
+      connection.setAutoCommit(false);
+      return connection;
+    } catch (SQLException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** In another encoding, one event could fail forever. */
+  private static void requireUtf8(Statement statement) throws SQLException {
+    try (ResultSet result = statement.executeQuery("SHOW server_encoding")) {
+      if (result.next() && !result.getString(1).equals("UTF8")) {
+        throw new PermanentFailureException(
+            "The database has the encoding "
+                + result.getString(1)
+                + ". Create one with ENCODING 'UTF8'");
+      }
+    }
+  }
+
+  @Override
+  public boolean isTimeout(SQLException failure) {
+    return PSQLState.QUERY_CANCELED.getState().equals(failure.getSQLState());
+  }
+
+  @Override
+  public String getTextType() {
+    return "TEXT COLLATE \"C\"";
+  }
+
+  @Override
+  public String getTableOptions() {
+    return "";
+  }
+
+  @Override
+  public String selectListItems(String expression) {
+    return "json_array_elements_text(CAST(" + expression + " AS json))";
+  }
+
+  @Override
+  public String disableIndexes(String condition) {
+    return condition;
+  }
+}

@@ -1,0 +1,197 @@
+package io.tierflow.history.index;
+
+import static io.tierflow.history.store.Column.CHECKPOINT;
+import static io.tierflow.history.store.Column.CLUSTER_ID;
+import static io.tierflow.history.store.Column.RESOLVED_TIME;
+import static io.tierflow.history.store.Column.USED_BYTES;
+import static io.tierflow.history.store.Column.WRITER_EPOCH;
+
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.Row;
+import io.tierflow.history.store.RowCache;
+import io.tierflow.history.store.Schema;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.Table;
+import io.tierflow.history.stream.EventSink;
+import io.tierflow.history.stream.PermanentFailureException;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.protocol.event.Resolved;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes each batch of events to the index in one transaction with its cursor. */
+public final class IndexSink implements EventSink {
+  private final Session session;
+  private final RetentionLimits limits;
+  private final Tables tables;
+  private final Gaps gaps;
+  private final SlotPositions positions = new SlotPositions();
+  private long writerEpoch;
+  private Cursor cursor = Cursor.getDefaultInstance();
+
+  private IndexSink(Session session, RetentionLimits limits) {
+    this.session = session;
+    this.limits = limits;
+    this.tables = new Tables(new RowCache(session));
+    this.gaps = new Gaps(tables);
+  }
+
+  /**
+   * Creates the tables in an empty database. An earlier writer of the database fails at its next
+   * write. Fails while the index is full.
+   */
+  public static IndexSink openSink(Database database, RetentionLimits limits) throws IOException {
+    try {
+      IndexSink sink = new IndexSink(new Session(database.openWriter()), limits);
+      try {
+        sink.acquireDatabase(database);
+        sink.applyRetention();
+        return sink;
+      } catch (SQLException | IOException | RuntimeException e) {
+        sink.close();
+        throw e;
+      }
+    } catch (SQLException e) {
+      throw wrapFailure(e);
+    }
+  }
+
+  private void acquireDatabase(Database database) throws SQLException {
+    Schema.createTable(database, session, Table.STATUS);
+    // The update comes first, because it waits for a transaction of the previous writer.
+    session.executeUpdate(
+        Sql.formatSql("UPDATE %s SET writer_epoch = writer_epoch + 1", Table.STATUS));
+    long version =
+        session.queryNumber(Sql.formatSql("SELECT max(format_version) FROM %s", Table.STATUS), 0);
+    if (version == 0) {
+      for (Table table : Table.values()) {
+        Schema.createTable(database, session, table);
+      }
+    } else if (version != Schema.VERSION) {
+      throw new PermanentFailureException(
+          "The index has format version %d, but this release reads %d. Use the release that wrote it"
+              .formatted(version, Schema.VERSION));
+    }
+    writerEpoch = tables.getStatus().getNumber(WRITER_EPOCH);
+    positions.loadPositions(session);
+    commitTransaction();
+  }
+
+  @Override
+  public Cursor getCursor() {
+    return cursor;
+  }
+
+  @Override
+  public void writeResponses(List<ReadResponse> responses) throws IOException {
+    try {
+      beginTransaction();
+      applyResponses(responses);
+      commitTransaction();
+      applyRetention();
+    } catch (SQLException e) {
+      throw wrapFailure(e);
+    }
+  }
+
+  private void applyResponses(List<ReadResponse> responses) throws SQLException {
+    Projection projection = new Projection(tables);
+    List<Event> events = new ArrayList<>();
+    long snapshotCheckpoint = -1;
+    for (ReadResponse response : responses) {
+      if (response.hasGap()) {
+        projection.applyEvents(events);
+        events.clear();
+        gaps.finishRepair(snapshotCheckpoint);
+        snapshotCheckpoint = -1;
+        applyGap(response.getGap());
+      }
+      for (Event event : response.getEventsList()) {
+        if (positions.advancePosition(event)) {
+          events.add(event);
+        }
+      }
+      if (response.hasResolved()) {
+        Resolved resolved = response.getResolved();
+        setCursor(resolved.getCursor()).setNumber(RESOLVED_TIME, resolved.getTimeMillis());
+        snapshotCheckpoint = resolved.getSnapshotCheckpoint();
+      }
+    }
+    projection.applyEvents(events);
+    gaps.finishRepair(snapshotCheckpoint);
+  }
+
+  private void applyGap(Gap gap) throws SQLException {
+    if (gap.getCause() == Gap.Cause.RESTORED) {
+      positions.clearPositions();
+    }
+    gaps.beginRepair(gap);
+    setCursor(gap.getCursor());
+  }
+
+  private Row setCursor(Cursor newCursor) throws SQLException {
+    return tables
+        .getStatus()
+        .setNumber(CLUSTER_ID, newCursor.getClusterId())
+        .setNumber(CHECKPOINT, newCursor.getCheckpoint());
+  }
+
+  private void applyRetention() throws SQLException, IOException {
+    Retention retention = new Retention(session, tables, limits);
+    boolean hasDeletedRows;
+    long usedBytes;
+    do {
+      beginTransaction();
+      usedBytes = tables.getStatus().getNumber(USED_BYTES);
+      hasDeletedRows = retention.deleteOldestRows();
+      commitTransaction();
+    } while (hasDeletedRows);
+    if (usedBytes > limits.maxBytes()) {
+      throw new IOException(
+          "The index is full: running instances take %,d bytes, and its limit is %,d. Raise the limit"
+              .formatted(usedBytes, limits.maxBytes()));
+    }
+  }
+
+  private void beginTransaction() throws SQLException {
+    Sql lock =
+        Sql.createSql(
+            "UPDATE " + Table.STATUS + " SET writer_epoch = writer_epoch WHERE writer_epoch = ?",
+            writerEpoch);
+    if (session.executeUpdate(lock) == 0) {
+      throw new PermanentFailureException(
+          "Another process has begun to write to this index. Run only one per database");
+    }
+  }
+
+  private void commitTransaction() throws SQLException {
+    Row status = tables.getStatus();
+    cursor =
+        Cursor.newBuilder()
+            .setClusterId(status.getNumber(CLUSTER_ID))
+            .setCheckpoint(status.getNumber(CHECKPOINT))
+            .build();
+    tables.flushChanges();
+    positions.writeChanges(session);
+    session.commitTransaction();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      session.close();
+    } catch (SQLException e) {
+      throw wrapFailure(e);
+    }
+  }
+
+  private static IOException wrapFailure(SQLException failure) {
+    return new IOException("The database of the index failed: " + failure.getMessage(), failure);
+  }
+}

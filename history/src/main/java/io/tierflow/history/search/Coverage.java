@@ -1,0 +1,93 @@
+package io.tierflow.history.search;
+
+import static io.tierflow.history.store.Sql.formatSql;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.history.search.SearchException.Reason;
+import io.tierflow.history.store.Column;
+import io.tierflow.history.store.Row;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.Table;
+import io.tierflow.protocol.event.Level;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Says what an answer can lack: recent changes, deleted history, or instances of a lower level. */
+final class Coverage {
+  private final Session session;
+  private final Row status;
+
+  /**
+   * Refuses while running instances are missing or out of date without bound, because stock clients
+   * would not show a notice.
+   */
+  Coverage(Session session) throws SQLException {
+    this.session = session;
+    this.status = session.queryRows(Table.STATUS, Sql.createSql("")).getFirst();
+    if (status.getNumber(Column.IS_FULL) == 1) {
+      throw new SearchException(
+          Reason.UNAVAILABLE,
+          "The index is full: the running instances exceed its size limit. Raise the limit",
+          null);
+    }
+    if (status.getNumber(Column.IS_RESYNCHRONIZING) == 1
+        || status.getValue(Column.RESOLVED_TIME) == null) {
+      throw new SearchException(
+          Reason.UNAVAILABLE, "The index is loading the running instances. Retry later", null);
+    }
+  }
+
+  /**
+   * Returns the property {@code index} of an answer.
+   *
+   * @param scope conditions, of which those on the instance's key and definition apply
+   * @param isRequired whether to refuse if no instance in the scope has {@code level}
+   */
+  ObjectNode describeCoverage(Filter scope, Level level, boolean isRequired) throws SQLException {
+    ObjectNode view =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("completeUntil", Field.formatTime(status.getValue(Column.RESOLVED_TIME)))
+            .put("truncatedUntil", Field.formatTime(status.getValue(Column.TRUNCATION_TIME)))
+            .put("hasGap", status.getNumber(Column.GAP_CHECKPOINT) > 0);
+    ArrayNode omittedIds = view.putArray("omittedProcessDefinitionIds");
+    boolean hasLevel = false;
+    for (List<@Nullable Object> row :
+        level == Level.INSTANCES ? List.<List<@Nullable Object>>of() : queryLevels(scope)) {
+      hasLevel |= row.get(2) instanceof Long max && max >= level.getNumber();
+      if (row.get(1) instanceof Long min && min < level.getNumber()) {
+        omittedIds.add((String) row.getFirst());
+      }
+    }
+    SearchException.requireCondition(
+        !isRequired || hasLevel || omittedIds.isEmpty(),
+        "This search needs the history level `%s`, but the instances have a lower one"
+            .formatted(level.name().toLowerCase(Locale.ROOT)));
+    return view;
+  }
+
+  /** Returns each process id with the lowest and the highest level of its instances. */
+  private List<List<@Nullable Object>> queryLevels(Filter scope) throws SQLException {
+    Set<Column> keyOnly = Set.of(Column.INSTANCE_KEY);
+    Sql instances =
+        scope.conditions().stream().anyMatch(condition -> keyOnly.equals(condition.columns()))
+            ? formatSql(
+                "%s AS item WHERE %s",
+                Table.INSTANCE, scope.selectConditions(condition -> condition.readsOnly(keyOnly)))
+            : formatSql(
+                "%s AS item WHERE instance_count > 0 AND %s",
+                Table.INSTANCE_TOTAL,
+                scope.selectConditions(
+                    condition -> condition.readsOnly(Set.of(Column.DEFINITION_KEY))));
+    return session.queryValues(
+        formatSql(
+            "SELECT process_id, min(level), max(level) FROM (SELECT definition_key, level FROM %s) AS scope JOIN %s USING (definition_key) GROUP BY process_id ORDER BY process_id",
+            instances, Table.DEFINITION));
+  }
+}

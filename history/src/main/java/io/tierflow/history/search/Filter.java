@@ -1,0 +1,40 @@
+package io.tierflow.history.search;
+
+import io.tierflow.history.store.Column;
+import io.tierflow.history.store.Sql;
+import io.tierflow.protocol.event.Level;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Conditions on the row {@code item}, which must all hold.
+ *
+ * @param level the lowest level at which an instance records all that the conditions read
+ */
+record Filter(List<Condition> conditions, Level level) {
+  /**
+   * One condition.
+   *
+   * @param columns all columns that it reads, or null if it reads other rows
+   * @param activeElementId set if the whole condition is that this element of the item is active
+   */
+  record Condition(Sql sql, @Nullable Set<Column> columns, @Nullable String activeElementId) {
+    boolean readsOnly(Set<Column> allowedColumns) {
+      return columns != null && allowedColumns.containsAll(columns);
+    }
+  }
+
+  Sql toSql() {
+    return selectConditions(_ -> true);
+  }
+
+  Sql selectConditions(Predicate<Condition> predicate) {
+    return Sql.joinWithAnd(conditions.stream().filter(predicate).map(Condition::sql).toList());
+  }
+
+  boolean readsOnly(Set<Column> allowedColumns) {
+    return conditions.stream().allMatch(condition -> condition.readsOnly(allowedColumns));
+  }
+}

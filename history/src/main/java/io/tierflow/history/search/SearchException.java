@@ -1,0 +1,36 @@
+package io.tierflow.history.search;
+
+import org.jspecify.annotations.Nullable;
+
+/** A search that has no answer. The message is for the client. */
+public final class SearchException extends RuntimeException {
+  /** Each stands for one HTTP status. */
+  public enum Reason {
+    /** The request is malformed, or the index cannot apply it. */
+    INVALID_REQUEST,
+    NOT_FOUND,
+    TIMEOUT,
+    UNAVAILABLE
+  }
+
+  private final Reason reason;
+
+  SearchException(Reason reason, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.reason = reason;
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  static SearchException createRefusal(String message) {
+    return new SearchException(Reason.INVALID_REQUEST, message, null);
+  }
+
+  static void requireCondition(boolean condition, String message) {
+    if (!condition) {
+      throw createRefusal(message);
+    }
+  }
+}

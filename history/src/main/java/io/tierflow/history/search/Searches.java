@@ -1,0 +1,126 @@
+package io.tierflow.history.search;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tierflow.history.search.Filter.Condition;
+import io.tierflow.history.search.SearchException.Reason;
+import io.tierflow.history.store.Column;
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.protocol.event.Level;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes and returns the bodies of Camunda's REST calls. Each answer comes from one snapshot of the
+ * index. The methods block, are thread-safe, and throw {@link SearchException}.
+ */
+public final class Searches {
+  /** Reading and sorting this many rows takes about 50 ms. */
+  private static final int FEW_ROW_COUNT = 20_000;
+
+  private interface Query {
+    ObjectNode runQuery(Session session, Coverage coverage) throws SQLException;
+  }
+
+  private final Database database;
+  private final Duration timeout;
+
+  /** Chooses between query plans, and never changes an answer. */
+  private final int fewRowCount;
+
+  public Searches(Database database, Duration timeout) {
+    this(database, timeout, FEW_ROW_COUNT);
+  }
+
+  Searches(Database database, Duration timeout, int fewRowCount) {
+    this.database = database;
+    this.timeout = timeout;
+    this.fewRowCount = fewRowCount;
+  }
+
+  /** POST /v2/ENTITIES/search. */
+  public ObjectNode searchItems(Entity entity, byte[] body) {
+    RequestObject request = RequestObject.parseBody(body);
+    RequestObject filterObject = request.takeObject("filter");
+    Pages pages = new Pages(entity, request);
+    request.rejectUnreadValues();
+    return runInSnapshot((session, coverage) -> {
+      Filter filter = parseFilter(entity, session, filterObject);
+      ObjectNode index = coverage.describeCoverage(filter, filter.level(), true);
+      long totalCount = new Totals(session).countItems(entity, filter);
+      return pages
+          .readPage(database, session, filter, totalCount, totalCount > fewRowCount)
+          .set("index", index);
+    });
+  }
+
+  /** GET /v2/ENTITIES/KEY. */
+  public ObjectNode getItem(Entity entity, long key) {
+    Sql condition = Sql.createSql(entity.getTable().getKeyColumns().getLast() + " = ?", key);
+    return runInSnapshot((session, _) -> {
+      List<List<@Nullable Object>> rows = session.queryValues(Pages.selectItems(entity, condition));
+      if (rows.isEmpty()) {
+        String name = entity.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        throw new SearchException(
+            Reason.NOT_FOUND, "The index has no " + name + " with the key " + key, null);
+      }
+      return Pages.describeItem(entity, rows.getFirst());
+    });
+  }
+
+  /** POST /v2/process-definitions/KEY/statistics/element-instances. */
+  public ObjectNode countDefinitionElements(long definitionKey, byte[] body) {
+    RequestObject request = RequestObject.parseBody(body);
+    RequestObject filterObject = request.takeObject("filter");
+    request.rejectUnreadValues();
+    return countElements(Column.DEFINITION_KEY, definitionKey, filterObject);
+  }
+
+  /** GET /v2/process-instances/KEY/statistics/element-instances. */
+  public ObjectNode countInstanceElements(long instanceKey) {
+    return countElements(Column.INSTANCE_KEY, instanceKey, new RequestObject("filter", null));
+  }
+
+  private ObjectNode countElements(Column scopeColumn, long key, RequestObject filterObject) {
+    Sql scope = Sql.createSql(scopeColumn + " = ?", key);
+    Filter scopeFilter =
+        new Filter(List.of(new Condition(scope, Set.of(scopeColumn), null)), Level.INSTANCES);
+    return runInSnapshot((session, coverage) -> {
+      Filter filter = parseFilter(Entity.PROCESS_INSTANCE, session, filterObject);
+      ObjectNode index = coverage.describeCoverage(scopeFilter, filter.level(), true);
+      if (filter.level() == Level.INSTANCES) {
+        // Below this level, ended elements are not counted.
+        index = coverage.describeCoverage(scopeFilter, Level.ELEMENTS, false);
+      }
+      ObjectNode answer = JsonNodeFactory.instance.objectNode();
+      answer.set(
+          "items",
+          new Totals(session).countByElement(scope, scopeColumn == Column.DEFINITION_KEY, filter));
+      return answer.set("index", index);
+    });
+  }
+
+  private Filter parseFilter(Entity entity, Session session, RequestObject filter)
+      throws SQLException {
+    return new FilterParser(entity, database, session, fewRowCount).parseFilter(filter);
+  }
+
+  private ObjectNode runInSnapshot(Query query) {
+    try (Session session = new Session(database.openReader(timeout))) {
+      return query.runQuery(session, new Coverage(session));
+    } catch (SQLException e) {
+      throw database.isTimeout(e)
+          ? new SearchException(
+              Reason.TIMEOUT,
+              "The search took more than " + timeout.toMillis() + " ms. Narrow its filter",
+              e)
+          : new SearchException(Reason.UNAVAILABLE, "The database of the index cannot be read", e);
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.tierflow.history.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable values of one row. */
+public final class Row {
+  /** Covers a record's header and the unused part of its page. */
+  private static final int RECORD_BYTES = 24;
+
+  private static final int NUMBER_BYTES = 8;
+
+  private final Table table;
+  private final List<@Nullable Object> values;
+
+  Row(Table table, List<@Nullable Object> values) {
+    this.table = table;
+    this.values = values;
+  }
+
+  /** A column that is not nullable starts as 0 or "". */
+  static Row createRow(Table table, long ownerKey, long key) {
+    List<@Nullable Object> values = new ArrayList<>(table.getColumns().size());
+    for (Column column : table.getColumns()) {
+      values.add(column.isNullable() ? null : column.isText() ? "" : (Object) 0L);
+    }
+    values.set(table.getKeyColumns().size() - 1, key);
+    values.set(0, ownerKey);
+    return new Row(table, values);
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  public long getOwnerKey() {
+    return getNumber(table.getOwnerColumn());
+  }
+
+  /** Returns the last part of the primary key. */
+  public long getKey() {
+    return getNumber(table.getKeyColumns().getLast());
+  }
+
+  public @Nullable Object getValue(Column column) {
+    return values.get(table.getColumns().indexOf(column));
+  }
+
+  public long getNumber(Column column) {
+    return (Long) requireNonNull(getValue(column));
+  }
+
+  public String getText(Column column) {
+    return (String) requireNonNull(getValue(column));
+  }
+
+  /** Stores "" as NULL in a nullable column. */
+  public Row setText(Column column, @Nullable String text) {
+    return setValue(column, column.isNullable() && "".equals(text) ? null : text);
+  }
+
+  public Row setNumber(Column column, long number) {
+    return setValue(column, number);
+  }
+
+  /** Stores NULL unless {@code isPresent}. */
+  public Row setNumberIf(Column column, boolean isPresent, long number) {
+    return setValue(column, isPresent ? number : null);
+  }
+
+  /** Stores 0 as NULL. */
+  public Row setOptionalKey(Column column, long key) {
+    return setNumberIf(column, key != 0, key);
+  }
+
+  public Row addNumber(Column column, long delta) {
+    return setNumber(column, getNumber(column) + delta);
+  }
+
+  private Row setValue(Column column, @Nullable Object value) {
+    values.set(table.getColumns().indexOf(column), value);
+    return this;
+  }
+
+  /**
+   * Returns the space that the row and its index entries take. Unlike the size of a database's
+   * files, the sum falls at once with a deletion, and is the same in every database.
+   */
+  public long estimateBytes() {
+    long byteCount = RECORD_BYTES;
+    for (Object value : values) {
+      byteCount += estimateBytes(value);
+    }
+    for (Index index : Index.getIndexes(table)) {
+      if (getValue(index.columns().getFirst()) != null) {
+        byteCount += RECORD_BYTES + (long) NUMBER_BYTES * table.getKeyColumns().size();
+        for (Column column : index.columns()) {
+          long valueBytes = estimateBytes(getValue(column));
+          byteCount +=
+              Index.isPrefixIndexed(column)
+                  ? Math.min(valueBytes, Index.PREFIX_LENGTH)
+                  : valueBytes;
+        }
+      }
+    }
+    return byteCount;
+  }
+
+  private static long estimateBytes(@Nullable Object value) {
+    return value instanceof String text
+        ? text.getBytes(UTF_8).length
+        : value == null ? 0 : NUMBER_BYTES;
+  }
+
+  List<@Nullable Object> getValues() {
+    return values;
+  }
+
+  Row copyRow() {
+    return new Row(table, new ArrayList<>(values));
+  }
+}

@@ -1,0 +1,70 @@
+package io.tierflow.history.store;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Collects changes of distinct rows of one table, and writes them with one batch per statement. */
+final class RowWriter {
+  private final Table table;
+  private final List<List<@Nullable Object>> insertions = new ArrayList<>();
+  private final List<List<@Nullable Object>> deletions = new ArrayList<>();
+
+  /** By the changed columns, because SQLite rewrites the index entries of all that it assigns. */
+  private final Map<List<Column>, List<List<@Nullable Object>>> updates = new LinkedHashMap<>();
+
+  RowWriter(Table table) {
+    this.table = table;
+  }
+
+  /** Returns false if both are equal. Null means that the row does not exist. */
+  boolean addChange(@Nullable Row stored, @Nullable Row current) {
+    if (stored == null) {
+      return current != null && insertions.add(current.getValues());
+    }
+    List<@Nullable Object> key = stored.getValues().subList(0, table.getKeyColumns().size());
+    if (current == null) {
+      return deletions.add(key);
+    }
+    List<Column> columns = new ArrayList<>();
+    List<@Nullable Object> parameters = new ArrayList<>();
+    for (int index = 0; index < table.getColumns().size(); index++) {
+      Object value = current.getValues().get(index);
+      if (!Objects.equals(value, stored.getValues().get(index))) {
+        columns.add(table.getColumns().get(index));
+        parameters.add(value);
+      }
+    }
+    parameters.addAll(key);
+    return !columns.isEmpty()
+        && updates.computeIfAbsent(columns, _ -> new ArrayList<>()).add(parameters);
+  }
+
+  void writeChanges(Session session) throws SQLException {
+    String keyCondition = joinAssignments(table.getKeyColumns(), " AND ");
+    session.executeBatch("DELETE FROM " + table + " WHERE " + keyCondition, deletions);
+    session.executeBatch(
+        "INSERT INTO %s (%s) VALUES (%s)"
+            .formatted(
+                table,
+                Schema.joinColumns(table.getColumns()),
+                Sql.repeatText("?", table.getColumns().size())),
+        insertions);
+    for (var update : updates.entrySet()) {
+      session.executeBatch(
+          "UPDATE %s SET %s WHERE %s"
+              .formatted(table, joinAssignments(update.getKey(), ", "), keyCondition),
+          update.getValue());
+    }
+  }
+
+  private static String joinAssignments(List<Column> columns, String separator) {
+    return columns.stream().map(column -> column + " = ?").collect(joining(separator));
+  }
+}

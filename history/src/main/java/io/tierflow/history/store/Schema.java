@@ -1,0 +1,60 @@
+package io.tierflow.history.store;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Creates the tables and their indexes. */
+public final class Schema {
+  /** The key of the row of {@link Table#STATUS}. Any change of a table needs a new version. */
+  public static final long VERSION = 1;
+
+  private Schema() {}
+
+  /** Does nothing if the table exists. */
+  public static void createTable(Database database, Session session, Table table)
+      throws SQLException {
+    session.executeUpdate(
+        Sql.formatSql(
+            "CREATE TABLE IF NOT EXISTS %s (%s, PRIMARY KEY (%s)) %s",
+            table,
+            table.getColumns().stream()
+                .map(column -> defineColumn(database, column))
+                .collect(joining(", ")),
+            joinColumns(table.getKeyColumns()),
+            database.getTableOptions()));
+    for (Index index : Index.getIndexes(table)) {
+      session.executeUpdate(Sql.createSql(defineIndex(index)));
+    }
+  }
+
+  private static String defineColumn(Database database, Column column) {
+    return column
+        + " "
+        + (column.isText() ? database.getTextType() : "BIGINT")
+        + (column.isNullable() ? "" : " NOT NULL");
+  }
+
+  /** The primary key follows the index's columns, as it does in the order of every search. */
+  private static String defineIndex(Index index) {
+    return "CREATE INDEX IF NOT EXISTS %s_by_%s ON %s (%s)%s"
+        .formatted(
+            index.table(),
+            index.columns().getFirst(),
+            index.table(),
+            Stream.concat(index.columns().stream(), index.table().getKeyColumns().stream())
+                .distinct()
+                .map(column ->
+                    Index.isPrefixIndexed(column)
+                        ? Index.selectPrefix(column.toString())
+                        : column.toString())
+                .collect(joining(", ")),
+            index.predicate().isEmpty() ? "" : " WHERE " + index.predicate());
+  }
+
+  static String joinColumns(List<Column> columns) {
+    return columns.stream().map(Column::toString).collect(joining(", "));
+  }
+}

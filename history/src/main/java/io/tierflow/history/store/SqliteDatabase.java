@@ -1,0 +1,98 @@
+package io.tierflow.history.store;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.sqlite.ProgressHandler;
+import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+
+/**
+ * The embedded database. It avoids DriverManager, which would load every driver on the class path.
+ * See journal/history-store.md for the settings.
+ */
+public final class SqliteDatabase implements Database {
+  private static final int PAGE_BYTES = 4096;
+  private static final int WRITER_CACHE_KIB = 64 << 10;
+  private static final int CHECKPOINT_BYTES = 128 << 20;
+  private static final int INSTRUCTIONS_PER_TIMEOUT_CHECK = 10_000;
+
+  private final Path file;
+
+  public SqliteDatabase(Path file) {
+    this.file = file;
+  }
+
+  @Override
+  public Connection openWriter() throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setPageSize(PAGE_BYTES);
+    config.setCacheSize(-WRITER_CACHE_KIB);
+    // A power loss can undo the last commits, together with their cursor, so they are read again.
+    config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
+    config.setWalAutocheckpoint(CHECKPOINT_BYTES / PAGE_BYTES);
+    config.setJournalSizeLimit(2 * CHECKPOINT_BYTES);
+    config.setGetGeneratedKeys(false);
+    Connection connection = openConnection(config);
+    // The driver applies its options in no fixed order, and this one would fix the page size.
+    try (var statement = connection.createStatement()) {
+      statement.execute("PRAGMA journal_mode = WAL");
+      connection.setAutoCommit(false);
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+    return connection;
+  }
+
+  @Override
+  public Connection openReader(Duration timeout) throws SQLException {
+    SQLiteConfig config = new SQLiteConfig();
+    config.setReadOnly(true);
+    config.setPragma(SQLiteConfig.Pragma.CASE_SENSITIVE_LIKE, "true");
+    Connection connection = openConnection(config);
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    // The write-ahead log grows for as long as a reader holds its snapshot.
+    ProgressHandler.setHandler(
+        connection,
+        INSTRUCTIONS_PER_TIMEOUT_CHECK,
+        new ProgressHandler() {
+          @Override
+          protected int progress() {
+            return System.nanoTime() - deadlineNanos > 0 ? 1 : 0;
+          }
+        });
+    connection.setAutoCommit(false);
+    return connection;
+  }
+
+  private Connection openConnection(SQLiteConfig config) throws SQLException {
+    return config.createConnection("jdbc:sqlite:" + file.toUri());
+  }
+
+  @Override
+  public boolean isTimeout(SQLException failure) {
+    return failure.getErrorCode() == SQLiteErrorCode.SQLITE_INTERRUPT.code;
+  }
+
+  @Override
+  public String getTextType() {
+    return "TEXT";
+  }
+
+  @Override
+  public String getTableOptions() {
+    return "WITHOUT ROWID";
+  }
+
+  @Override
+  public String selectListItems(String expression) {
+    return "json_each(" + expression + ")";
+  }
+
+  @Override
+  public String disableIndexes(String condition) {
+    return "+(" + condition + ")";
+  }
+}

@@ -1,0 +1,129 @@
+package io.tierflow.history.stream;
+
+import io.tierflow.history.stream.EventSource.EventStream;
+import io.tierflow.protocol.event.AcknowledgeRequest;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies events from a source to a sink. It holds one batch and reads nothing while the sink is
+ * down, so the backlog stays in the cluster. A cursor is acknowledged only after its write.
+ */
+public final class EventConsumer {
+  private static final Logger LOG = LoggerFactory.getLogger(EventConsumer.class);
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(10);
+
+  /**
+   * The delays of a consumer.
+   *
+   * @param linger how long a batch waits for more responses after its first
+   * @param maxBackoff the longest delay between attempts
+   * @param idleTimeout a stream that is silent for this long is replaced
+   */
+  public record Timing(Duration linger, Duration maxBackoff, Duration idleTimeout) {}
+
+  private final String name;
+  private final EventSource source;
+  private final EventSink.Factory sinks;
+  private final Timing timing;
+  private Duration backoff = MIN_BACKOFF;
+
+  /** Null until a write has included a cursor. It can be ahead of the cluster's copy. */
+  private @Nullable Cursor writtenCursor;
+
+  public EventConsumer(String name, EventSource source, EventSink.Factory sinks, Timing timing) {
+    this.name = name;
+    this.source = source;
+    this.sinks = sinks;
+    this.timing = timing;
+  }
+
+  /** Runs until the thread is interrupted, or throws {@link PermanentFailureException}. */
+  public void copyEvents() throws InterruptedException {
+    while (true) {
+      try (EventSink sink = sinks.openSink();
+          EventStream stream = source.openStream(createRequest(sink))) {
+        while (true) {
+          writeBatch(sink, readBatch(stream));
+          backoff = MIN_BACKOFF;
+        }
+      } catch (IOException e) {
+        LOG.warn("Consumer {} retries in {} ms: {}", name, backoff.toMillis(), e.getMessage());
+        Thread.sleep(backoff);
+        backoff = backoff.multipliedBy(2);
+        if (backoff.compareTo(timing.maxBackoff()) > 0) {
+          backoff = timing.maxBackoff();
+        }
+      }
+    }
+  }
+
+  private ReadRequest createRequest(EventSink sink) {
+    Cursor storedCursor = sink.getCursor();
+    Cursor cursor = storedCursor == null ? writtenCursor : storedCursor;
+    ReadRequest.Builder request = ReadRequest.newBuilder().setConsumer(name);
+    return (cursor == null ? request : request.setAfter(cursor)).build();
+  }
+
+  private List<ReadResponse> readBatch(EventStream stream)
+      throws IOException, InterruptedException {
+    ReadResponse response = stream.pollResponse(timing.idleTimeout());
+    if (response == null) {
+      throw new IOException(
+          "The stream sent nothing for " + timing.idleTimeout().toMillis() + " ms");
+    }
+    long deadlineNanos = System.nanoTime() + timing.linger().toNanos();
+    List<ReadResponse> batch = new ArrayList<>();
+    int byteCount = 0;
+    while (response != null) {
+      batch.add(response);
+      byteCount += response.getSerializedSize();
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      response =
+          byteCount < MAX_BATCH_BYTES && remainingNanos > 0
+              ? stream.pollResponse(Duration.ofNanos(remainingNanos))
+              : null;
+    }
+    return batch;
+  }
+
+  private void writeBatch(EventSink sink, List<ReadResponse> batch)
+      throws IOException, InterruptedException {
+    sink.writeResponses(batch);
+    Cursor cursor = writtenCursor;
+    for (ReadResponse response : batch) {
+      if (response.hasGap()) {
+        logGap(response.getGap());
+        cursor = response.getGap().getCursor();
+      }
+      if (response.hasResolved()) {
+        cursor = response.getResolved().getCursor();
+      }
+    }
+    if (cursor != null && !cursor.equals(writtenCursor)) {
+      writtenCursor = cursor;
+      source.sendAcknowledgement(
+          AcknowledgeRequest.newBuilder().setConsumer(name).setCursor(cursor).build());
+    }
+  }
+
+  private void logGap(Gap gap) {
+    if (gap.getCursor().getCheckpoint() > 0) {
+      LOG.warn(
+          "Consumer {} lacks events up to checkpoint {} ({}). Snapshots of running instances follow",
+          name,
+          gap.getCursor().getCheckpoint(),
+          gap.getCause());
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.tierflow.history.stream;
+
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to a destination of events. After an exception it is closed, and never reused. */
+public interface EventSink extends AutoCloseable {
+  /**
+   * Returns the cursor that the destination holds, which is empty before the first write. Returns
+   * null if the destination stores none, so that the cluster's copy applies.
+   */
+  @Nullable Cursor getCursor();
+
+  /**
+   * Returns once the destination has all of {@code responses}. After a failure it may have any
+   * prefix of each instance's events, which will be written again.
+   */
+  void writeResponses(List<ReadResponse> responses) throws IOException, InterruptedException;
+
+  @Override
+  void close() throws IOException;
+
+  /** Connects to the destination, at first and after each failure. */
+  @FunctionalInterface
+  interface Factory {
+    EventSink openSink() throws IOException;
+  }
+}

@@ -1,0 +1,25 @@
+package io.tierflow.history.stream;
+
+import io.tierflow.protocol.event.AcknowledgeRequest;
+import io.tierflow.protocol.event.ReadRequest;
+import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The service tierflow.v1.Events. An IOException means that a new stream may succeed. */
+public interface EventSource {
+  EventStream openStream(ReadRequest request) throws IOException;
+
+  /** Must not block or throw. A lost acknowledgement costs only a longer redelivery. */
+  void sendAcknowledgement(AcknowledgeRequest request);
+
+  /** One call of Read. It buffers a bounded number of responses. */
+  interface EventStream extends AutoCloseable {
+    /** Returns null after {@code timeout}. The end of the stream is an IOException. */
+    @Nullable ReadResponse pollResponse(Duration timeout) throws IOException, InterruptedException;
+
+    @Override
+    void close();
+  }
+}
