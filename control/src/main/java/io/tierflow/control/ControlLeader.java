@@ -55,6 +55,7 @@ final class ControlLeader {
   private final MetadataPublisher publisher;
   private final MemberMonitor members;
   private final PurgeWatermark watermark;
+  private final CheckpointCounter checkpoints;
   private final DefinitionReclaimer reclaimer;
   private final SlotMover mover;
   private final ResizeCoordinator resizes;
@@ -97,6 +98,7 @@ final class ControlLeader {
     publisher = new MetadataPublisher(channel, session.getTerm(), committed);
     members = new MemberMonitor(state, channel, settings.replacementDelayMillis());
     watermark = new PurgeWatermark(state, channel);
+    checkpoints = new CheckpointCounter(state, statistics, channel.context.loop());
     reclaimer =
         new DefinitionReclaimer(state, deployments, session, channel.context, this::proposeChanges);
     mover = new SlotMover(state, statistics, settings.moveBytesPerSecond());
@@ -116,6 +118,7 @@ final class ControlLeader {
   /** The first entry records this leader. Its delta makes every node send its reports. */
   void start() {
     recordControlGroup();
+    checkpoints.raiseCheckpoint();
     proposeChanges(MutationBatch.newBuilder());
     scheduleTick();
   }
@@ -286,7 +289,12 @@ final class ControlLeader {
     scheduleTick();
     elapsedMillis += TICK_MILLIS;
     members.onTick(TICK_MILLIS);
-    watermark.onTick(TICK_MILLIS);
+    if (watermark.onTick(TICK_MILLIS)) {
+      // Both have the same period. In one entry, the checkpoint adds no write to an idle cluster.
+      checkpoints.raiseCheckpoint();
+    } else {
+      checkpoints.onTick(TICK_MILLIS);
+    }
     reclaimer.onTick(TICK_MILLIS);
     status.onTick(TICK_MILLIS);
     if (elapsedMillis % PLAN_INTERVAL_MILLIS == 0) {

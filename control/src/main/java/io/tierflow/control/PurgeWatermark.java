@@ -62,12 +62,13 @@ final class PurgeWatermark {
     slots.stream().forEach(slot -> boundMillisBySlot[slot] = report.getPurgeBoundMillis());
   }
 
-  void onTick(long tickMillis) {
+  /** Returns whether a round has ended. */
+  boolean onTick(long tickMillis) {
     roundMillis += tickMillis;
     long minimumMillis =
         roundMillis < MIN_ROUND_MILLIS ? 0 : Arrays.stream(boundMillisBySlot).min().orElseThrow();
     if (minimumMillis == 0) {
-      return;
+      return false;
     }
     long watermarkMillis = Math.min(previousMinimumMillis, minimumMillis);
     // It goes back after a clock error is corrected. A lower value only delays purges.
@@ -78,5 +79,6 @@ final class PurgeWatermark {
     round = channel.createNonce();
     roundMillis = 0;
     Arrays.fill(boundMillisBySlot, 0);
+    return true;
   }
 }

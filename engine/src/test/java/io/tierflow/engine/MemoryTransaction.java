@@ -51,6 +51,11 @@ final class MemoryTransaction implements Transaction {
   }
 
   @Override
+  public long getCheckpoint() {
+    return 1;
+  }
+
+  @Override
   public int getFeatureLevel() {
     return FeatureLevels.SUPPORTED.getMax();
   }

@@ -136,7 +136,7 @@ final class ServerFixture
   }
 
   private void sendToGateway(int fromNodeId, int toNodeId, Envelope envelope) {
-    execute(() -> core.onResponses(fromNodeId, envelope.getResponses()));
+    execute(() -> core.onResponses(fromNodeId, envelope));
   }
 
   @Override

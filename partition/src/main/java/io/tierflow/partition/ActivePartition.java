@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class ActivePartition {
   private static final long REPORT_INTERVAL_MILLIS = 1000;
 
-  /** An idle partition commits its time this often, so that the purge watermark advances. */
+  /**
+   * An idle partition commits its time at least this often, so that the purge watermark advances.
+   * The entries for new checkpoints usually suffice.
+   */
   private static final long IDLE_COMMIT_INTERVAL_MILLIS = 5000;
 
   private final PartitionState state;
@@ -103,6 +106,9 @@ final class ActivePartition {
   }
 
   void onMessage(int fromNodeId, Envelope envelope) {
+    if (state.counters.causalContext.mergeEnvelope(envelope)) {
+      state.pipeline.requestHeaderWrite();
+    }
     if (envelope.hasRequests()) {
       RequestBatch batch = envelope.getRequests();
       engine.recordGatewayContact(new GatewayId(fromNodeId, batch.getGatewayIncarnation()));
@@ -121,8 +127,9 @@ final class ActivePartition {
   }
 
   void onMetadataChanged() {
-    state.counters.featureLevel =
-        Math.max(state.counters.featureLevel, state.environment.metadata.getFeatureLevel());
+    if (state.counters.causalContext.mergeMetadata(state.environment.metadata)) {
+      state.pipeline.requestHeaderWrite();
+    }
     SlotMapCheck.applyMissedMoves(state, engine);
     recordedDeploymentSequence =
         state.environment.metadata.getGroupsList().stream()
@@ -243,6 +250,7 @@ final class ActivePartition {
             .setDeploymentFailure(deployments.getFailure())
             .setPurgeBoundMillis(Math.min(engine.getPurgeBoundMillis(), committedTimeMillis))
             .setIsCongested(state.environment.congestion.wasRecentlyCongested())
+            .setCheckpoint(state.counters.causalContext.getCheckpoint())
             .setStateBytes(stateBytes);
     Optional.ofNullable(referenceScanner)
         .map(ReferenceScanner::getResult)

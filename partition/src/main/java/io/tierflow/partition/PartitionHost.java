@@ -13,6 +13,7 @@ import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotAssignment;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
@@ -47,12 +48,19 @@ public final class PartitionHost {
   public PartitionHost(
       LoopContext context,
       PartitionSettings settings,
+      VersionRange featureLevels,
       ReportSink reportSink,
       PartitionObserver observer,
       Function<EngineHost, Engine> engineFactory) {
     environment =
         new PartitionEnvironment(
-            context, settings, reportSink, observer, engineFactory, this::proposeBatches);
+            context,
+            settings,
+            featureLevels,
+            reportSink,
+            observer,
+            engineFactory,
+            this::proposeBatches);
   }
 
   public void start() {

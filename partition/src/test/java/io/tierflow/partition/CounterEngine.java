@@ -55,7 +55,12 @@ record CounterEngine(EngineHost host) implements Engine {
     Response response =
         Response.newBuilder()
             .setCallId(request.getCallId())
-            .setKey(message.getName().equals("level") ? transaction.getFeatureLevel() : count)
+            .setKey(
+                switch (message.getName()) {
+                  case "level" -> transaction.getFeatureLevel();
+                  case "checkpoint" -> transaction.getCheckpoint();
+                  default -> count;
+                })
             .build();
     transaction.runAfterSuccess(() -> host.sendResponse(gateway, response));
   }

@@ -4,6 +4,7 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.partition.host.PartitionObserver;
 import io.tierflow.partition.host.PartitionSettings;
 import io.tierflow.partition.host.ReportSink;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Deployment;
@@ -55,6 +56,7 @@ final class PartitionFixture implements Network, ReportSink {
         new PartitionHost(
             context,
             settings,
+            FeatureLevels.SUPPORTED,
             this,
             new PartitionObserver() {},
             engineHost -> {
@@ -125,6 +127,10 @@ final class PartitionFixture implements Network, ReportSink {
 
   void publishFeatureLevel(int level) {
     host.onMetadata(metadata.setFeatureLevel(level).build());
+  }
+
+  void publishCheckpoint(long checkpoint) {
+    host.onMetadata(metadata.setCheckpoint(checkpoint).build());
   }
 
   void publishMove(SlotMove move, SlotMove.Phase phase) {

@@ -26,6 +26,13 @@ public interface Transaction {
   int getFeatureLevel();
 
   /**
+   * Returns the partition's checkpoint number. It is constant within the transaction, and never
+   * goes back for a slot, across terms and moves. It is at least that of every transaction that
+   * caused this one, and at most that of the entry which commits it.
+   */
+  long getCheckpoint();
+
+  /**
    * Returns the slot's time, which measures durations. It is constant within the transaction and
    * never goes back, but after a clock error it differs from the calendar and from other slots.
    */

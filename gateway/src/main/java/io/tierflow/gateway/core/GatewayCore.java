@@ -28,6 +28,7 @@ import io.tierflow.gateway.routing.PartitionChannel;
 import io.tierflow.gateway.routing.RequestRouter;
 import io.tierflow.gateway.routing.RoutingFailures;
 import io.tierflow.protocol.schema.AwaitResult;
+import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Lease;
@@ -82,16 +83,22 @@ public final class GatewayCore {
     }
   }
 
-  /** Adopts only the slot map and the groups, which need not be durable on this node. */
+  /**
+   * Adopts only what need not be durable on this node: the slot map, the groups and the causal
+   * context.
+   */
   public void updateRouting(Metadata committed) {
     if (committed.getIndex() >= routingMetadata.getIndex()) {
       routingMetadata = committed;
+      context.causalContext.mergeMetadata(committed);
       router.mergeMetadata(committed);
     }
   }
 
-  public void onResponses(int fromNodeId, ResponseBatch batch) {
+  public void onResponses(int fromNodeId, Envelope envelope) {
+    ResponseBatch batch = envelope.getResponses();
     if (batch.getGatewayIncarnation() == context.incarnation) {
+      context.causalContext.mergeEnvelope(envelope);
       router.handleResponses(fromNodeId, batch);
       jobs.handleEvents(batch);
     }
@@ -313,6 +320,13 @@ public final class GatewayCore {
   /** Returns the newest metadata. Thread-safe. */
   public Metadata getMetadata() {
     return metadata;
+  }
+
+  /**
+   * A call may use a feature only if this is at least the level that introduced it. Thread-safe.
+   */
+  public int getFeatureLevel() {
+    return context.causalContext.getFeatureLevel();
   }
 
   /** Returns the newest committed members, groups and slot map. It may lack the deployments. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tierflow.gateway.call.CallObserver;
 import io.tierflow.gateway.call.GatewaySettings;
+import io.tierflow.protocol.CausalContext;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
@@ -16,6 +17,9 @@ public final class CoreContext {
   public final GatewaySettings settings;
   public final long incarnation;
   public final AdmissionGates gates = new AdmissionGates();
+
+  /** A gateway passes causes between partitions: its responses decide its later requests. */
+  public final CausalContext causalContext = new CausalContext();
 
   /** The channels that a flush visits. With many partitions, most are idle at any time. */
   final List<PartitionChannel> activeChannels = new ArrayList<>();

@@ -136,7 +136,8 @@ public final class LeaderLink {
     context
         .node
         .network()
-        .send(leader.getNodeId(), Envelope.newBuilder().setRequests(batch).build());
+        .send(
+            leader.getNodeId(), context.causalContext.createEnvelope().setRequests(batch).build());
   }
 
   /** Probes now if a probe is due, and keeps probing while the link is suspended and needed. */

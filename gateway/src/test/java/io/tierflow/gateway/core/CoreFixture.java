@@ -114,8 +114,7 @@ final class CoreFixture {
         attachProcess(
             process,
             (from, envelope) ->
-                responseRunner.execute(
-                    () -> gateways.get(index).onResponses(from, envelope.getResponses())),
+                responseRunner.execute(() -> gateways.get(index).onResponses(from, envelope)),
             peer -> gateways.get(index).onConnectionReset(peer));
     gatewayProcesses.add(process);
     gateways.add(new GatewayCore(process.createLoopContext(endpoint), settings));

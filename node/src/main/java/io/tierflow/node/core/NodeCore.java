@@ -70,6 +70,7 @@ public final class NodeCore implements Network.Listener {
   private final HealthMonitor healthMonitor;
   private final RecoveryCommands recoveryCommands;
   private final long diskId;
+  private final int maxFeatureLevel;
   private final String grpcAddress;
   private final Map<Integer, Long> lastProbeNanosByNode = new TreeMap<>();
   private Metadata metadata = Metadata.getDefaultInstance();
@@ -127,6 +128,7 @@ public final class NodeCore implements Network.Listener {
     clusterHealth = new ClusterHealthTracker(context);
     healthMonitor = new HealthMonitor(context, settings.health(), replicaLoops);
     diskId = disk.log().getDiskId();
+    maxFeatureLevel = settings.getFeatureLevels().getMax();
     statusCollector = new StatusCollector(context, control, this::getMetadata);
     recoveryCommands = new RecoveryCommands(context, statusCollector, control, replicaLoops);
   }
@@ -236,9 +238,19 @@ public final class NodeCore implements Network.Listener {
     relay.onMessage(fromNodeId, envelope);
   }
 
+  /**
+   * Only a member of this history may raise a feature level. A node whose build lacks the level
+   * stops when it receives the metadata, and must not misread anything until then.
+   */
+  private boolean isAcceptable(int fromNodeId, Envelope envelope) {
+    int level = envelope.getFeatureLevel();
+    return (ACCEPTED_FROM_ANY_NODE.contains(envelope.getBodyCase())
+            && level <= gateway.getFeatureLevel())
+        || (level <= maxFeatureLevel && control.acceptSender(fromNodeId));
+  }
+
   private void dispatchEnvelope(int fromNodeId, Envelope envelope) {
-    if (!ACCEPTED_FROM_ANY_NODE.contains(envelope.getBodyCase())
-        && !control.acceptSender(fromNodeId)) {
+    if (!isAcceptable(fromNodeId, envelope)) {
       return;
     }
     switch (envelope.getBodyCase()) {
@@ -259,7 +271,7 @@ public final class NodeCore implements Network.Listener {
           sendToPartition(envelope.getSlotCommands().getPartitionId(), fromNodeId, envelope);
       case HANDOFF ->
           sendToPartition(envelope.getHandoff().getToPartitionId(), fromNodeId, envelope);
-      case RESPONSES -> gateway.onResponses(fromNodeId, envelope.getResponses());
+      case RESPONSES -> gateway.onResponses(fromNodeId, envelope);
       case LEADER -> onLeaderHint(envelope.getLeader());
       case SLOT_OWNER ->
           replicaLoops.runOnPartitionLoops(

@@ -4,6 +4,7 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.node.health.HealthSettings;
 import io.tierflow.partition.host.PartitionSettings;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.raft.api.RaftSettings;
 
 /**
@@ -33,5 +34,10 @@ public record CoreSettings(
         gateway,
         HealthSettings.create(raft, HealthSettings.DEFAULT_SLOW_DELAY),
         0);
+  }
+
+  /** Returns the levels at which this node can run. */
+  public VersionRange getFeatureLevels() {
+    return control.localMember().getFeatureLevels();
   }
 }

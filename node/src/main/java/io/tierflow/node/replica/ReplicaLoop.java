@@ -53,7 +53,13 @@ public final class ReplicaLoop {
     this.listener = listener;
     EventForwarder forwarder = new EventForwarder();
     partitions =
-        new PartitionHost(context, settings.partition(), forwarder, observer, engineFactory);
+        new PartitionHost(
+            context,
+            settings.partition(),
+            settings.getFeatureLevels(),
+            forwarder,
+            observer,
+            engineFactory);
     replicas =
         new ReplicaHost(
             context,

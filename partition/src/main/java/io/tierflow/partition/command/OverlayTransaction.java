@@ -75,7 +75,12 @@ final class OverlayTransaction implements Transaction {
 
   @Override
   public int getFeatureLevel() {
-    return counters.featureLevel;
+    return counters.causalContext.getFeatureLevel();
+  }
+
+  @Override
+  public long getCheckpoint() {
+    return counters.causalContext.getCheckpoint();
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tierflow.partition.commit.SlotDirectory;
 import io.tierflow.partition.commit.StateOverlay;
 import io.tierflow.partition.compression.DecompressingReader;
 import io.tierflow.partition.host.PartitionEnvironment;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
@@ -49,6 +50,7 @@ public final class PartitionState {
             .setTerm(session.getTerm())
             .setNodeId(environment.context.nodeId())
             .build();
+    FeatureLevels.checkReadable("a partition", header.getFeatureLevel(), environment.featureLevels);
     counters = new PartitionCounters();
     counters.mergeHeader(header);
     counters.loadTime(header);

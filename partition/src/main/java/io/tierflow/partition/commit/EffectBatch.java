@@ -2,9 +2,9 @@ package io.tierflow.partition.commit;
 
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.partition.host.PartitionEnvironment;
+import io.tierflow.protocol.CausalContext;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.RoutingTable;
-import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.JobEvent;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Response;
@@ -92,10 +92,11 @@ public final class EffectBatch {
           .context
           .network()
           .send(
-              effects.gateway.nodeId(), Envelope.newBuilder().setResponses(effects.batch).build());
+              effects.gateway.nodeId(),
+              counters.causalContext.createEnvelope().setResponses(effects.batch).build());
     }
     if (!slotCommands.isEmpty()) {
-      sendSlotCommands(environment);
+      sendSlotCommands(environment, counters.causalContext);
     }
     actions.forEach(Runnable::run);
   }
@@ -111,7 +112,7 @@ public final class EffectBatch {
     return effects.batch;
   }
 
-  private void sendSlotCommands(PartitionEnvironment environment) {
+  private void sendSlotCommands(PartitionEnvironment environment, CausalContext causalContext) {
     Map<Integer, List<SlotCommand>> commandsByPartition = new TreeMap<>();
     for (SlotCommand command : slotCommands) {
       int partitionId = environment.routingTable.getPartitionId(command.getSlot());
@@ -126,7 +127,8 @@ public final class EffectBatch {
           batch.addCommands(commands.get(start));
           bytes += commands.get(start).getSerializedSize();
         }
-        environment.sendToLeader(partitionId, Envelope.newBuilder().setSlotCommands(batch).build());
+        environment.sendToLeader(
+            partitionId, causalContext.createEnvelope().setSlotCommands(batch).build());
       }
     });
   }

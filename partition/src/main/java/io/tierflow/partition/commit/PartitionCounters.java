@@ -1,7 +1,7 @@
 package io.tierflow.partition.commit;
 
 import com.google.protobuf.ByteString;
-import io.tierflow.protocol.FeatureLevels;
+import io.tierflow.protocol.CausalContext;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.TimeOffsets;
@@ -35,8 +35,11 @@ public final class PartitionCounters {
   public List<Long> referencedSealedKeys = List.of();
   public boolean retainsDefinitions;
 
-  /** Every entry carries the header, so no record commits before the level that permitted it. */
-  public int featureLevel = FeatureLevels.SUPPORTED.getMin();
+  /**
+   * Every entry carries the header as of its proposal, so no record commits before the level that
+   * permitted it, or with a lower checkpoint than its cause.
+   */
+  public final CausalContext causalContext = new CausalContext();
 
   public void loadTime(PartitionHeader stored) {
     timeMillis = stored.getTimeMillis();
@@ -48,8 +51,7 @@ public final class PartitionCounters {
 
   /** Merges what may only grow, except the deployments, from a stored or foreign header. */
   public void mergeHeader(PartitionHeader header) {
-    FeatureLevels.checkReadable("a partition", header.getFeatureLevel(), FeatureLevels.SUPPORTED);
-    featureLevel = Math.max(featureLevel, header.getFeatureLevel());
+    causalContext.mergeHeader(header);
     nextKeyCounter = Math.max(nextKeyCounter, header.getNextKeyCounter());
     retainsDefinitions |= header.getRetainsDefinitions();
   }
@@ -70,7 +72,8 @@ public final class PartitionCounters {
         .setReferenceScanId(referenceScanId)
         .addAllReferencedSealedKeys(referencedSealedKeys)
         .setRetainsDefinitions(retainsDefinitions)
-        .setFeatureLevel(featureLevel)
+        .setFeatureLevel(causalContext.getFeatureLevel())
+        .setCheckpoint(causalContext.getCheckpoint())
         .build();
   }
 }

@@ -56,7 +56,10 @@ public final class HandoffTarget {
             .setIsCongested(state.environment.congestion.isCongested())
             .build();
     Envelope envelope =
-        Envelope.newBuilder()
+        state
+            .counters
+            .causalContext
+            .createEnvelope()
             .setHandoff(
                 HandoffMessage.newBuilder()
                     .setToPartitionId(chunk.getSourcePartitionId())

@@ -1,7 +1,6 @@
 package io.tierflow.partition.handoff;
 
 import io.tierflow.partition.command.PartitionState;
-import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.HandoffAck;
 import io.tierflow.protocol.schema.HandoffAttempt;
 import io.tierflow.protocol.schema.HandoffChunk;
@@ -259,7 +258,10 @@ final class OutgoingHandoff {
     int targetId = move.getTargetPartitionId();
     state.environment.sendToLeader(
         targetId,
-        Envelope.newBuilder()
+        state
+            .counters
+            .causalContext
+            .createEnvelope()
             .setHandoff(HandoffMessage.newBuilder().setToPartitionId(targetId).setChunk(message))
             .build());
   }

@@ -8,6 +8,7 @@ import io.tierflow.protocol.RoutingTable;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.BatchTrigger;
 import io.tierflow.runtime.CopyThrottle;
 import io.tierflow.runtime.LoopContext;
@@ -20,6 +21,10 @@ import java.util.function.Function;
 public final class PartitionEnvironment {
   public final LoopContext context;
   public final PartitionSettings settings;
+
+  /** The levels at which this node can run. */
+  public final VersionRange featureLevels;
+
   public final ReportSink reportSink;
   public final PartitionObserver observer;
   public final Function<EngineHost, Engine> engineFactory;
@@ -56,12 +61,14 @@ public final class PartitionEnvironment {
   public PartitionEnvironment(
       LoopContext context,
       PartitionSettings settings,
+      VersionRange featureLevels,
       ReportSink reportSink,
       PartitionObserver observer,
       Function<EngineHost, Engine> engineFactory,
       Runnable proposeBatches) {
     this.context = context;
     this.settings = settings;
+    this.featureLevels = featureLevels;
     this.reportSink = reportSink;
     this.observer = observer;
     this.engineFactory = engineFactory;

@@ -26,6 +26,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
 
   private final ArrayDeque<List<Undo>> unflushedWrites = new ArrayDeque<>();
   private final List<SimulatedExport> exports = new ArrayList<>();
+  private Consumer<List<MutationBatch>> batchListener = _ -> {};
   private Runnable writeListener = () -> {};
   private long stateHash;
   private long sizeBytes;
@@ -42,6 +43,7 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
     if (discarded) {
       return;
     }
+    batchListener.accept(batches);
     List<Undo> undoLog = new ArrayList<>();
     for (MutationBatch batch : batches) {
       for (Mutation mutation : batch.getMutationsList()) {
@@ -165,6 +167,10 @@ public final class SimulatedKeyValueStore extends SortedRecords implements KeyVa
       unflushedWrites.removeLast().reversed().forEach(undo -> setValue(undo.key, undo.value));
     }
     flush();
+  }
+
+  void setBatchListener(Consumer<List<MutationBatch>> listener) {
+    batchListener = listener;
   }
 
   void setWriteListener(Runnable listener) {

@@ -18,9 +18,15 @@ import java.util.stream.Stream;
 
 /** The key-value stores of one machine. Call {@link #simulateCrash} whenever its process ends. */
 public final class SimulatedStateStorage implements StateStorage {
+  /** Receives the batches of a group's current store before that store holds them. */
+  public interface BatchListener {
+    void beforeWrite(int groupId, SimulatedKeyValueStore store, List<MutationBatch> batches);
+  }
+
   private final RandomGenerator random;
   private final TreeMap<Integer, SimulatedKeyValueStore> stores = new TreeMap<>();
   private final TreeMap<Integer, SimulatedKeyValueStore> stagingStores = new TreeMap<>();
+  private BatchListener batchListener = (_, _, _) -> {};
   private ObjIntConsumer<SimulatedKeyValueStore> writeListener = (_, _) -> {};
   private long capacityBytes = Long.MAX_VALUE;
   private long minFreeBytes;
@@ -136,6 +142,10 @@ public final class SimulatedStateStorage implements StateStorage {
     };
   }
 
+  public void setBatchListener(BatchListener listener) {
+    batchListener = listener;
+  }
+
   private SimulatedKeyValueStore createStagingStore() {
     SimulatedKeyValueStore store = new SimulatedKeyValueStore();
     store.setWriteListener(this::checkCapacity);
@@ -169,6 +179,7 @@ public final class SimulatedStateStorage implements StateStorage {
 
   private void installStore(int groupId, SimulatedKeyValueStore store) {
     store.enableCache(2);
+    store.setBatchListener(batches -> batchListener.beforeWrite(groupId, store, batches));
     store.setWriteListener(() -> {
       checkCapacity();
       writeListener.accept(store, groupId);

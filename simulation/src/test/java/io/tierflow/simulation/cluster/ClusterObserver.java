@@ -2,7 +2,9 @@ package io.tierflow.simulation.cluster;
 
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.MutationBatch;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
+import java.util.List;
 
 /** Receives the events of all nodes. Implementations must not call into a node's mutators. */
 public interface ClusterObserver {
@@ -18,6 +20,10 @@ public interface ClusterObserver {
   default void onCommandFailed() {}
 
   default void onMessageSent(int fromNodeId, int toNodeId, Envelope envelope) {}
+
+  /** {@code store} is about to apply these committed entries. Each replica reports them. */
+  default void beforeEntriesApplied(
+      int groupId, SimulatedKeyValueStore store, List<MutationBatch> entries) {}
 
   /** {@code store} has applied the group's committed entries up to {@code appliedIndex}. */
   default void onStoreWritten(

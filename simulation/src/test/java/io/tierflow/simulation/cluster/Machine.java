@@ -59,6 +59,10 @@ public final class Machine {
     disk = new MachineDisk(scheduler.getRandom().split());
     disk.getState().setCapacity(MachineDisk.CAPACITY_BYTES, MachineDisk.MIN_FREE_BYTES);
     disk.getState().setWriteListener(this::onStoreWritten);
+    disk.getState()
+        .setBatchListener((groupId, store, entries) ->
+            cluster.notifyObservers(
+                observer -> observer.beforeEntriesApplied(groupId, store, entries)));
   }
 
   public int getNodeId() {

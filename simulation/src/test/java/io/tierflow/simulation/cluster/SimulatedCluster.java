@@ -9,6 +9,7 @@ import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.simulation.invariant.CheckpointCutInvariant;
 import io.tierflow.simulation.invariant.EngineFencingInvariant;
 import io.tierflow.simulation.invariant.LeaderRecordInvariant;
 import io.tierflow.simulation.invariant.PartitionTimeInvariant;
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
 
   private final Scheduler scheduler;
   private final PartitionTimeInvariant timeInvariant;
+  private final CheckpointCutInvariant cutInvariant = new CheckpointCutInvariant();
   private final ClusterSettings settings;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
@@ -65,6 +67,7 @@ public final class SimulatedCluster {
     network.setLatency(settings.networkLatency());
     network.addFilter(this::observeMessage);
     addInvariants();
+    observers.add(cutInvariant);
     for (int index = 0; index < settings.nodeCount(); index++) {
       addMachine();
     }
@@ -189,7 +192,14 @@ public final class SimulatedCluster {
     observers.add(observer);
   }
 
-  /** For a restore beyond the limit of damaged disks, after which indexes and terms repeat. */
+  public int getCheckedCutCount() {
+    return cutInvariant.getCheckedCutCount();
+  }
+
+  /**
+   * For a restore beyond the limit of damaged disks, after which indexes and terms repeat. The cuts
+   * of logs that have lost entries are not checked.
+   */
   public void forgetHistory() {
     observers.clear();
     addInvariants();

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * engine serves them before its own store shows it.
  */
 public final class SlotTransferInvariant implements ClusterObserver {
-  private static final ByteString HEADER_KEY =
+  static final ByteString HEADER_KEY =
       StorageKeys.getPrefix(StorageKeys.PARTITION_NAMESPACE).concat(ByteString.copyFromUtf8("h"));
 
   /** The last header that a store held while it owned the slots. */
@@ -94,7 +94,7 @@ public final class SlotTransferInvariant implements ClusterObserver {
                         .toList()));
   }
 
-  private static void reportMissingDictionary(int dictionaryId) {
+  static void reportMissingDictionary(int dictionaryId) {
     Violation.require(
         false, "a store holds the dictionaries of its values", () -> "id " + dictionaryId);
   }
@@ -118,7 +118,7 @@ public final class SlotTransferInvariant implements ClusterObserver {
             .getOffsetMillis(assignment.getSlots().getStart());
   }
 
-  private static <T> T parseRecord(Parser<T> parser, ByteString bytes) {
+  static <T> T parseRecord(Parser<T> parser, ByteString bytes) {
     try {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {

@@ -14,6 +14,7 @@ import io.tierflow.simulation.invariant.Violation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,17 @@ public final class ClusterClient {
 
   public void sendOnce(
       Request.Builder request, @Nullable String idempotencyKey, Consumer<CallResult> callback) {
+    sendOnce(cluster::pickRunningNode, request, idempotencyKey, callback);
+  }
+
+  /** {@code gateways} returns a running node, or null to be asked again later. */
+  void sendOnce(
+      Supplier<@Nullable RunningNode> gateways,
+      Request.Builder request,
+      @Nullable String idempotencyKey,
+      Consumer<CallResult> callback) {
     callGateway(
+        gateways,
         (node, timeoutMillis, onResult) -> {
           Request addressed = addressRequest(node, request, idempotencyKey);
           if (addressed == null) {
@@ -87,6 +98,7 @@ public final class ClusterClient {
 
   public void sendControlOnce(ControlRequest request, Consumer<ControlResponse> callback) {
     callGateway(
+        cluster::pickRunningNode,
         (node, timeoutMillis, onResult) ->
             node.core().getControlPlane().submitRequest(request, timeoutMillis, onResult),
         ControlResponse.newBuilder().setStatus(ControlResponse.Status.TIMEOUT).build(),
@@ -142,10 +154,14 @@ public final class ClusterClient {
         : Requests.addressToSlot(request);
   }
 
-  private <T> void callGateway(Call<T> call, T unknownResult, Consumer<T> callback) {
-    RunningNode node = cluster.pickRunningNode();
+  private <T> void callGateway(
+      Supplier<@Nullable RunningNode> gateways,
+      Call<T> call,
+      T unknownResult,
+      Consumer<T> callback) {
+    RunningNode node = gateways.get();
     if (node == null) {
-      retryLater(() -> callGateway(call, unknownResult, callback));
+      retryLater(() -> callGateway(gateways, call, unknownResult, callback));
       return;
     }
     long timeoutMillis = random.nextInt(4) == 0 ? random.nextLong(20, 1_000) : 4_000;

@@ -81,6 +81,20 @@ public final class Commands {
         .setCancelInstance(CancelInstance.newBuilder().setInstanceKey(instanceKey));
   }
 
+  /**
+   * The instance is in the slot of {@code id}, and collects the values of {@link #publishValue}.
+   */
+  public static Request.Builder createCollector(String id, String correlationKey) {
+    ObjectNode variables = createVariables(id).put("key", correlationKey).put("closed", false);
+    variables.putArray("received");
+    return createInstance("message-boundary", variables);
+  }
+
+  public static Request.Builder publishValue(String correlationKey, String value) {
+    return publishMessage(
+        "event", correlationKey, 0, JSON.createObjectNode().put("value", value).put("last", false));
+  }
+
   public static Request.Builder createRegister(String id) {
     return createInstance("register", createVariables(id));
   }
