@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       LocalCommand.class,
       StatusCommand.class,
       ResizeCommand.class,
+      UpgradeCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,
       InstanceCommand.class,

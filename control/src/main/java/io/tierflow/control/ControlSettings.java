@@ -3,7 +3,9 @@ package io.tierflow.control;
 import io.tierflow.control.placement.ReplicaLimit;
 import io.tierflow.control.placement.ResizeCoordinator;
 import io.tierflow.protocol.FeatureLevels;
+import io.tierflow.protocol.Release;
 import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.schema.VersionRange;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,6 +63,7 @@ public record ControlSettings(
             .setGrpcAddress(grpcAddress)
             .setHttpAddress(httpAddress)
             .setFeatureLevels(FeatureLevels.SUPPORTED)
+            .setRelease(Release.VERSION)
             .build();
     return new ControlSettings(
         localMember,
@@ -75,6 +78,11 @@ public record ControlSettings(
 
   public ControlSettings withZone(String zone) {
     return copyWith(copy -> copy.member = localMember.toBuilder().setZone(zone).build());
+  }
+
+  /** Lets a test stand in for another build. */
+  public ControlSettings withFeatureLevels(VersionRange levels) {
+    return copyWith(copy -> copy.member = localMember.toBuilder().setFeatureLevels(levels).build());
   }
 
   public ControlSettings withInitialPartitions(int partitionCount, int replicationFactor) {

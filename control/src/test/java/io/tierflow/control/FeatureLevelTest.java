@@ -54,6 +54,18 @@ class FeatureLevelTest {
   }
 
   @Test
+  void aMemberThatIsDownBlocksTheRaiseWhateverItHasReported() {
+    cluster.nodes.forEach(node -> setLevels(node, 2, 2));
+    cluster.startNodes().nodes.forEach(node -> restartNode(node, 3));
+    cluster.runSeconds(10);
+    cluster.nodes.getLast().killProcess();
+    cluster.runSeconds(10);
+    assertThat(cluster.getMetadata().getMembers(2).getFeatureLevels().getMax()).isEqualTo(3);
+
+    cluster.expectRefusal(createRaise(3), "node 2 is down");
+  }
+
+  @Test
   void anOlderBuildStopsBeforeItPublishesAHigherLevel() {
     cluster.nodes.forEach(node -> setLevels(node, 2, 3));
     TestNode node = cluster.startNodes().nodes.getLast();
@@ -80,19 +92,8 @@ class FeatureLevelTest {
   }
 
   private static void setLevels(TestNode node, int min, int max) {
-    ControlSettings settings = node.settings;
     node.settings =
-        new ControlSettings(
-            settings.localMember().toBuilder()
-                .setFeatureLevels(VersionRange.newBuilder().setMin(min).setMax(max))
-                .build(),
-            settings.initialMembers(),
-            settings.initialPartitionCount(),
-            settings.initialReplicationFactor(),
-            settings.replacementDelayMillis(),
-            settings.moveBytesPerSecond(),
-            settings.hotPartitionDelayMillis(),
-            settings.initializesAutomatically());
+        node.settings.withFeatureLevels(VersionRange.newBuilder().setMin(min).setMax(max).build());
   }
 
   private static ControlRequest createRaise(int level) {

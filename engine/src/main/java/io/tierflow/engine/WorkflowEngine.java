@@ -7,6 +7,7 @@ import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
 import io.tierflow.engine.api.GatewayId;
 import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.InstallationException;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
@@ -53,7 +54,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** The engine: wires the transaction logic to the host and to the background indexes. */
 public final class WorkflowEngine implements Engine {
@@ -194,7 +194,8 @@ public final class WorkflowEngine implements Engine {
   }
 
   @Override
-  public @Nullable Installation prepareInstallation(Deployment summary, long nowMillis) {
+  public Installation prepareInstallation(Deployment summary, long nowMillis)
+      throws InstallationException {
     return installations.planInstallation(summary, nowMillis);
   }
 

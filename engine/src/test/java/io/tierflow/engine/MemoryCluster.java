@@ -1,6 +1,7 @@
 package io.tierflow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
@@ -191,7 +192,8 @@ final class MemoryCluster {
         contents.toBuilder().setSequence(deploymentsBySequence.size() + 1L).build();
     deploymentsBySequence.put(deployment.getSequence(), deployment);
     for (Partition partition : partitions) {
-      Installation installation = partition.engine.prepareInstallation(deployment, nowMillis);
+      Installation installation =
+          assertDoesNotThrow(() -> partition.engine.prepareInstallation(deployment, nowMillis));
       int[] position = {0};
       while (position[0] != Installation.FINISHED) {
         executeTransaction(

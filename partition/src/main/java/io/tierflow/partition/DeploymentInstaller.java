@@ -2,6 +2,7 @@ package io.tierflow.partition;
 
 import io.tierflow.engine.api.Engine;
 import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.InstallationException;
 import io.tierflow.engine.api.Transaction;
 import io.tierflow.partition.command.Command;
 import io.tierflow.partition.command.PartitionState;
@@ -15,7 +16,6 @@ import io.tierflow.runtime.LoopContext;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,14 +83,22 @@ final class DeploymentInstaller {
     context
         .bindExecutor(context.deploymentPool())
         .submit(
-            () -> Optional.ofNullable(engine.prepareInstallation(permitted, nowMillis)),
-            installation -> {
+            () -> planNextAction(permitted, nowMillis),
+            action -> {
               if (!state.ended) {
-                installation.ifPresentOrElse(
-                    this::submitStep,
-                    () -> retryLater("the leader is replacing its damaged copy of the contents"));
+                action.run();
               }
             });
+  }
+
+  /** Blocks. The result runs on the loop. */
+  private Runnable planNextAction(Deployment summary, long nowMillis) {
+    try {
+      Installation installation = engine.prepareInstallation(summary, nowMillis);
+      return () -> submitStep(installation);
+    } catch (InstallationException exception) {
+      return () -> retryLater(String.valueOf(exception.getMessage()));
+    }
   }
 
   /** A log that was restored from before the scan may hold instances that the scan did not see. */

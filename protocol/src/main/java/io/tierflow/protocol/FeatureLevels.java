@@ -1,6 +1,10 @@
 package io.tierflow.protocol;
 
+import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.VersionRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 
 /**
  * A cluster's feature level names the newest formats, messages and model features that its nodes
@@ -20,6 +24,27 @@ public final class FeatureLevels {
       VersionRange.newBuilder().setMin(MIN_LEVEL).setMax(MAX_LEVEL).build();
 
   private FeatureLevels() {}
+
+  /**
+   * Returns why a cluster of {@code members} cannot rise to {@code level}. A member that is down
+   * may have another release by now than it last reported.
+   */
+  public static List<String> findObstacles(Collection<Member> members, int level) {
+    List<String> obstacles = new ArrayList<>();
+    for (Member member : members) {
+      int maxLevel = member.getFeatureLevels().getMax();
+      if (member.getState() == Member.State.DOWN) {
+        obstacles.add(
+            "node %d is down; start or remove it before level %d"
+                .formatted(member.getNodeId(), level));
+      } else if (maxLevel < level) {
+        obstacles.add(
+            "node %d has reported feature levels up to %d; upgrade or remove it before level %d"
+                .formatted(member.getNodeId(), maxLevel, level));
+      }
+    }
+    return obstacles;
+  }
 
   /** Throws unless {@code level} of {@code subject} is at most {@code supported}'s maximum. */
   public static void checkReadable(String subject, int level, VersionRange supported) {

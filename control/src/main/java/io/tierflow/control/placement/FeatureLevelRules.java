@@ -1,8 +1,9 @@
 package io.tierflow.control.placement;
 
 import io.tierflow.control.state.ClusterState;
-import io.tierflow.protocol.schema.Member;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.VersionRange;
+import java.util.List;
 
 /** Changes the cluster's feature level, which never decreases. */
 public final class FeatureLevelRules {
@@ -26,7 +27,6 @@ public final class FeatureLevelRules {
     }
   }
 
-  /** A member that is down counts with the levels that it last reported. */
   public static void raiseLevel(ClusterState state, int level) throws RefusalException {
     int currentLevel = state.getHeader().getFeatureLevel();
     if (level < currentLevel) {
@@ -36,13 +36,9 @@ public final class FeatureLevelRules {
     if (level == currentLevel) {
       return;
     }
-    for (Member member : state.getMembers()) {
-      int maxLevel = member.getFeatureLevels().getMax();
-      if (maxLevel < level) {
-        throw new RefusalException(
-            "node %d has reported feature levels up to %d; upgrade or remove it before level %d"
-                .formatted(member.getNodeId(), maxLevel, level));
-      }
+    List<String> obstacles = FeatureLevels.findObstacles(state.getMembers(), level);
+    if (!obstacles.isEmpty()) {
+      throw new RefusalException(String.join("; ", obstacles));
     }
     state.editHeader().setFeatureLevel(level);
   }

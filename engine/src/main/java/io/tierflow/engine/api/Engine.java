@@ -7,7 +7,6 @@ import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.runtime.KeyValue;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The workflow logic of one partition in one term, confined to one thread. The host discards it
@@ -36,10 +35,12 @@ public interface Engine {
 
   /**
    * Reads and compiles what the deployment {@code summary} needs. It blocks and runs on another
-   * thread. Returns null while the node's copy of the contents is damaged. The host runs each
-   * deployment's steps once over the partition's life, in order.
+   * thread. The host runs each deployment's steps once over the partition's life, in order.
+   *
+   * @throws InstallationException if the node's copy of the contents is damaged, or does not
+   *     compile
    */
-  @Nullable Installation prepareInstallation(Deployment summary, long nowMillis);
+  Installation prepareInstallation(Deployment summary, long nowMillis) throws InstallationException;
 
   /**
    * Passes the keys of the definitions that a slot's {@code record} needs to {@code consumer}. It

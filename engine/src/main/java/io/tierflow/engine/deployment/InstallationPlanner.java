@@ -5,8 +5,10 @@ import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.api.Installation;
+import io.tierflow.engine.api.InstallationException;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.Release;
 import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
@@ -15,13 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Does the reading and compiling of an installation, so that its steps need none. Thread-safe. */
 public final class InstallationPlanner {
-  private static final Logger LOG = LoggerFactory.getLogger(InstallationPlanner.class);
 
   private final ProcessCache processes;
   private final DeploymentReader reader;
@@ -38,18 +36,16 @@ public final class InstallationPlanner {
     this.onPublished = onPublished;
   }
 
-  /** Blocks. Returns null if the reader lacks a deployment. */
-  public @Nullable Installation planInstallation(Deployment summary, long nowMillis) {
+  /** Blocks. */
+  public Installation planInstallation(Deployment summary, long nowMillis)
+      throws InstallationException {
     if (summary.hasDeletion()) {
       return planDeletion(summary.getDeletion(), nowMillis);
     }
     if (summary.hasReclamation()) {
       return new ReclamationInstallation(summary.getReclamation());
     }
-    Deployment deployment = reader.readDeployment(summary.getSequence());
-    if (deployment == null) {
-      return null;
-    }
+    Deployment deployment = readDeployment(summary.getSequence());
     ResourceInstallation installation = new ResourceInstallation(onPublished);
     for (Resource resource : deployment.getResourcesList()) {
       if (resource.getProcessesCount() > 0) {
@@ -59,13 +55,11 @@ public final class InstallationPlanner {
     return installation;
   }
 
-  private @Nullable Installation planDeletion(DefinitionDeletion deletion, long nowMillis) {
+  private Installation planDeletion(DefinitionDeletion deletion, long nowMillis)
+      throws InstallationException {
     StartEvents restoredEvents = StartEvents.NONE;
     if (deletion.hasRestored()) {
-      Deployment deployment = reader.readDeployment(deletion.getRestoredSequence());
-      if (deployment == null) {
-        return null;
-      }
+      Deployment deployment = readDeployment(deletion.getRestoredSequence());
       for (Resource resource : deployment.getResourcesList()) {
         int index = resource.getProcessesList().indexOf(deletion.getRestored());
         if (index >= 0) {
@@ -76,8 +70,17 @@ public final class InstallationPlanner {
     return new DeletionInstallation(deletion, restoredEvents, onPublished);
   }
 
-  /** A resource that does not compile can run no instance, and must not block later deployments. */
-  private List<StartEvents> evaluateStartEvents(Resource resource, long nowMillis) {
+  private Deployment readDeployment(long sequence) throws InstallationException {
+    Deployment deployment = reader.readDeployment(sequence);
+    if (deployment == null) {
+      throw new InstallationException("the leader is replacing its damaged copy of the contents");
+    }
+    return deployment;
+  }
+
+  /** An installation is permanent, and another leader may compile what this one cannot. */
+  private List<StartEvents> evaluateStartEvents(Resource resource, long nowMillis)
+      throws InstallationException {
     if (Deployments.isContentRemoved(resource)) {
       return Collections.nCopies(resource.getProcessesCount(), StartEvents.NONE);
     }
@@ -95,11 +98,9 @@ public final class InstallationPlanner {
           .map(process -> eventsByProcessId.getOrDefault(process.getProcessId(), StartEvents.NONE))
           .toList();
     } catch (InvalidModelException e) {
-      LOG.error(
-          "Definition {} does not compile, and is installed without start events",
-          resource.getProcesses(0).getDefinitionKey(),
-          e);
-      return Collections.nCopies(resource.getProcessesCount(), StartEvents.NONE);
+      throw new InstallationException(
+          "the leader's release %s cannot compile it; run the release that accepted it. %s"
+              .formatted(Release.VERSION, e.getMessage()));
     }
   }
 }

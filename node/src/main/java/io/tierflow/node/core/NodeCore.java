@@ -397,6 +397,7 @@ public final class NodeCore implements Network.Listener {
             .setDiskNearlyFull(diskNearlyFull)
             .addAllDiskDamages(damageSource.get())
             .setWarmingUp(warmingUp)
+            .setFeatureLevel(gateway.getFeatureLevel())
             .setHealth(healthMonitor.getHealth())
             .setDelayNanos(healthMonitor.getDelayNanos())
             .setWallClockMillis(context.loop().getWallClockMillis())

@@ -4,6 +4,7 @@ import io.tierflow.control.ControlSettings;
 import io.tierflow.gateway.call.GatewaySettings;
 import io.tierflow.node.replica.CoreSettings;
 import io.tierflow.partition.host.PartitionSettings;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.raft.api.RaftSettings;
 import io.tierflow.runtime.testing.Latency;
 import io.tierflow.runtime.testing.SimulatedProcess;
@@ -172,7 +173,8 @@ public record ClusterSettings(
     return (nodeId + partitionCount) % (tuning.maxPartitionLoopCount + 1);
   }
 
-  CoreSettings createCoreSettings(int nodeId, boolean initializesAutomatically) {
+  CoreSettings createCoreSettings(
+      int nodeId, VersionRange featureLevels, boolean initializesAutomatically) {
     Map<Integer, String> initialMembers = new TreeMap<>();
     IntStream.range(0, nodeCount).forEach(id -> initialMembers.put(id, getClusterAddress(id)));
     ControlSettings control =
@@ -183,6 +185,7 @@ public record ClusterSettings(
                 initialMembers)
             .withZone(getZone(nodeId))
             .withAutomaticInit(initializesAutomatically)
+            .withFeatureLevels(featureLevels)
             .withInitialPartitions(partitionCount, replicationFactor)
             .withReplacementDelayMillis(tuning.replacementDelayMillis)
             .withMoveBytesPerSecond(tuning.moveBytesPerSecond)

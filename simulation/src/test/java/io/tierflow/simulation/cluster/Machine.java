@@ -7,9 +7,11 @@ import io.tierflow.node.core.DiskMonitor;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.node.replica.NodeDisk;
 import io.tierflow.partition.host.PartitionObserver;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.StorageKeys;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.RaftAppliedState;
+import io.tierflow.protocol.schema.VersionRange;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.LoopContext;
 import io.tierflow.runtime.Network;
@@ -48,6 +50,7 @@ public final class Machine {
   private @Nullable SimulatedProcess process;
   private @Nullable RunningNode node;
   private EventLoop.@Nullable Timer restartTimer;
+  private VersionRange featureLevels = FeatureLevels.SUPPORTED;
   private boolean ioErrorExpected;
   private Map<Integer, Long> maxIgnoredIndexByGroupId = Map.of();
 
@@ -76,6 +79,15 @@ public final class Machine {
   /** The invariants must not compare the replayed log of another history with the cluster's. */
   public void ignoreStoreWritesUpTo(Map<Integer, Long> indexByGroupId) {
     maxIgnoredIndexByGroupId = indexByGroupId;
+  }
+
+  public VersionRange getFeatureLevels() {
+    return featureLevels;
+  }
+
+  /** Installs a build with {@code levels}, which the next process runs. */
+  public void setFeatureLevels(VersionRange levels) {
+    featureLevels = levels;
   }
 
   public MachineDisk getDisk() {
@@ -145,7 +157,7 @@ public final class Machine {
     NodeCore core =
         new NodeCore(
             contexts,
-            settings.createCoreSettings(nodeId, cluster.isInitAutomatic()),
+            settings.createCoreSettings(nodeId, featureLevels, cluster.isInitAutomatic()),
             opened,
             PROCESS_CACHE,
             new EngineEvents());

@@ -11,6 +11,7 @@ import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.simulation.invariant.CheckpointCutInvariant;
 import io.tierflow.simulation.invariant.EngineFencingInvariant;
+import io.tierflow.simulation.invariant.FeatureLevelInvariant;
 import io.tierflow.simulation.invariant.LeaderRecordInvariant;
 import io.tierflow.simulation.invariant.PartitionTimeInvariant;
 import io.tierflow.simulation.invariant.ReplicaAgreementInvariant;
@@ -84,6 +85,7 @@ public final class SimulatedCluster {
             new ReplicaAgreementInvariant(),
             new SlotOwnershipInvariant(),
             new SlotTransferInvariant(),
+            new FeatureLevelInvariant(this::getMaxFeatureLevel),
             timeInvariant));
   }
 
@@ -143,6 +145,13 @@ public final class SimulatedCluster {
 
   public boolean hasBrokenNode() {
     return brokenNodeId >= 0;
+  }
+
+  private int getMaxFeatureLevel() {
+    return machines.stream()
+        .mapToInt(machine -> machine.getFeatureLevels().getMax())
+        .max()
+        .orElseThrow();
   }
 
   private boolean isMember(RunningNode node) {

@@ -33,6 +33,7 @@ public final class FaultInjector {
   final ClusterClient client;
   final RandomGenerator random;
   final DamageTracker damage;
+  final RollingUpgrade upgrade = new RollingUpgrade(this);
 
   /** The only machine whose clock is ever wrong. */
   final Machine wrongClockMachine;

@@ -42,6 +42,7 @@ public enum FaultType {
   CORRUPTION(DiskFaults::corruptFile),
   STORE_DAMAGE(DiskFaults::damageStore),
   CONFIRM_DISK(OperatorActions::confirmDisk),
+  ROLLING_UPGRADE(injector -> injector.upgrade.start()),
   RESIZE(OperatorActions::resizeCluster),
   RESIZE_ACTION(OperatorActions::steerResize),
   ADD_NODE(OperatorActions::addNode),

@@ -68,6 +68,7 @@ final class OperatorActions {
             && injector.random.nextBoolean();
     Machine machine = isNew ? cluster.addMachine() : injector.pickElement(cluster.getMachines());
     if (isNew) {
+      injector.upgrade.installBuild(machine);
       machine.start();
     }
     ControlRequest.Builder request = ControlRequest.newBuilder();
@@ -88,7 +89,7 @@ final class OperatorActions {
         injector, ControlRequest.newBuilder().setRemoveNodeId(injector.pickMachine().getNodeId()));
   }
 
-  private static void submitRequest(FaultInjector injector, ControlRequest.Builder request) {
+  static void submitRequest(FaultInjector injector, ControlRequest.Builder request) {
     String description = TextFormat.printer().emittingSingleLine(true).printToString(request);
     LOG.info("  {}", description);
     injector.client.sendControlOnce(
