@@ -8,6 +8,9 @@
 # The directory for the log and the state. (DIR)
 #data-dir: data
 
+# A directory in tmpfs for the freshness token, with which a restart needs only a majority. Default: /dev/shm/tierflow-UID. (DIR)
+#token-dir:
+
 # The address that all three listeners bind to. (HOST)
 #host: 127.0.0.1
 

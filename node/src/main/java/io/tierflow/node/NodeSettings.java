@@ -113,6 +113,9 @@ record NodeSettings(
             config.getBytes(Setting.STATE_MEMORY, 16 << 20),
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8),
             config.getBytes(Setting.MIN_FREE_DISK, 0)),
-        config.getBytes(Setting.VERIFY_RATE, 1 << 10));
+        config.getBytes(Setting.VERIFY_RATE, 1 << 10),
+        config.isSet(Setting.TOKEN_DIR)
+            ? Path.of(config.getString(Setting.TOKEN_DIR))
+            : StorageSettings.getDefaultTokenDirectory());
   }
 }

@@ -27,7 +27,7 @@ class DemotionTest {
   private static final int PARTITION_ID = 1;
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(10);
 
-  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Scenario scenario = new Scenario(1, 3, 1).disableTokens();
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
@@ -84,7 +84,7 @@ class DemotionTest {
   /** With many groups and returns, some leader reports while the promotion is in progress. */
   @Test
   void returningVoterKeepsItsReplicas() {
-    Scenario large = new Scenario(2, 3, 24);
+    Scenario large = new Scenario(2, 3, 24).disableTokens();
     for (int absence = 0; absence < 6; absence++) {
       Machine machine = large.cluster.getMachine(absence % 3);
       machine.stop(Termination.KILL);

@@ -19,7 +19,7 @@ class DiskEvidenceTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;
 
-  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Scenario scenario = new Scenario(1, 3, 1).disableTokens();
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();

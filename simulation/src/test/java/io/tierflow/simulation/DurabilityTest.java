@@ -32,7 +32,7 @@ class DurabilityTest {
   @ParameterizedTest
   @EnumSource
   void entryOnTwoReplicasSurvivesDataLossOnOneWhileTheOtherIsUnreachable(Loss loss) {
-    Scenario scenario = new Scenario(1, 3, 1);
+    Scenario scenario = new Scenario(1, 3, 1).disableTokens();
     long registerKey = scenario.createRegister();
     Machine nodeA = scenario.getLeader(PARTITION_ID);
     Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
@@ -89,7 +89,7 @@ class DurabilityTest {
 
   @Test
   void groupWithOneDeadAndOneRestartedVoterServesAfterConfirmDisk() {
-    Scenario scenario = new Scenario(1, 3, 1);
+    Scenario scenario = new Scenario(1, 3, 1).disableTokens();
     long registerKey = scenario.createRegister();
     Machine dead = scenario.cluster.getMachine(0);
     Machine restarted = scenario.cluster.getMachine(1);
@@ -109,7 +109,7 @@ class DurabilityTest {
 
   @Test
   void confirmDiskReleasesReplicaThatWasAdmittedByALeaderWithAnUncommittedEntry() {
-    Scenario scenario = new Scenario(1, 3, 1);
+    Scenario scenario = new Scenario(1, 3, 1).disableTokens();
     long registerKey = scenario.createRegister();
     Machine leader = scenario.getLeader(PARTITION_ID);
     Machine restarted = scenario.getFollowers(PARTITION_ID).getFirst();
@@ -136,7 +136,7 @@ class DurabilityTest {
 
   @Test
   void diskThatIsReplacedAgainBeforeItsPromotionNeverVotes() {
-    Scenario scenario = new Scenario(1, 3, 2).startLoad(10);
+    Scenario scenario = new Scenario(1, 3, 2).disableTokens().startLoad(10);
     Machine machine = scenario.getFollowers(PARTITION_ID).getFirst();
     for (int delayMillis = 50; delayMillis <= 800; delayMillis *= 2) {
       machine.stop(Termination.KILL);

@@ -34,7 +34,7 @@ class RecoveryCommandTest {
   private static final int PARTITION_ID = 1;
   private static final long DEMOTION_MILLIS = 15_000;
 
-  private final Scenario scenario = new Scenario(1, 3, 1);
+  private final Scenario scenario = new Scenario(1, 3, 1).disableTokens();
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();
@@ -412,7 +412,7 @@ class RecoveryCommandTest {
 
   @Test
   void partitionServesAfterAWipeAndARestartIfTheControlGroupConfirmsItsReplicas() {
-    Scenario large = new Scenario(1, 8, 8);
+    Scenario large = new Scenario(1, 8, 8).disableTokens();
     List<Integer> controlIds = Groups.getNodeIds(large.getGroup(0).getCommitted());
     Group group =
         large.cluster.getActiveGroups().stream()
@@ -438,31 +438,17 @@ class RecoveryCommandTest {
 
   @Test
   @ExpectedFailure(message = "leader of the partition")
-  void groupServesAfterACrashThatPrecedesADemotion() {
+  void groupServesAfterARebootThatPrecedesADemotion() {
     Stream.of(nodeC, nodeB).forEach(machine -> machine.stop(Termination.KILL));
     nodeB.start();
     assertLeaderAfterOutage("confirm-disk --id " + nodeB.getNodeId());
   }
 
   @Test
-  @ExpectedFailure(message = "write after the restart")
-  void groupServesAfterACrashThatFollowsADiskStall() {
-    nodeC.getNode().process().setDiskStalled(true);
-    scenario.writeRegister(nodeA, registerKey, 1);
-    scenario.runForMillis(3_000);
-    nodeB.stop(Termination.KILL);
-    // The transport connects no new process to a node that cannot store its identity.
-    scenario.network.addFilter((from, to, _) ->
-        List.of(from, to).containsAll(List.of(nodeB.getNodeId(), nodeC.getNodeId()))
-            ? SimulatedNetwork.Filter.DROP
-            : SimulatedNetwork.Filter.PASS);
-    scenario.disableRelays();
-    nodeB.start();
-    scenario.runForMillis(30_000);
-
-    assertThat(scenario.callGateway(nodeA, Commands.setVariable(registerKey, "value", 2)).outcome())
-        .as("write after the restart")
-        .isEqualTo(Outcome.OK);
+  @ExpectedFailure(message = "leader of the partition")
+  void threeNodesServeAfterADemotionAWipeAndAReboot() {
+    wipeAndRestartAfterDemotion();
+    assertLeaderAfterOutage("confirm-disk --id " + nodeA.getNodeId());
   }
 
   @Test
@@ -473,13 +459,6 @@ class RecoveryCommandTest {
     nodeB.stop(Termination.KILL);
     nodeC.start();
     assertLeaderAfterOutage("continue-without --id " + nodeB.getNodeId());
-  }
-
-  @Test
-  @ExpectedFailure(message = "leader of the partition")
-  void threeNodesServeAfterADemotionAWipeAndARestart() {
-    wipeAndRestartAfterDemotion();
-    assertLeaderAfterOutage("confirm-disk --id " + nodeA.getNodeId());
   }
 
   @Test

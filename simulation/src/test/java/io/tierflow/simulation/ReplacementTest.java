@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class ReplacementTest {
   private static final int PARTITION_ID = 1;
 
-  private final Scenario scenario = new Scenario(1, 4, 1);
+  private final Scenario scenario = new Scenario(1, 4, 1).disableTokens();
   private final Machine nodeA = scenario.getLeader(PARTITION_ID);
   private final Machine nodeB = scenario.getFollowers(PARTITION_ID).getFirst();
   private final Machine nodeC = scenario.getFollowers(PARTITION_ID).getLast();

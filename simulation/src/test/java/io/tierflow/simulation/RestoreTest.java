@@ -271,6 +271,7 @@ class RestoreTest {
 
   /** The register has the value 1 in the abandoned history, and 2 in the current one. */
   private static Machine restartWithAbandonedDisk(Scenario scenario, long registerKey) {
+    scenario.disableTokens();
     List<Machine> machines = scenario.cluster.getMachines();
     Machine abandoned = machines.getLast();
     machines.forEach(machine -> machine.stop(Termination.KILL));

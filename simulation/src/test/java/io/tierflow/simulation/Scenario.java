@@ -70,6 +70,12 @@ final class Scenario {
     return this;
   }
 
+  /** Makes each restart depend on the answers of all voters, as if it followed a reboot. */
+  Scenario disableTokens() {
+    cluster.disableTokens();
+    return this;
+  }
+
   void runForMillis(long millis) {
     cluster.runFor(Duration.ofMillis(millis));
   }

@@ -170,9 +170,10 @@ class VoterSetTest {
 
   private static Scenario createScenario(int nodeCount, int partitionCount, int replicationFactor) {
     return new Scenario(
-        1,
-        ClusterSettings.createDefault(nodeCount, partitionCount)
-            .withReplicationFactor(replicationFactor));
+            1,
+            ClusterSettings.createDefault(nodeCount, partitionCount)
+                .withReplicationFactor(replicationFactor))
+        .disableTokens();
   }
 
   private static void stopUntilDemoted(Scenario scenario, Machine machine) {

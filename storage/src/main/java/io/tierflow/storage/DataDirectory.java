@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tierflow.runtime.DiskSpace;
 import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.DiskOpener.Disk;
 import io.tierflow.storage.disk.DiskFileStore;
@@ -17,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 
 /**
@@ -28,12 +30,19 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockFile;
+  private final @Nullable TokenFile tokenFile;
   private final Disk disk;
   private final DiskVerifier verifier;
 
-  private DataDirectory(Path root, FileChannel lockFile, Disk disk, StorageSettings settings) {
+  private DataDirectory(
+      Path root,
+      FileChannel lockFile,
+      @Nullable TokenFile tokenFile,
+      Disk disk,
+      StorageSettings settings) {
     this.root = root;
     this.lockFile = lockFile;
+    this.tokenFile = tokenFile;
     this.disk = disk;
     verifier =
         new DiskVerifier(
@@ -64,8 +73,15 @@ public final class DataDirectory implements AutoCloseable {
     Path lockPath = root.resolve("lock");
     FileChannel lockFile =
         callIo("open", lockPath, () -> FileChannel.open(lockPath, CREATE, WRITE));
+    TokenFile tokenFile = null;
     try {
       acquireLock(root, lockFile);
+      if (settings.tokenDirectory() != null) {
+        tokenFile =
+            TokenFile.tryOpen(settings.tokenDirectory(), root, DiskOpener.getProcessIdPath(root));
+      }
+      FreshnessToken token =
+          tokenFile == null ? FreshnessToken.createVolatile() : tokenFile.getToken();
       // The default is a new temporary file for each start, which a killed process leaves behind.
       runIo(
           "extract the RocksDB library to",
@@ -79,14 +95,21 @@ public final class DataDirectory implements AutoCloseable {
               soleReplicaFinder,
               (files, diskId) ->
                   WriteAheadLog.open(
-                      files, logWriter, readPool, backgroundPool, settings.log(), diskId));
-      DataDirectory directory = new DataDirectory(root, lockFile, opener.openDisk(), settings);
+                      files, logWriter, readPool, backgroundPool, settings.log(), diskId, token));
+      DataDirectory directory =
+          new DataDirectory(root, lockFile, tokenFile, opener.openDisk(), settings);
+      if (tokenFile != null) {
+        tokenFile.writeLabel();
+      }
       DiskSpace diskSpace = directory.getStateStorage().getDiskSpace();
       directory
           .getLogStorage()
           .limitToDiskSpace(() -> diskSpace.getAvailableBytes(DiskSpace.Purpose.SLOT_MOVE));
       return directory;
     } catch (RuntimeException e) {
+      if (tokenFile != null) {
+        tokenFile.close();
+      }
       runIo("close", lockPath, lockFile::close);
       throw e;
     }
@@ -159,6 +182,9 @@ public final class DataDirectory implements AutoCloseable {
     verifier.close();
     disk.log().close();
     disk.state().close();
+    if (tokenFile != null) {
+      tokenFile.close();
+    }
     runIo("unlock", root, lockFile::close);
   }
 }

@@ -40,6 +40,10 @@ record DiskOpener(
 
   record Disk(WriteAheadLog log, RocksStateStorage state, FileStore metadata) {}
 
+  static Path getProcessIdPath(Path root) {
+    return root.resolve(DISK, LOG_FILES, WriteAheadLog.PROCESS_ID_FILE_NAME);
+  }
+
   Disk openDisk() {
     Path directory = root.resolve(DISK);
     if (isPartlyInitialised(directory)) {

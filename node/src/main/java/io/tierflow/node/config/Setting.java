@@ -6,6 +6,10 @@ import java.util.Locale;
 public enum Setting {
   ID("N", "0", "This node's id, unique in the cluster."),
   DATA_DIR("DIR", "data", "The directory for the log and the state."),
+  TOKEN_DIR(
+      "DIR",
+      "",
+      "A directory in tmpfs for the freshness token, with which a restart needs only a majority. Default: /dev/shm/tierflow-UID."),
   HOST("HOST", "127.0.0.1", "The address that all three listeners bind to."),
   ADVERTISED_HOST(
       "HOST", "", "The name by which clients and nodes reach this node. Default: host."),

@@ -65,7 +65,10 @@ public final class ScratchCluster implements AutoCloseable {
       Map.of(0, "first." + UNUSED_ADDRESS, 1, "second." + UNUSED_ADDRESS);
   private static final StorageSettings STORAGE =
       new StorageSettings(
-          LogSettings.DEFAULT.withMaxBytes(32 << 20), new StateSettings(32 << 20, 1, 0), 1 << 20);
+          LogSettings.DEFAULT.withMaxBytes(32 << 20),
+          new StateSettings(32 << 20, 1, 0),
+          1 << 20,
+          null);
 
   private final String secret = UUID.randomUUID().toString();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();

@@ -9,6 +9,9 @@ public interface LocalConditions {
   /** Differs from the disk in the replica's id if the node has resumed a lost replica. */
   long getDiskId();
 
+  /** See {@link io.tierflow.runtime.FreshnessToken#getId}. */
+  long getTokenId();
+
   /** Whether the replica may become a leader. It votes and replicates regardless. */
   boolean canLead();
 

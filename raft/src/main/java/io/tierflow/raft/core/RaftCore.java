@@ -34,6 +34,7 @@ public final class RaftCore {
   private final ReplicaLog log;
   private final Output output;
   private final RoleMachine roles;
+  private final PeerTokens peerTokens;
   private final VoterRecovery recovery;
   private final Election election;
   private final CatchUpTracker catchUp;
@@ -69,7 +70,8 @@ public final class RaftCore {
     roles = new RoleMachine(replica);
     catchUp = new CatchUpTracker(replica);
     stopNotices = new StopNotices(replica);
-    recovery = new VoterRecovery(replica, roles, admitted);
+    peerTokens = new PeerTokens(replica);
+    recovery = new VoterRecovery(replica, roles, peerTokens, admitted);
     election = new Election(replica, roles, recovery, catchUp, random);
     logReceiver = new LogReceiver(replica, recovery, election);
   }
@@ -419,6 +421,8 @@ public final class RaftCore {
       }
       case STOP_NOTICE -> stopNotices.onNotice(sender, message.getStopNotice());
       case STOP_QUERY -> stopNotices.onQuery(sender);
+      case TOKEN_REQUEST -> peerTokens.onRequest(sender, message.getTokenRequest());
+      case TOKEN_RESPONSE -> peerTokens.onResponse(sender, message.getTokenResponse());
       case ABSENCE -> election.onAbsence(sender, message.getAbsence());
       case ADMISSION_QUERY, RESUMPTION, BODY_NOT_SET -> {}
     }
@@ -478,9 +482,15 @@ public final class RaftCore {
         .setAskerStoredIndex(replica.storedIndexByPeer.getOrDefault(asker, 0L));
   }
 
-  /** The sender of {@code query} has restarted, and may have lost entries that it acknowledged. */
-  public void onAdmissionQuery(RaftMessage query) {
+  /**
+   * The sender of {@code query} has restarted, and may have lost entries that it acknowledged. If
+   * the query revokes its previous token, {@code onRevoked} runs once that is durable.
+   */
+  public void onAdmissionQuery(RaftMessage query, Runnable onRevoked) {
     replica.stoppingReplicas.remove(query.getSender());
+    if (peerTokens.onAdmissionQuery(query.getSender(), query.getAdmissionQuery().getTokenId())) {
+      output.runAfterSync(onRevoked);
+    }
     if (roles.getRole() instanceof Leader leader) {
       leader.onPeerMessage(query);
     }

@@ -7,8 +7,10 @@ import io.tierflow.protocol.schema.HardState;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.protocol.schema.RaftAppliedState;
 import io.tierflow.protocol.schema.ReplicaId;
+import io.tierflow.protocol.schema.ReplicaToken;
 import io.tierflow.raft.spi.GroupLog;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A replica's log and hard state, with their durable and committed positions.
@@ -38,6 +40,12 @@ public final class ReplicaLog {
 
   private long dataChangeCount;
 
+  /** Counts the calls of {@link #revokePeerTokens}, also those that found no token. */
+  private long revocationCount;
+
+  private long lastSavedRevocation;
+  private long lastSyncedRevocation;
+
   /** Continues from {@code applied}, the position of the store. The log's content is durable. */
   public ReplicaLog(GroupLog log, RaftAppliedState applied) {
     this.log = log;
@@ -61,6 +69,8 @@ public final class ReplicaLog {
     if (index < log.getBaseIndex()
         || index > log.getLastIndex()
         || log.getTerm(index) != applied.getTerm()) {
+      // The skipped entries may have demoted this replica.
+      revokePeerTokens(_ -> true);
       // The reset skips entries, so a crash must not leave it with an earlier configuration.
       hardState =
           hardState.toBuilder().setCommittedConfiguration(applied.getConfiguration()).build();
@@ -93,6 +103,30 @@ public final class ReplicaLog {
 
   void saveRecoveredEntries() {
     saveHardState(hardState.toBuilder().setHasRecoveredEntries(true));
+  }
+
+  void savePeerToken(ReplicaToken token) {
+    saveHardState(hardState.toBuilder().addPeerTokens(token));
+  }
+
+  void revokePeerTokens(Predicate<ReplicaToken> isRevoked) {
+    revocationCount++;
+    List<ReplicaToken> retained =
+        hardState.getPeerTokensList().stream().filter(isRevoked.negate()).toList();
+    if (retained.size() < hardState.getPeerTokensCount()) {
+      hardState = hardState.toBuilder().clearPeerTokens().addAllPeerTokens(retained).build();
+      log.saveHardState(hardState);
+      syncRequired = true;
+      lastSavedRevocation = revocationCount;
+    }
+  }
+
+  long getRevocationCount() {
+    return revocationCount;
+  }
+
+  public boolean hasUnsyncedRevocation() {
+    return lastSyncedRevocation < lastSavedRevocation;
   }
 
   void saveCommitIndex() {
@@ -199,6 +233,11 @@ public final class ReplicaLog {
       truncationCount++;
       durableIndex = Math.min(durableIndex, entry.getIndex() - 1);
     }
+    if (entry.hasConfiguration()
+        && !Configurations.isVoter(entry.getConfiguration(), hardState.getReplica())) {
+      // A peer can be admitted with a new token without asking a replica that is no voter.
+      revokePeerTokens(_ -> true);
+    }
     log.appendEntry(entry);
     cache.appendEntry(entry);
     configurations.onAppended(entry);
@@ -228,7 +267,9 @@ public final class ReplicaLog {
     syncRequired = false;
     long syncedIndex = log.getLastIndex();
     long expectedTruncationCount = truncationCount;
+    long syncedRevocation = lastSavedRevocation;
     return () -> {
+      lastSyncedRevocation = syncedRevocation;
       if (truncationCount == expectedTruncationCount) {
         durableIndex = Math.max(durableIndex, syncedIndex);
       }

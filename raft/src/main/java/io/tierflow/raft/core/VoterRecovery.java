@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  * then votes only in terms above the highest reported one, and only for a log that is as up to date
  * as the best reported one.
  *
+ * <p>A quorum of {@link Vouchers} for the node's freshness token replaces those rounds.
+ *
  * <p>Where no other voter has to know what followed this disk, the cluster's record replaces it:
  * for a group's only replica, and if every quorum contains an absent voter.
  */
@@ -35,6 +37,8 @@ final class VoterRecovery {
   private final ReplicaState replica;
   private final RoleMachine roles;
   private final ReplicaLog log;
+  private final PeerTokens peerTokens;
+  private final Vouchers vouchers;
 
   /**
    * The last answer of each voter in the current round. Cleared once the replica is admitted and
@@ -56,13 +60,18 @@ final class VoterRecovery {
   /** An earlier incarnation may have voted in any term up to this one. */
   private long highestForbiddenTerm;
 
-  VoterRecovery(ReplicaState replica, RoleMachine roles, boolean admitted) {
+  VoterRecovery(ReplicaState replica, RoleMachine roles, PeerTokens peerTokens, boolean admitted) {
     this.replica = replica;
     this.roles = roles;
+    this.peerTokens = peerTokens;
+    vouchers = new Vouchers(replica.id, peerTokens);
     this.log = replica.log;
     this.admitted = admitted;
     reportedCommitted = log.getHardState().getSuccessor();
     startTerm = replica.getTerm();
+    if (admitted) {
+      revokeUnverifiedTokens();
+    }
   }
 
   boolean isAdmitted() {
@@ -251,7 +260,8 @@ final class VoterRecovery {
         && !(isAbsent(member)
             && isVoterInAnyConfiguration(member)
             && isBlockedByAbsence()
-            && !isIntactByRecord());
+            && !isIntactByRecord()
+            && !isIntactByToken());
   }
 
   private boolean isVoterInAnyConfiguration(ReplicaId member) {
@@ -283,6 +293,22 @@ final class VoterRecovery {
         && absent.size() == (recorded.size() - 1) / 2;
   }
 
+  /**
+   * The absent voters exhaust the limit of damaged disks, and all other replicas know this token.
+   * Unlike a quorum of vouchers, that does not exclude every history: see docs/guarantees.md.
+   */
+  private boolean isIntactByToken() {
+    return getPossibleConfigurations().stream()
+        .allMatch(configuration -> {
+          List<ReplicaId> others =
+              Configurations.getAllMembers(configuration).stream()
+                  .filter(member -> !member.equals(replica.id) && !vouchers.isVoucher(member))
+                  .toList();
+          return others.size() == Vouchers.getMaxDamagedCount(configuration)
+              && others.stream().allMatch(this::isAbsent);
+        });
+  }
+
   private boolean isAbsent(ReplicaId member) {
     return answers.getOrDefault(member, AdmissionAnswer.getDefaultInstance()).getAbsent();
   }
@@ -304,6 +330,7 @@ final class VoterRecovery {
       logLongWait();
     } else if (!isBehindAnswers(log.getLastPosition())) {
       answers.clear();
+      peerTokens.onCaughtUpTick();
     } else if (roles.getLeaderId() == null) {
       // The best reported log may have lost an unsynced tail, which no candidate would then have.
       answers.keySet().forEach(this::sendQuery);
@@ -325,7 +352,10 @@ final class VoterRecovery {
     replica.output.sendMessage(
         replica
             .createMessage(voter)
-            .setAdmissionQuery(AdmissionQuery.newBuilder().setRound(round)));
+            .setAdmissionQuery(
+                AdmissionQuery.newBuilder()
+                    .setRound(round)
+                    .setTokenId(replica.conditions.getTokenId())));
   }
 
   private void logLongWait() {
@@ -349,6 +379,9 @@ final class VoterRecovery {
         AdmissionAnswer.newBuilder()
             .setCommitted(getNewestCommitted())
             .setEmpty(isEmpty(replica.id))
+            .addAllKnownTokens(peerTokens.listKnownTokens())
+            .setIsCorroborated(admitted || vouchers.hasQuorum(getPossibleConfigurations()))
+            .setLatest(replica.getConfiguration())
             .addAllUncommitted(log.getConfigurations().getUncommitted());
     // A learner cannot campaign, so its log must not become the minimum for candidates.
     if (replica.isVoter()) {
@@ -370,7 +403,11 @@ final class VoterRecovery {
     answers.put(voter, answer);
     recordCommittedConfiguration(answer.getCommitted());
     uncommittedByReporter.put(voter, answer.getUncommittedList());
-    if (wasAwaiting && getAwaitedReplicas().isEmpty()) {
+    vouchers.onAnswer(voter, answer);
+    if (isPossibleVoter() && vouchers.hasCorroboratedQuorum(getPossibleConfigurations())) {
+      answers.clear();
+      completeAdmission("a quorum knows its freshness token");
+    } else if (wasAwaiting && getAwaitedReplicas().isEmpty()) {
       sendQueries();
     }
   }
@@ -378,8 +415,11 @@ final class VoterRecovery {
   private void advanceRound() {
     while (!admitted && isPossibleVoter() && !awaitsRecord() && getAwaitedReplicas().isEmpty()) {
       if (round == LAST_ROUND) {
+        if (!isIntactByToken()) {
+          revokeUnverifiedTokens();
+        }
         answers.keySet().retainAll(getRequiredReplicas());
-        admitReplica("all other voters answered");
+        completeAdmission("all other voters answered");
       } else {
         round++;
         answers.clear();
@@ -421,6 +461,16 @@ final class VoterRecovery {
   }
 
   private void admitReplica(String reason) {
+    revokeUnverifiedTokens();
+    completeAdmission(reason);
+  }
+
+  /** An old disk may hold records that were revoked after the copy was made. */
+  private void revokeUnverifiedTokens() {
+    peerTokens.revokeTokens(_ -> true);
+  }
+
+  private void completeAdmission(String reason) {
     admitted = true;
     highestForbiddenTerm = replica.getTerm();
     uncommittedByReporter.clear();

@@ -22,6 +22,7 @@ final class HostServices {
   final StateStorage stateStorage;
   final ReplicaObserver observer;
   final long diskId;
+  final long tokenId;
   final LogStorage.Session logSession;
   final Ticker ticker;
   final SyncBatcher syncBatcher;
@@ -45,6 +46,7 @@ final class HostServices {
     this.stateStorage = stateStorage;
     this.observer = observer;
     diskId = logStorage.getDiskId();
+    tokenId = logStorage.getToken().getId();
     logSession = logStorage.openSession(context.loop());
     ticker = new Ticker(context.loop(), settings);
     syncBatcher = new SyncBatcher(context.loop(), logSession, ticker);

@@ -341,6 +341,11 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     }
 
     @Override
+    public long getTokenId() {
+      return host.tokenId;
+    }
+
+    @Override
     public boolean canLead() {
       return host.canLead() && !snapshotReceiver.isInstalling();
     }

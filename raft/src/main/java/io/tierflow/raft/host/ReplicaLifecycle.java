@@ -408,6 +408,7 @@ final class ReplicaLifecycle {
             .clearCommitIndex()
             .clearCommittedConfiguration()
             .clearHasRecoveredEntries()
+            .clearPeerTokens()
             .build();
     busy = true;
     log.saveHardState(tombstone);
@@ -443,9 +444,14 @@ final class ReplicaLifecycle {
             ? AdmissionAnswer.newBuilder().setCommitted(getHardState().getSuccessor())
             : replica.getCore().createAdmissionAnswer(query.getSender());
     if (replica != null && exists) {
-      replica.deliverInput(core -> core.onAdmissionQuery(query));
+      Runnable retry = () -> host.context.loop().execute(() -> onMessage(query));
+      replica.deliverInput(core -> core.onAdmissionQuery(query, retry));
+      if (replica.getLog().hasUnsyncedRevocation()) {
+        // A kill could still restore the record of the asker's previous token.
+        return;
+      }
     } else {
-      answer.clearLastIndex().clearLastTerm().setAbsent(true);
+      answer.clearLastIndex().clearLastTerm().clearKnownTokens().setAbsent(true);
     }
     host.sendMessage(
         createReply(query)

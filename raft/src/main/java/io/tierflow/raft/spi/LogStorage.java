@@ -1,12 +1,16 @@
 package io.tierflow.raft.spi;
 
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.FreshnessToken;
 import java.util.List;
 
 /** The write-ahead log that all groups of one node share. No method blocks. */
 public interface LogStorage {
   /** Random and not 0. An empty or damaged disk gets a new one. */
   long getDiskId();
+
+  /** The recovery has already compared it with the log. */
+  FreshnessToken getToken();
 
   /** Returns, in ascending order, the groups that had a hard state when the log was recovered. */
   List<Integer> getRecoveredGroupIds();

@@ -52,6 +52,7 @@ class RandomizedFaultTest {
     private final SplittableRandom random;
     private final TestCluster cluster;
     private final Map<Long, TestNode.Backup> backupsByDiskId = new HashMap<>();
+    private final Map<Long, TestNode.Backup> originalsByDiskId = new HashMap<>();
 
     /**
      * Disks are damaged only where they are a minority: one per round, of at least three voters.
@@ -77,6 +78,7 @@ class RandomizedFaultTest {
       cluster =
           new TestCluster(
               seed, settings, nodeCount, random.nextInt(minVoterCount, nodeCount + 1), 2);
+      cluster.keepsTokens = random.nextBoolean();
       cluster.requestInterval = Latency.ofMillis(1, 30);
     }
 
@@ -108,7 +110,7 @@ class RandomizedFaultTest {
     }
 
     private void injectFault(TestNode node) {
-      switch (random.nextInt(18)) {
+      switch (random.nextInt(19)) {
         case 0 -> node.stop(random.nextBoolean() ? Termination.KILL : Termination.POWER_LOSS);
         case 1, 2 -> node.restartProcess();
         case 3 -> cluster.network.isolateNodes(List.of(node.nodeId));
@@ -125,6 +127,7 @@ class RandomizedFaultTest {
             cluster.nodes.stream()
                 .filter(_ -> random.nextBoolean())
                 .forEach(TestNode::restartProcess);
+        case 16 -> originalsByDiskId.put(node.logStorage.getDiskId(), node.moveToOtherMachine());
         default -> cluster.nodes.forEach(this::repairNode);
       }
     }
@@ -144,6 +147,9 @@ class RandomizedFaultTest {
                   .map(cluster::getNode)
                   .toList());
         }
+      } else if (originalsByDiskId.containsKey(node.logStorage.getDiskId())
+          && random.nextBoolean()) {
+        node.returnToMachine(originalsByDiskId.remove(node.logStorage.getDiskId()));
       } else if (backup != null) {
         node.restoreDisk(backup);
       } else {

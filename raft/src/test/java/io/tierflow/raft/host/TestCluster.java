@@ -31,6 +31,10 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   final List<TestGroup> groups = new ArrayList<>();
   Latency requestInterval = Latency.ofMillis(1, 15);
+
+  /** Whether a kill leaves the freshness token. Otherwise each start is like one after a reboot. */
+  boolean keepsTokens;
+
   private boolean loadEnabled = true;
 
   TestCluster(long seed, RaftSettings settings, int nodeCount, int voterCount, int groupCount) {

@@ -112,6 +112,9 @@ final class TestNode implements ReplicaObserver, Network.Listener {
   void stop(Termination termination) {
     process.terminateProcess(termination);
     logStorage.simulateCrash();
+    if (termination != Termination.KILL || !cluster.keepsTokens) {
+      logStorage.discardToken();
+    }
     stateStorage.simulateCrash();
     sessionsByGroupId.clear();
   }
@@ -138,6 +141,21 @@ final class TestNode implements ReplicaObserver, Network.Listener {
   void restoreDisk(Backup backup) {
     logStorage = backup.logStorage().createCopy();
     stateStorage.restoreFrom(backup.stateStorage());
+  }
+
+  /** Continues with a copy of the disk. The result is the original, which keeps its token. */
+  Backup moveToOtherMachine() {
+    killProcess();
+    Backup original = new Backup(logStorage, stateStorage.createCopy());
+    logStorage = logStorage.createCopy();
+    start();
+    return original;
+  }
+
+  /** Undoes {@link #moveToOtherMachine}. Use each {@code original} once. */
+  void returnToMachine(Backup original) {
+    logStorage = original.logStorage();
+    stateStorage.restoreFrom(original.stateStorage());
   }
 
   void setReceivingMetadata(boolean receivingMetadata) {

@@ -6,7 +6,9 @@ import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.BlockingExecutor;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.SimulatedProcess;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +30,9 @@ public final class InMemoryLogStorage implements LogStorage {
   private final SplittableRandom random;
   private final TreeMap<Integer, GroupState> durableGroups = new TreeMap<>();
   private final List<MemorySession> sessions = new ArrayList<>();
+  private final MemorySegment tokenMemory = FreshnessToken.allocateMemory();
+  private final FreshnessToken token;
+  private long processId;
   private Executor disk = Runnable::run;
   private int retainedEntryCount = Integer.MAX_VALUE;
   private boolean keepsRetainedEntries;
@@ -36,11 +41,18 @@ public final class InMemoryLogStorage implements LogStorage {
   public InMemoryLogStorage(long diskId, SplittableRandom random) {
     this.diskId = diskId;
     this.random = random;
+    token = new FreshnessToken(tokenMemory, new SplittableRandom(random.nextLong()));
   }
 
   /** Runs syncs and reads on an executor of {@code process}, so they share its disk faults. */
   public void attachProcess(SimulatedProcess process) {
     disk = process.createSerialExecutor();
+    token.beginProcess(processId, 0, newId -> processId = newId);
+  }
+
+  /** As in a reboot. A result of {@link #createCopy} has no token either. */
+  public void discardToken() {
+    tokenMemory.fill((byte) 0);
   }
 
   /** A log with more entries requests a flush, and deletes all entries that are flushed. */
@@ -96,6 +108,11 @@ public final class InMemoryLogStorage implements LogStorage {
   @Override
   public long getDiskId() {
     return diskId;
+  }
+
+  @Override
+  public FreshnessToken getToken() {
+    return token;
   }
 
   @Override

@@ -137,6 +137,9 @@ public final class Machine {
     SimulatedNetwork.Endpoint endpoint = cluster.getNetwork().attachProcess(started);
     LoopContext context = started.createLoopContext(endpoint);
     ClusterSettings settings = cluster.getSettings();
+    if (!cluster.keepsTokens()) {
+      disk.discardToken();
+    }
     NodeDisk opened = disk.openDisk(started, settings.tuning().log());
     List<LoopContext> contexts = new ArrayList<>(List.of(context));
 

@@ -2,6 +2,7 @@ package io.tierflow.simulation.cluster;
 
 import io.tierflow.control.DiskOrigin;
 import io.tierflow.node.replica.NodeDisk;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedProcess;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
@@ -11,6 +12,7 @@ import io.tierflow.storage.DiskIdentity;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogSettings;
 import io.tierflow.storage.log.WriteAheadLog;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -30,6 +32,10 @@ public final class MachineDisk {
   private final SimulatedFileStore logFiles;
   private final SimulatedFileStore metadataFiles;
   private final SimulatedStateStorage state;
+
+  /** The machine's tmpfs, which no copy or restore of the disk includes. */
+  private final MemorySegment tokenMemory = FreshnessToken.allocateMemory();
+
   private boolean damageInjected;
   private boolean isRestored;
   private DiskOrigin origin = DiskOrigin.ORIGINAL;
@@ -89,6 +95,26 @@ public final class MachineDisk {
     isRestored = true;
   }
 
+  public void discardToken() {
+    tokenMemory.fill((byte) 0);
+  }
+
+  /**
+   * The stopped node continues on another machine, with this disk and without a token. The result
+   * is a snapshot of the disk, together with the token that stays on the first machine.
+   */
+  public MachineDisk moveToOtherMachine() {
+    MachineDisk snapshot = createCopy();
+    snapshot.tokenMemory.copyFrom(tokenMemory);
+    discardToken();
+    return snapshot;
+  }
+
+  /** The disk stays as it is. Use each result of {@link #moveToOtherMachine} once. */
+  public void returnToMachine(MachineDisk snapshot) {
+    tokenMemory.copyFrom(snapshot.tokenMemory);
+  }
+
   public boolean isRestored() {
     return isRestored;
   }
@@ -104,6 +130,9 @@ public final class MachineDisk {
   /** A kill leaves the page cache intact, but not the key-value stores' unflushed writes. */
   void applyTermination(Termination termination) {
     state.simulateCrash();
+    if (termination != Termination.KILL) {
+      discardToken();
+    }
     getFileStores()
         .forEach(
             termination == Termination.KILL
@@ -140,7 +169,8 @@ public final class MachineDisk {
             process.createConcurrentExecutor(),
             process.createConcurrentExecutor(),
             settings,
-            identity.diskId());
+            identity.diskId(),
+            new FreshnessToken(tokenMemory, random));
     return new NodeDisk(log, state, metadataFiles, origin);
   }
 }

@@ -56,6 +56,7 @@ public final class SimulatedCluster {
   private int ignoredNodeId = -1;
   private boolean duplicatedMessages;
   private boolean isInitAutomatic = true;
+  private boolean keepsTokens = true;
 
   /** Creates the initial members, which are not started. */
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -108,6 +109,17 @@ public final class SimulatedCluster {
 
   boolean isInitAutomatic() {
     return isInitAutomatic;
+  }
+
+  /**
+   * From now on no freshness token outlives its process, as if each start were in a new container.
+   */
+  public void disableTokens() {
+    keepsTokens = false;
+  }
+
+  boolean keepsTokens() {
+    return keepsTokens;
   }
 
   /** Returns a stopped machine with the next node id. */

@@ -102,6 +102,29 @@ final class DiskFaults {
                 () -> machine.getDisk().restoreFrom(backup)));
   }
 
+  /** The node runs on another machine, and then on the first, with the disk and token it left. */
+  static void moveAndReturn(FaultInjector injector) {
+    if (injector.cluster.getNewestMetadata().getIndex() <= 1) {
+      return;
+    }
+    Machine machine = injector.pickMachine();
+    machine.stop(Termination.KILL);
+    MachineDisk snapshot = machine.getDisk().moveToOtherMachine();
+    LOG.info("  node {} moves to another machine", machine.getNodeId());
+    machine.start();
+    injector.scheduleFault(
+        BACKUP_AGE.sampleNanos(injector.random),
+        () ->
+            damageDisk(
+                injector,
+                machine,
+                "disk and token are those of its earlier machine",
+                () -> {
+                  machine.getDisk().restoreFrom(snapshot);
+                  machine.getDisk().returnToMachine(snapshot);
+                }));
+  }
+
   /** Flips a bit in a file, or truncates it. */
   static void corruptFile(FaultInjector injector) {
     Machine machine = injector.pickMachine();

@@ -39,6 +39,7 @@ public enum FaultType {
   FSYNC_ERROR(DiskFaults::failSyncs),
   WIPE(DiskFaults::wipeDisk),
   ROLLBACK(DiskFaults::rollBackDisk),
+  RETURN_TO_TOKEN(DiskFaults::moveAndReturn),
   CORRUPTION(DiskFaults::corruptFile),
   STORE_DAMAGE(DiskFaults::damageStore),
   CONFIRM_DISK(OperatorActions::confirmDisk),

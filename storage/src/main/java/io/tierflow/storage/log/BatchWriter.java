@@ -1,6 +1,7 @@
 package io.tierflow.storage.log;
 
 import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ final class BatchWriter {
   private final SegmentPool pool;
   private final SegmentFiles files;
   private final SyncMark syncMark;
+  private final FreshnessToken token;
 
   /** The last segment, opened for whole blocks. */
   private FileStore.File batchFile;
@@ -33,10 +35,11 @@ final class BatchWriter {
   /** A segment up to this one is sealed even if it has room. */
   private long sealedSequence;
 
-  BatchWriter(LogIndex index, SegmentPool pool, SegmentFiles files) {
+  BatchWriter(LogIndex index, SegmentPool pool, SegmentFiles files, FreshnessToken token) {
     this.index = index;
     this.pool = pool;
     this.files = files;
+    this.token = token;
     batchFile = files.openForBatches(index.getLastSegment());
     syncMark = new SyncMark(files.files());
   }
@@ -123,6 +126,7 @@ final class BatchWriter {
     batchFile.write(offset, buffer.limit(batchBytes));
     syncBatch(segment, offset);
     syncMark.writePosition(segment.toPosition(offset + batchBytes));
+    token.recordSyncedPosition(segment.toPosition(offset + batchBytes));
     syncListener.accept(System.nanoTime() - startNanos);
 
     segment.endOffset = offset + batchBytes;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.disk.VerificationTask;
 import java.util.List;
@@ -20,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * the node.
  */
 public final class WriteAheadLog implements LogStorage, AutoCloseable {
+  public static final String PROCESS_ID_FILE_NAME = ProcessIdFile.FILE_NAME;
+
   private final long diskId;
+  private final FreshnessToken token;
   private final LogIndex index;
   private final SegmentPool pool;
   private final BatchWriter batchWriter;
@@ -33,12 +37,15 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   private final GroupOwners owners = new GroupOwners();
   private final List<Integer> recoveredGroupIds;
 
-  private WriteAheadLog(SegmentFiles files, LogExecutors executors) {
+  private WriteAheadLog(SegmentFiles files, LogExecutors executors, FreshnessToken token) {
     LogRecovery.Result recovered = LogRecovery.recoverLog(files);
     diskId = files.diskId();
     writer = executors.writer();
     readPool = executors.readPool();
     index = recovered.index();
+    this.token = token;
+    Segment tail = index.getLastSegment();
+    ProcessIdFile.beginProcess(files.files(), token, tail.toPosition(tail.endOffset));
     recoveredGroupIds =
         index.getGroups().entrySet().stream()
             .filter(group -> group.getValue().state.hardState != null)
@@ -50,7 +57,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
             executors.backgroundPool(),
             index.getLastSegment().getSequence() + 1,
             recovered.unusedSegment());
-    batchWriter = new BatchWriter(index, pool, files);
+    batchWriter = new BatchWriter(index, pool, files, token);
     retention = new LogRetention(files.settings(), index);
     compactor = new LogCompactor(index, batchWriter, pool, executors, retention, owners);
     commitQueue = new CommitQueue(executors.writer(), index, batchWriter, compactor, retention);
@@ -69,6 +76,7 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
    * @param writer runs tasks one at a time, in submission order
    * @param readPool reads entries for the groups
    * @param backgroundPool prepares segments and reads entries for compaction
+   * @param token is compared with the recovered log, and then follows its synced position
    * @throws DamagedDiskException if synced data is corrupt or missing, or has another disk id
    */
   public static WriteAheadLog open(
@@ -77,10 +85,12 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
       Executor readPool,
       Executor backgroundPool,
       LogSettings settings,
-      long diskId) {
+      long diskId,
+      FreshnessToken token) {
     return new WriteAheadLog(
         new SegmentFiles(files, settings, diskId),
-        new LogExecutors(writer, readPool, backgroundPool));
+        new LogExecutors(writer, readPool, backgroundPool),
+        token);
   }
 
   /**
@@ -157,6 +167,11 @@ public final class WriteAheadLog implements LogStorage, AutoCloseable {
   @Override
   public long getDiskId() {
     return diskId;
+  }
+
+  @Override
+  public FreshnessToken getToken() {
+    return token;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.spi.LogStorage;
 import io.tierflow.runtime.EventLoop;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.WallClock;
 import io.tierflow.storage.disk.DiskFileStore;
 import java.nio.file.Path;
@@ -32,14 +33,18 @@ final class LogBenchmark implements EventLoop {
     WriteAheadLog log;
     try (ExecutorService pool = Executors.newCachedThreadPool();
         ExecutorService writer = Executors.newSingleThreadExecutor()) {
-      log = WriteAheadLog.open(files, writer, pool, pool, settings, 1);
+      log =
+          WriteAheadLog.open(
+              files, writer, pool, pool, settings, 1, FreshnessToken.createVolatile());
       new LogBenchmark()
           .commitEntries(log, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
       Thread.sleep(1000);
     }
     log.close();
     long startNanos = System.nanoTime();
-    WriteAheadLog.open(files, _ -> {}, _ -> {}, _ -> {}, settings, 1).close();
+    WriteAheadLog.open(
+            files, _ -> {}, _ -> {}, _ -> {}, settings, 1, FreshnessToken.createVolatile())
+        .close();
     System.out.printf(
         "recovered %d segments in %d ms%n",
         SegmentFiles.listSequences(files).size(), (System.nanoTime() - startNanos) / 1_000_000);

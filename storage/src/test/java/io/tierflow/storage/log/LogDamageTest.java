@@ -8,6 +8,7 @@ import io.tierflow.protocol.UnknownFormatException;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.runtime.FileStore;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.log.LogFormat.BatchHeader;
@@ -108,7 +109,8 @@ class LogDamageTest {
                 _ -> {},
                 _ -> {},
                 LogFixture.SETTINGS,
-                LogFixture.DISK_ID + 1))
+                LogFixture.DISK_ID + 1,
+                FreshnessToken.createVolatile()))
         .isInstanceOf(DamagedDiskException.class);
   }
 

@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import io.tierflow.protocol.schema.LogEntry;
 import io.tierflow.raft.spi.GroupLog;
 import io.tierflow.raft.spi.LogStorage;
+import io.tierflow.runtime.FreshnessToken;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedFileStore;
 import io.tierflow.runtime.testing.SimulatedProcess;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,11 +26,13 @@ final class LogFixture {
 
   final Scheduler scheduler;
   final SimulatedFileStore files;
+  final MemorySegment tokenMemory = FreshnessToken.allocateMemory();
   SimulatedProcess process;
   WriteAheadLog log;
   LogStorage.Session session;
 
   private final LogSettings settings;
+  private final SplittableRandom tokenRandom;
 
   LogFixture(long seed) {
     this(seed, SETTINGS);
@@ -35,6 +40,7 @@ final class LogFixture {
 
   LogFixture(long seed, LogSettings settings) {
     this.settings = settings;
+    tokenRandom = new SplittableRandom(seed);
     scheduler = new Scheduler(seed);
     files = new SimulatedFileStore(scheduler.getRandom());
     restartProcess();
@@ -56,7 +62,8 @@ final class LogFixture {
             process.createConcurrentExecutor(),
             backgroundPoolFactory.apply(process),
             settings,
-            DISK_ID);
+            DISK_ID,
+            new FreshnessToken(tokenMemory, tokenRandom));
     session = log.openSession(process.createEventLoop());
   }
 

@@ -1,0 +1,118 @@
+package io.tierflow.runtime;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.security.SecureRandom;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Shows that a disk still holds all that the previous process on this machine has synced. Its
+ * memory outlives a process, but is lost in a reboot and is part of no backup. A kill may fall
+ * between any two stores. Thread-safe after {@link #beginProcess}. See journal/freshness-token.md.
+ */
+public final class FreshnessToken {
+  public static final int SIZE_BYTES = Field.values().length * Long.BYTES;
+
+  private static final VarHandle LONG_HANDLE = ValueLayout.JAVA_LONG.varHandle();
+
+  /** The layout of the memory. 0 means "none" in each field. */
+  private enum Field {
+    ID(0),
+    PROCESS_ID(8),
+    NEXT_PROCESS_ID(16),
+    SYNCED_POSITION(24),
+    IS_METADATA_CURRENT(32);
+
+    final long offset;
+
+    Field(long offset) {
+      this.offset = offset;
+    }
+  }
+
+  private final MemorySegment memory;
+  private final RandomGenerator random;
+  private boolean isValid;
+
+  /** {@code memory} is zero, or as the previous process left it. */
+  public FreshnessToken(MemorySegment memory, RandomGenerator random) {
+    this.memory = memory;
+    this.random = random;
+  }
+
+  /** Returns zeroed memory for a token, on the heap. */
+  public static MemorySegment allocateMemory() {
+    return MemorySegment.ofArray(new long[SIZE_BYTES / Long.BYTES]);
+  }
+
+  /** Returns a token that ends with this process. */
+  public static FreshnessToken createVolatile() {
+    return new FreshnessToken(allocateMemory(), new SecureRandom());
+  }
+
+  /**
+   * Compares the token with the recovered log, before anything is written to that. A position is
+   * comparable only within one process's history, so each process gives the disk a new id.
+   *
+   * @param storedProcessId the id on the disk, or 0
+   * @param processIdWriter replaces that id, and returns when the new one is durable
+   */
+  public void beginProcess(
+      long storedProcessId, long recoveredPosition, LongConsumer processIdWriter) {
+    isValid =
+        getId() != 0
+            && storedProcessId != 0
+            && (storedProcessId == readField(Field.PROCESS_ID)
+                || storedProcessId == readField(Field.NEXT_PROCESS_ID))
+            && recoveredPosition >= readField(Field.SYNCED_POSITION);
+    if (!isValid) {
+      for (Field field : Field.values()) {
+        writeField(field, 0);
+      }
+    }
+    long processId = random.nextLong() | 1;
+    recordSyncedPosition(recoveredPosition);
+    writeField(Field.PROCESS_ID, storedProcessId);
+    writeField(Field.NEXT_PROCESS_ID, processId);
+    processIdWriter.accept(processId);
+    writeField(Field.PROCESS_ID, processId);
+    if (!isValid) {
+      writeField(Field.ID, processId);
+    }
+  }
+
+  /** Whether the previous process left this token, and the disk passed the comparison. */
+  public boolean isValid() {
+    return isValid;
+  }
+
+  /** Never 0. Consecutive processes share it for as long as each finds the token valid. */
+  public long getId() {
+    return readField(Field.ID);
+  }
+
+  /** Call after the fsync that covers {@code position}, and before its acknowledgement. */
+  public void recordSyncedPosition(long position) {
+    writeField(Field.SYNCED_POSITION, position);
+  }
+
+  /** Whether a process with this {@link #getId} has called {@link #markMetadataCurrent}. */
+  public boolean isMetadataCurrent() {
+    return readField(Field.IS_METADATA_CURRENT) != 0;
+  }
+
+  /** The metadata on the disk is known to be no old copy. */
+  public void markMetadataCurrent() {
+    writeField(Field.IS_METADATA_CURRENT, 1);
+  }
+
+  private long readField(Field field) {
+    return (long) LONG_HANDLE.getVolatile(memory, field.offset);
+  }
+
+  private void writeField(Field field, long value) {
+    LONG_HANDLE.setVolatile(memory, field.offset, value);
+  }
+}

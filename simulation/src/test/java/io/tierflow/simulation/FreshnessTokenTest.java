@@ -1,0 +1,371 @@
+package io.tierflow.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.protocol.schema.RaftMessage;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.runtime.testing.SimulatedNetwork;
+import io.tierflow.runtime.testing.SimulatedProcess.Termination;
+import io.tierflow.simulation.cluster.ClusterSettings;
+import io.tierflow.simulation.cluster.Machine;
+import io.tierflow.simulation.cluster.MachineDisk;
+import io.tierflow.simulation.workload.Commands;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Restarts in a group with the leader A and the followers B, C and, with five replicas, D and E.
+ * Most histories with a restored disk are counterexamples of journal/models/freshness-token.cpp.
+ */
+@Tag("simulation")
+class FreshnessTokenTest {
+  private static final int PARTITION_ID = 1;
+  private static final long DEMOTION_MILLIS = 15_000;
+
+  private final List<SimulatedNetwork.Filter> filters = new ArrayList<>();
+  private Scenario scenario;
+  private Machine nodeA;
+  private Machine nodeB;
+  private Machine nodeC;
+  private long registerKey;
+
+  private void startCluster(int replicaCount) {
+    scenario =
+        new Scenario(
+            1, ClusterSettings.createDefault(replicaCount, 1).withReplicationFactor(replicaCount));
+    nodeA = scenario.getLeader(PARTITION_ID);
+    nodeB = scenario.getFollowers(PARTITION_ID).get(0);
+    nodeC = scenario.getFollowers(PARTITION_ID).get(1);
+    registerKey = scenario.createRegister();
+    scenario.runForMillis(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void majorityServesAfterEachOfRepeatedKillsOfAllProcesses(int replicaCount) {
+    startCluster(replicaCount);
+    List<Machine> machines = scenario.cluster.getMachines();
+    for (int round = 0; round < replicaCount; round++) {
+      machines.forEach(machine -> machine.stop(Termination.KILL));
+      for (int index = 0; index <= replicaCount / 2; index++) {
+        machines.get((round + index) % replicaCount).start();
+      }
+      scenario.runForMillis(3_000);
+
+      assertThat(machines.get(round).getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
+      scenario.writeRegister(machines.get(round), registerKey, round);
+    }
+    machines.forEach(Machine::start);
+    scenario.finishAndVerify();
+  }
+
+  @Test
+  void groupServesAfterACrashThatPrecedesADemotion() {
+    startCluster(3);
+    nodeC.stop(Termination.KILL);
+    restartProcess(nodeB);
+
+    scenario.writeRegister(nodeA, registerKey, 1);
+  }
+
+  @Test
+  void groupServesAfterACrashThatFollowsADiskStall() {
+    startCluster(3);
+    nodeC.getNode().process().setDiskStalled(true);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    scenario.runForMillis(3_000);
+    // The transport connects no new process to a node that cannot store its identity.
+    scenario.network.setLinkCut(nodeB.getNodeId(), nodeC.getNodeId(), true);
+    scenario.network.setLinkCut(nodeC.getNodeId(), nodeB.getNodeId(), true);
+    scenario.disableRelays();
+    restartProcess(nodeB);
+
+    scenario.writeRegister(nodeA, registerKey, 2);
+  }
+
+  @Test
+  void rebootedNodeWaitsForAllVotersAndThenHasANewToken() {
+    startCluster(3);
+    nodeC.stop(Termination.KILL);
+    nodeB.stop(Termination.POWER_LOSS);
+    nodeB.start();
+    scenario.runForMillis(2_000);
+    restartProcess(nodeB);
+    assertThat(nodeB.getNode().getReplicas()).isNotEmpty().noneMatch(ReplicaStatus::admitted);
+
+    nodeC.start();
+    scenario.runForMillis(3_000);
+    nodeC.stop(Termination.KILL);
+    restartProcess(nodeB);
+    scenario.writeRegister(nodeB, registerKey, 1);
+  }
+
+  @Test
+  void copyOfTheRunningProcessIsNotTrusted() {
+    startCluster(3);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+
+    verifyWriteSurvives(() -> nodeB.getDisk().restoreFrom(backup));
+  }
+
+  @Test
+  void copyThatHasGrownOnAnotherMachineIsNotTrusted() {
+    startCluster(3);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+
+    verifyWriteSurvives(() -> {
+      MachineDisk snapshot = nodeB.getDisk().moveToOtherMachine();
+      nodeB.getDisk().restoreFrom(backup);
+      // Each start extends the log. No peer hears of these processes.
+      scenario.isolateMachine(nodeB);
+      for (int count = 0; count < 100; count++) {
+        nodeB.start();
+        scenario.runForMillis(10);
+        nodeB.stop(Termination.KILL);
+      }
+      nodeB.getDisk().returnToMachine(snapshot);
+    });
+  }
+
+  @Test
+  void diskThatReturnsToItsOldTokenIsNotTrusted() {
+    startCluster(3);
+    MachineDisk snapshot = moveNode(nodeB);
+
+    verifyWriteSurvives(() -> returnNode(nodeB, snapshot));
+  }
+
+  @Test
+  void voterAnswersANewTokenOnlyOnceItsRevocationIsDurable() {
+    startCluster(3);
+    nodeC.getNode().process().setDiskStalled(true);
+    MachineDisk snapshot = moveNode(nodeB);
+
+    verifyOutcomeOfWrite(() -> {
+      nodeC.stop(Termination.KILL);
+      nodeC.start();
+      returnNode(nodeB, snapshot);
+    });
+  }
+
+  @Test
+  void tokenCountsOnlyAfterTheCatchUp() {
+    startCluster(3);
+    MachineDisk backup = nodeB.getDisk().createCopy();
+    dropMessagesTo(nodeC, RaftMessage::hasAppend);
+
+    verifyWriteSurvives(() -> {
+      nodeB.getDisk().restoreFrom(backup);
+      dropMessagesTo(nodeB, RaftMessage::hasAppend);
+      scenario.network.healLinks();
+      Stream.of(nodeA, nodeB).forEach(Machine::start);
+      scenario.runForMillis(3_000);
+      assertThat(nodeB.getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
+      Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    });
+  }
+
+  @Test
+  void demotedReplicaForgetsTheTokens() {
+    startCluster(3);
+    scenario.isolateMachine(nodeC);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    MachineDisk snapshot = moveNode(nodeB);
+    dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
+    scenario.network.healLinks();
+    scenario.waitForConvergence();
+
+    verifyWriteSurvives(() -> returnNode(nodeB, snapshot));
+  }
+
+  @Test
+  void voterThatHasMissedItsDemotionDoesNotVouch() {
+    startCluster(3);
+    dropMessagesTo(nodeC, _ -> true);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    MachineDisk snapshot = moveNode(nodeB);
+    // C responds, and is promoted, but gets no entry.
+    removeFilters();
+    dropMessagesTo(nodeC, message -> !message.hasHeartbeat() && !isProbe(message));
+    scenario.runForMillis(3_000);
+    assertThat(nodeB.getNode().findReplica(PARTITION_ID).voters()).hasSize(3);
+    nodeB.stop(Termination.KILL);
+    returnNode(nodeB, snapshot);
+    removeFilters();
+    dropMessagesTo(nodeC, message -> message.hasAppend() || message.hasSnapshotChunk());
+    dropMessagesTo(nodeB, message -> message.hasAdmissionAnswer() && isFrom(nodeA, message));
+
+    nodeB.start();
+    scenario.runForMillis(3_000);
+
+    assertThat(nodeB.getNode().findReplica(PARTITION_ID).admitted()).isFalse();
+  }
+
+  @Test
+  void restoredVoterForgetsTheTokens() {
+    startCluster(3);
+    MachineDisk backup = nodeC.getDisk().createCopy();
+    MachineDisk snapshot = moveNode(nodeB);
+    nodeC.stop(Termination.KILL);
+    nodeC.getDisk().restoreFrom(backup);
+    dropMessagesTo(nodeC, RaftMessage::hasTokenRequest);
+    nodeC.start();
+    scenario.waitForConvergence();
+
+    verifyWriteSurvives(() -> returnNode(nodeB, snapshot));
+  }
+
+  /** C's process on the other machine answers B, but is never admitted itself. */
+  @Test
+  void voterLearnsOfTheRevocationsThatItMadeOnAnotherMachine() {
+    startCluster(3);
+    dropMessagesTo(nodeA, message -> isFrom(nodeC, message) && hasSendersToken(message));
+    MachineDisk snapshotOfC = moveNode(nodeC);
+    MachineDisk snapshotOfB = moveNode(nodeB);
+    nodeC.stop(Termination.KILL);
+    returnNode(nodeC, snapshotOfC);
+    removeFilters();
+    dropMessagesTo(nodeC, message -> isFrom(nodeB, message));
+    nodeC.start();
+    scenario.runForMillis(2_000);
+    assertThat(nodeC.getNode().getReplicas()).allMatch(ReplicaStatus::admitted);
+
+    verifyWriteSurvives(() -> returnNode(nodeB, snapshotOfB));
+  }
+
+  /** Three old disks exceed the fault model, but show this rule in the fewest steps. */
+  @Test
+  void restoredVotersDoNotVouchForADiskThatReturnsToItsOldToken() {
+    startCluster(5);
+    Machine nodeD = scenario.getFollowers(PARTITION_ID).get(2);
+    Machine nodeE = scenario.getFollowers(PARTITION_ID).get(3);
+    MachineDisk backupOfC = nodeC.getDisk().createCopy();
+    MachineDisk backupOfD = nodeD.getDisk().createCopy();
+    MachineDisk snapshotOfB = moveNode(nodeB);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    Stream.of(nodeA, nodeB, nodeC, nodeD, nodeE).forEach(machine -> machine.stop(Termination.KILL));
+    nodeC.getDisk().restoreFrom(backupOfC);
+    nodeD.getDisk().restoreFrom(backupOfD);
+    returnNode(nodeB, snapshotOfB);
+
+    Stream.of(nodeB, nodeC, nodeD).forEach(Machine::start);
+    scenario.runForMillis(5_000);
+
+    assertThat(nodeB.getNode().getReplicas()).isNotEmpty().noneMatch(ReplicaStatus::admitted);
+    Stream.of(nodeA, nodeE).forEach(Machine::start);
+    assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
+  }
+
+  /** Without C's record, the wiped B could be a replica that the group has long replaced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partnerOfAWipedVoterNeedsItsTokenAndTheRecordOfTheDemotedReplica(boolean keepsToken) {
+    startCluster(3);
+    nodeC.stop(Termination.KILL);
+    scenario.runForMillis(DEMOTION_MILLIS);
+    scenario.writeRegister(nodeA, registerKey, 1);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    nodeB.getDisk().wipe();
+    if (!keepsToken) {
+      nodeA.getDisk().discardToken();
+    }
+
+    scenario.cluster.getMachines().forEach(Machine::start);
+    scenario.runForMillis(10_000);
+
+    assertThat(nodeA.getNode().getReplicas())
+        .isNotEmpty()
+        .allMatch(replica -> replica.admitted() == keepsToken);
+    if (keepsToken) {
+      assertThat(scenario.readRegister(nodeA, registerKey)).isEqualTo(1);
+      scenario.finishAndVerify();
+    }
+  }
+
+  /** Commits a write without C, and then starts B, which {@code fault} prepares, beside C alone. */
+  private void verifyWriteSurvives(Runnable fault) {
+    assertThat(verifyOutcomeOfWrite(fault)).as("acknowledgement of the write").isTrue();
+  }
+
+  /** As {@link #verifyWriteSurvives}. Returns whether the write was acknowledged. */
+  private boolean verifyOutcomeOfWrite(Runnable fault) {
+    scenario.isolateMachine(nodeC);
+    List<CallResult> results =
+        scenario.startCall(nodeA, Commands.setVariable(registerKey, "value", 1));
+    scenario.runForMillis(2_000);
+    boolean isAcknowledged = results.stream().anyMatch(result -> result.outcome() == Outcome.OK);
+    Stream.of(nodeA, nodeB).forEach(machine -> machine.stop(Termination.KILL));
+    fault.run();
+    removeFilters();
+    scenario.network.healLinks();
+    nodeB.start();
+    scenario.runForMillis(5_000);
+
+    if (isAcknowledged) {
+      assertThat(nodeB.getNode().findReplica(PARTITION_ID).admitted()).isFalse();
+    }
+    nodeA.start();
+    if (isAcknowledged) {
+      assertThat(scenario.readRegister(nodeB, registerKey)).isEqualTo(1);
+    }
+    scenario.finishAndVerify();
+    return isAcknowledged;
+  }
+
+  private void restartProcess(Machine machine) {
+    machine.stop(Termination.KILL);
+    machine.start();
+    scenario.runForMillis(2_000);
+  }
+
+  private MachineDisk moveNode(Machine machine) {
+    machine.stop(Termination.KILL);
+    MachineDisk snapshot = machine.getDisk().moveToOtherMachine();
+    machine.start();
+    scenario.runForMillis(2_000);
+    return snapshot;
+  }
+
+  private static void returnNode(Machine machine, MachineDisk snapshot) {
+    machine.getDisk().restoreFrom(snapshot);
+    machine.getDisk().returnToMachine(snapshot);
+  }
+
+  private void dropMessagesTo(Machine receiver, Predicate<RaftMessage> condition) {
+    SimulatedNetwork.Filter filter =
+        (_, to, envelope) ->
+            to == receiver.getNodeId()
+                    && (envelope.hasRaft()
+                        ? condition.test(envelope.getRaft())
+                        : envelope.getHeartbeat().getMessagesList().stream().anyMatch(condition))
+                ? SimulatedNetwork.Filter.DROP
+                : SimulatedNetwork.Filter.PASS;
+    scenario.network.addFilter(filter);
+    filters.add(filter);
+  }
+
+  private void removeFilters() {
+    filters.forEach(scenario.network::removeFilter);
+    filters.clear();
+  }
+
+  private static boolean isFrom(Machine sender, RaftMessage message) {
+    return message.getSender().getNodeId() == sender.getNodeId();
+  }
+
+  private static boolean isProbe(RaftMessage message) {
+    return message.hasAppend() && message.getAppend().getEntriesCount() == 0;
+  }
+
+  private static boolean hasSendersToken(RaftMessage message) {
+    return message.hasAdmissionQuery() || message.hasTokenRequest();
+  }
+}
