@@ -98,6 +98,8 @@ public final class NodeProcess {
     monitoring.addCounter("disk.damages.found", directory::getDamageCount);
     monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
     monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
+    monitoring.addCounter("state.loop.read.hits", directory.getLoopReadCounts().hits()::sum);
+    monitoring.addCounter("state.loop.read.misses", directory.getLoopReadCounts().misses()::sum);
     monitoring.addLoopMeters(threads.loopPool);
     core.setDamageSource(directory::listDamages);
     core.setFeatureLevelListener(

@@ -35,7 +35,7 @@ final class NodeThreads {
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-  final LoopPool loopPool = new LoopPool("loop", CORE_COUNT);
+  final LoopPool loopPool = new LoopPool("loop", CORE_COUNT, NodeThreads::haltProcess);
   final EventLoopGroup clientLoops =
       loopPool.createGroup("client", Math.clamp(CORE_COUNT / 2, 1, 8));
   final NettyEventLoop loop = createLoop("main");

@@ -12,6 +12,7 @@ import io.tierflow.runtime.StateStorage;
 import io.tierflow.storage.DiskOpener.Disk;
 import io.tierflow.storage.disk.DiskFileStore;
 import io.tierflow.storage.log.WriteAheadLog;
+import io.tierflow.storage.state.LoopReadCounts;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
@@ -169,6 +170,10 @@ public final class DataDirectory implements AutoCloseable {
 
   public long getVerifiedBytes() {
     return verifier.getVerifiedBytes();
+  }
+
+  public LoopReadCounts getLoopReadCounts() {
+    return disk.state().getLoopReadCounts();
   }
 
   /** Returns the size of the filters and indexes of all tables. */

@@ -30,7 +30,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Creates a loop that has a thread of its own. */
   public NettyEventLoop(String threadName, Consumer<Throwable> fatalHandler) {
-    this(new LoopPool(threadName, 1).createLoop(threadName), fatalHandler);
+    this(new LoopPool(threadName, 1, fatalHandler).createLoop(threadName), fatalHandler);
   }
 
   /** Discards {@code task} if the loop is closed. */

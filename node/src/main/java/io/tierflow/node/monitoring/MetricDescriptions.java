@@ -61,6 +61,10 @@ final class MetricDescriptions implements MeterFilter {
               "disk.damages.found", "Damaged stores and log segments that this process has found"),
           entry("disk.verified.bytes", "Bytes whose checksums were verified in the background"),
           entry("state.index.bytes", "Size of the filters and indexes of the state"),
+          entry("state.loop.read.hits", "Reads of the state that an event loop served from memory"),
+          entry(
+              "state.loop.read.misses",
+              "Reads of the state that an event loop left to a thread pool"),
           entry("loop.threads", "Threads that run event loops"),
           entry("loop.period.seconds", "Least time between two iterations of a loop thread"),
           entry("loop.busy.seconds", "Time that an event loop has spent on tasks and sockets"),

@@ -72,7 +72,7 @@ public final class ScratchCluster implements AutoCloseable {
 
   private final String secret = UUID.randomUUID().toString();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
-  private final LoopPool loopPool = new LoopPool("warm-up-loop", 1);
+  private final LoopPool loopPool = new LoopPool("warm-up-loop", 1, this::recordFailure);
   private final EventLoopGroup clientLoops = loopPool.createGroup("client", 1);
   private final NettyEventLoop loop =
       new NettyEventLoop(loopPool.createLoop("main"), this::recordFailure);

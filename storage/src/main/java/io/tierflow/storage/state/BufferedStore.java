@@ -90,7 +90,10 @@ final class BufferedStore extends LayeredReader implements KeyValueStore {
 
   @Override
   public @Nullable ReadResult getIfCached(ByteString key) {
-    return findDirectly(key, false);
+    ReadResult result = findDirectly(key, false);
+    LoopReadCounts counts = tables.getLoopReadCounts();
+    (result == null ? counts.misses() : counts.hits()).increment();
+    return result;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tierflow.storage.state;
 
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.rocksdb.RocksDB;
 
 /**
@@ -14,8 +15,15 @@ record RocksDatabase(
     RocksOptions options,
     Path directory,
     ColumnFamilyBatcher columnFamilies,
-    AtomicLong damageCount) {
+    AtomicLong damageCount,
+    LoopReadCounts loopReads) {
   RocksDatabase(RocksDB db, RocksOptions options, Path directory) {
-    this(db, options, directory, new ColumnFamilyBatcher(db), new AtomicLong());
+    this(
+        db,
+        options,
+        directory,
+        new ColumnFamilyBatcher(db),
+        new AtomicLong(),
+        new LoopReadCounts(new LongAdder(), new LongAdder()));
   }
 }

@@ -15,7 +15,9 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
@@ -93,10 +95,15 @@ final class RocksOptions implements AutoCloseable {
 
   private ColumnFamilyOptions createColumnFamilyOptions() {
     // Indexes and filters are not partitioned: that adds a search per table to each lookup.
+    // TableReader leaves a table with any other layout to RocksDB, so no default may choose it.
     BlockBasedTableConfig format =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
             .setFilterPolicy(addResource(new BloomFilter(FILTER_BITS_PER_KEY)))
+            .setWholeKeyFiltering(true)
+            .setIndexType(IndexType.kBinarySearch)
+            .setIndexBlockRestartInterval(1)
+            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinarySearch)
             .setBlockSize(TableFormat.DATA_BLOCK_BYTES)
             .setFormatVersion(TableFormat.VERSION)
             .setChecksumType(ChecksumType.kCRC32c)

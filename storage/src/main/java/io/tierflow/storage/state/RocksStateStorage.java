@@ -9,6 +9,7 @@ import io.tierflow.runtime.StoreImport;
 import io.tierflow.storage.disk.DamagedDiskException;
 import io.tierflow.storage.disk.VerificationTask;
 import io.tierflow.storage.state.DatabaseOpener.OpenedDatabase;
+import io.tierflow.storage.state.table.PageCache;
 import io.tierflow.storage.state.transfer.ReceivedTables;
 import io.tierflow.storage.state.transfer.TransferDirectory;
 import java.io.IOException;
@@ -22,6 +23,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One RocksDB per node, with one column family per group and generation. A group's lowest
@@ -29,6 +32,8 @@ import org.rocksdb.ColumnFamilyHandle;
  * synced manifest write, promotes the staging store atomically.
  */
 public final class RocksStateStorage implements StateStorage, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStateStorage.class);
+
   private final RocksDatabase database;
   private final DiskSpace diskSpace;
   private final FlushScheduler scheduler;
@@ -43,6 +48,11 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   RocksStateStorage(OpenedDatabase opened, Volume volume) {
     database = opened.database();
     TransferDirectory.deleteAll(database.directory());
+    if (!PageCache.supportsNonBlockingReads(database.directory().resolve("CURRENT"))) {
+      LOG.warn(
+          "The file system of {} has no non-blocking reads, so each read of a table waits for a thread pool. ext4 and XFS are faster",
+          database.directory());
+    }
     diskSpace = new DiskSpace(volume.usableBytes(), database.options().minFreeDiskBytes);
     scheduler = new FlushScheduler(database, volume);
     opened
@@ -98,6 +108,10 @@ public final class RocksStateStorage implements StateStorage, AutoCloseable {
   /** Returns the number of stores that this process has found to be damaged. */
   public long getDamageCount() {
     return database.damageCount().get();
+  }
+
+  public LoopReadCounts getLoopReadCounts() {
+    return database.loopReads();
   }
 
   /** Returns the size of the filters and indexes of all tables. */

@@ -247,6 +247,10 @@ final class RocksStore implements RocksReader {
     return state == State.OPEN && !hasDroppedBuffer ? directTables.findKey(key, mayBlock) : null;
   }
 
+  LoopReadCounts getLoopReadCounts() {
+    return database.loopReads();
+  }
+
   /** Returns what range deletions have covered since the last full compaction of this process. */
   long getRangeDeletedBytes() {
     return rangeDeletedBytes.get();

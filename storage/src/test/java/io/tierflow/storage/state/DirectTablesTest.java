@@ -21,11 +21,14 @@ import io.tierflow.runtime.StoreDamage;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import io.tierflow.storage.state.compaction.Compaction;
 import io.tierflow.storage.state.compaction.SortedRun;
+import io.tierflow.storage.state.table.PageCache;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -126,6 +129,31 @@ class DirectTablesTest {
     assertThat(store.getIfCached(createKey(7))).as("the miss has started no read").isNull();
     assertThat(store.get(createKey(7))).isEqualTo(expected.value());
     assertThat(store.getIfCached(createKey(7))).isEqualTo(expected);
+    assertThat(storage.getLoopReadCounts().hits().sum()).isEqualTo(3);
+    assertThat(storage.getLoopReadCounts().misses().sum()).isEqualTo(2);
+  }
+
+  @Test
+  void probeAgreesWithTheReadsOnEachFileSystem() throws IOException {
+    Path memoryDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "tierflow-test");
+    try {
+      for (Path root :
+          List.of(Files.createDirectory(directory.resolve("probe")), memoryDirectory)) {
+        try (RocksStateStorage probed = RocksStateStorage.create(root, SETTINGS)) {
+          KeyValueStore probedStore = probed.openStore(1);
+          putRecords(probedStore, range(0, 10), 0, 10);
+          probedStore.flush();
+
+          assertThat(PageCache.supportsNonBlockingReads(root.resolve("CURRENT")))
+              .as("%s", root)
+              .isEqualTo(probedStore.getIfCached(createKey(7)) != null);
+        }
+      }
+    } finally {
+      try (Stream<Path> paths = Files.walk(memoryDirectory)) {
+        paths.sorted(Comparator.reverseOrder()).map(Path::toFile).forEach(File::delete);
+      }
+    }
   }
 
   @Test

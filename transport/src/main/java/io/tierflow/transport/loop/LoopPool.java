@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,14 @@ public final class LoopPool {
   private LoopPlacement placement = new LoopPlacement(0, 1);
   private long[] sampledBusyNanos = new long[0];
 
-  public LoopPool(String threadName, int maxThreadCount) {
+  /**
+   * @param fatalHandler receives a failure that leaves a thread's loops or channels in an unknown
+   *     state
+   */
+  public LoopPool(String threadName, int maxThreadCount, Consumer<Throwable> fatalHandler) {
     ThreadFactory threadFactory = new DefaultThreadFactory(threadName);
     for (int index = 0; index < maxThreadCount; index++) {
-      threads.add(new LoopThread(this, threadFactory));
+      threads.add(new LoopThread(this, threadFactory, fatalHandler));
     }
   }
 

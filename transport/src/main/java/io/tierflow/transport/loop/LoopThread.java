@@ -5,11 +5,14 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * A thread and an epoll instance that run any number of loops. An iteration reads all sockets, runs
@@ -25,18 +28,20 @@ final class LoopThread extends SingleThreadIoEventLoop {
   private static final long MAX_ITERATION_NANOS = 1_000_000;
 
   private final LoopPool pool;
+  private final Consumer<Throwable> fatalHandler;
   private final IoHandlerContext pollContext = new PollContext();
 
   // Confined to this thread.
   private final List<MovableLoop> loops = new ArrayList<>();
-  private final List<Runnable> deferredTasks = new ArrayList<>();
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long iterationStartNanos = System.nanoTime();
   private boolean hasPolled;
   private boolean hasBacklog;
 
-  LoopThread(LoopPool pool, ThreadFactory threadFactory) {
+  LoopThread(LoopPool pool, ThreadFactory threadFactory, Consumer<Throwable> fatalHandler) {
     super(null, threadFactory, EpollIoHandler.newFactory());
     this.pool = pool;
+    this.fatalHandler = fatalHandler;
   }
 
   /** Thread-safe. Costs a system call only if the thread is waiting for events. */
@@ -46,7 +51,7 @@ final class LoopThread extends SingleThreadIoEventLoop {
 
   /** Thread-safe. The loop's thread must be this one. */
   void addLoop(MovableLoop loop) {
-    execute(() -> {
+    executeOrHalt(() -> {
       loops.add(loop);
       loops.sort(Comparator.comparingInt(pool.getLoops()::indexOf));
       loop.attachChannels();
@@ -55,7 +60,7 @@ final class LoopThread extends SingleThreadIoEventLoop {
 
   /** Thread-safe. Has no effect if the loop has left this thread in the meantime. */
   void moveLoop(MovableLoop loop, LoopThread target) {
-    execute(() -> {
+    executeOrHalt(() -> {
       if (loops.remove(loop)) {
         loop.detachChannels(target);
         target.addLoop(loop);
@@ -76,8 +81,29 @@ final class LoopThread extends SingleThreadIoEventLoop {
     }
   }
 
+  /** After an exception, Netty would end this thread, and its loops' tasks would never run. */
   @Override
   protected int runIo() {
+    try {
+      return runIteration();
+    } catch (Throwable failure) {
+      fatalHandler.accept(failure);
+      return 0;
+    }
+  }
+
+  /** Netty would only log an exception, and leave a loop's remaining channels unregistered. */
+  private void executeOrHalt(Runnable task) {
+    execute(() -> {
+      try {
+        task.run();
+      } catch (Throwable failure) {
+        fatalHandler.accept(failure);
+      }
+    });
+  }
+
+  private int runIteration() {
     // Nothing ends this pause, so producers skip their wake-ups and the next batch is larger.
     long pauseNanos = iterationStartNanos + pool.getPeriodNanos() - System.nanoTime();
     if (pauseNanos > 0 && !hasBacklog) {
@@ -115,8 +141,9 @@ final class LoopThread extends SingleThreadIoEventLoop {
         pool.onLoopTerminated();
       }
     }
-    deferredTasks.forEach(Runnable::run);
-    deferredTasks.clear();
+    for (Runnable task; (task = deferredTasks.poll()) != null; ) {
+      task.run();
+    }
   }
 
   private final class PollContext implements IoHandlerContext {

@@ -9,7 +9,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.unix.FileDescriptor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,6 +29,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -35,7 +41,8 @@ import org.junit.jupiter.api.Timeout;
 class LoopPoolTest {
   private static final int THREAD_COUNT = 3;
 
-  private final LoopPool pool = new LoopPool("test", THREAD_COUNT);
+  private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
+  private final LoopPool pool = new LoopPool("test", THREAD_COUNT, fatalFailure::complete);
   private final MovableLoop first = pool.createLoop("first");
   private final MovableLoop second = pool.createLoop("second");
   private final Set<Thread> usedThreads = ConcurrentHashMap.newKeySet();
@@ -53,6 +60,54 @@ class LoopPoolTest {
         .isEqualTo(second.submit(Thread::currentThread).get());
     assertThat(first.submit(() -> List.of(first.inEventLoop(), second.inEventLoop())).get())
         .containsExactly(true, false);
+  }
+
+  @Test
+  void exceptionOutsideALoopsTaskReachesTheFatalHandler() throws Exception {
+    RuntimeException failure = new IllegalStateException("deferred task");
+    Executor deferring = pool.deferToIterationEnd(Runnable::run);
+
+    first.execute(() ->
+        deferring.execute(() -> {
+          throw failure;
+        }));
+
+    assertThat(fatalFailure.get()).isSameAs(failure);
+    assertThat(second.submit(second::getName).get()).isEqualTo("second");
+  }
+
+  @Test
+  void channelThatCannotBeRegisteredAfterAMoveReachesTheFatalHandler() throws Exception {
+    FileDescriptor[] pipe = FileDescriptor.pipe();
+    // epoll_ctl refuses a descriptor that does not support polling.
+    FileDescriptor nullDevice = FileDescriptor.from("/dev/null");
+    AtomicReference<FileDescriptor> descriptor = new AtomicReference<>(pipe[0]);
+    IoRegistration registration =
+        first
+            .register(
+                new EpollIoHandle() {
+                  @Override
+                  public FileDescriptor fd() {
+                    return descriptor.get();
+                  }
+
+                  @Override
+                  public void handle(IoRegistration unused, IoEvent event) {}
+
+                  @Override
+                  public void close() throws IOException {
+                    pipe[0].close();
+                    pipe[1].close();
+                    nullDevice.close();
+                  }
+                })
+            .get();
+    first.submit(() -> registration.submit(EpollIoOps.EPOLLIN)).get();
+    descriptor.set(nullDevice);
+
+    pool.moveLoop(first, 1);
+
+    assertThat(fatalFailure.get()).hasStackTraceContaining("epoll_ctl");
   }
 
   @Test

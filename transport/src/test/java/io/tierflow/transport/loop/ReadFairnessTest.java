@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 class ReadFairnessTest {
   private static final int READ_COUNT = 10;
 
-  private final LoopPool pool = new LoopPool("test", 1);
+  private final LoopPool pool = new LoopPool("test", 1, Throwable::printStackTrace);
   private final MovableLoop loop = pool.createLoop("only");
   private final CompletableFuture<Integer> finalTaskCount = new CompletableFuture<>();
   private int taskCount;

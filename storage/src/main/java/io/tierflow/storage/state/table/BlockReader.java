@@ -51,11 +51,18 @@ final class BlockReader {
         readEntries(
             new Handle(footerOffset - BLOCK_TRAILER_BYTES - metaIndexBytes, metaIndexBytes));
     properties = readEntries(requireMetaBlock(TableFormat.PROPERTIES_BLOCK));
-    if (!US_ASCII
-        .encode(TableFormat.NO_COMPRESSION)
-        .equals(properties.get(TableFormat.COMPRESSION_PROPERTY))) {
-      throw new IOException("The blocks are compressed");
+    requireProperty(TableFormat.COMPRESSION_PROPERTY, TableFormat.NO_COMPRESSION);
+    requireProperty(TableFormat.WHOLE_KEY_FILTER_PROPERTY, "1");
+  }
+
+  /**
+   * Throws unless the entries of {@code block} have the only layout that {@link BlockCursor} reads.
+   */
+  static ByteBuffer requirePlainLayout(ByteBuffer block) throws IOException {
+    if (!TableFormat.hasPlainLayout(block)) {
+      throw new IOException("A block has an unsupported layout");
     }
+    return block;
   }
 
   @Nullable Handle findMetaBlock(String name) {
@@ -100,11 +107,18 @@ final class BlockReader {
     return isUncompressed && checksum == storedChecksum ? block.rewind() : null;
   }
 
+  private void requireProperty(String name, String expectedValue) throws IOException {
+    if (!US_ASCII.encode(expectedValue).equals(properties.get(name))) {
+      throw new IOException("The table property %s is not %s".formatted(name, expectedValue));
+    }
+  }
+
   private Map<String, ByteBuffer> readEntries(Handle handle) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       Map<String, ByteBuffer> entries = new HashMap<>();
       BlockCursor cursor =
-          new BlockCursor(requireBlock(handle, arena.allocate(handle.getStoredBytes())));
+          new BlockCursor(
+              requirePlainLayout(requireBlock(handle, arena.allocate(handle.getStoredBytes()))));
       while (cursor.readNext()) {
         entries.put(new String(cursor.copyName(), US_ASCII), ByteBuffer.wrap(cursor.copyValue()));
       }

@@ -152,14 +152,22 @@ public final class TableBuilder implements AutoCloseable {
             Map.entry("rocksdb.tail.start.offset", writer.getSizeBytes()))
         .forEach((name, number) -> properties.put(name, encodeNumber(number.longValue())));
     Map.of(
-            "rocksdb.block.based.table.index.type", "\0\0\0\0",
-            "rocksdb.block.based.table.prefix.filtering", "0",
-            "rocksdb.block.based.table.whole.key.filtering", "1",
-            "rocksdb.comparator", "leveldb.BytewiseComparator",
-            "rocksdb.creating.db.identity", "Tierflow",
-            "rocksdb.creating.session.identity", createSessionId(),
-            "rocksdb.external_sst_file.global_seqno", "\0\0\0\0\0\0\0\0",
-            "rocksdb.external_sst_file.version", "\2\0\0\0")
+            "rocksdb.block.based.table.index.type",
+            "\0\0\0\0",
+            "rocksdb.block.based.table.prefix.filtering",
+            "0",
+            TableFormat.WHOLE_KEY_FILTER_PROPERTY,
+            "1",
+            "rocksdb.comparator",
+            "leveldb.BytewiseComparator",
+            "rocksdb.creating.db.identity",
+            "Tierflow",
+            "rocksdb.creating.session.identity",
+            createSessionId(),
+            "rocksdb.external_sst_file.global_seqno",
+            "\0\0\0\0\0\0\0\0",
+            "rocksdb.external_sst_file.version",
+            "\2\0\0\0")
         .forEach((name, text) -> properties.put(name, text.getBytes(US_ASCII)));
     properties.put(TableFormat.COMPRESSION_PROPERTY, TableFormat.NO_COMPRESSION.getBytes(US_ASCII));
     return properties;

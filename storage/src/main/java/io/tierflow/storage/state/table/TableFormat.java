@@ -40,6 +40,7 @@ public final class TableFormat {
 
   static final String COMPRESSION_PROPERTY = "rocksdb.compression";
   static final String NO_COMPRESSION = "NoCompression";
+  static final String WHOLE_KEY_FILTER_PROPERTY = "rocksdb.block.based.table.whole.key.filtering";
   static final String DATA_BLOCK_COUNT_PROPERTY = "rocksdb.num.data.blocks";
   static final String INDEX_LACKS_KEY_TRAILERS_PROPERTY = "rocksdb.index.key.is.user.key";
   static final String INDEX_LACKS_VALUE_SIZES_PROPERTY = "rocksdb.index.value.is.delta.encoded";
@@ -74,9 +75,13 @@ public final class TableFormat {
     return block.limit() - Integer.BYTES * (getRestartCount(block) + 1);
   }
 
-  /** The four highest bits are flags. */
   static int getRestartCount(ByteBuffer block) {
-    return block.getInt(block.limit() - Integer.BYTES) & 0x0FFF_FFFF;
+    return block.getInt(block.limit() - Integer.BYTES);
+  }
+
+  /** The four highest bits of the restart count select other layouts of a block's entries. */
+  static boolean hasPlainLayout(ByteBuffer block) {
+    return getRestartCount(block) >>> 28 == 0;
   }
 
   static long readVarint(ByteBuffer source) {

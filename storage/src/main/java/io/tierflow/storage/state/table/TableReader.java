@@ -1,5 +1,6 @@
 package io.tierflow.storage.state.table;
 
+import static io.tierflow.storage.state.table.BlockReader.requirePlainLayout;
 import static io.tierflow.storage.state.table.RangeDeletions.NOT_DELETED;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -49,7 +50,10 @@ final class TableReader implements AutoCloseable {
       Handle filterHandle = index == null ? null : blocks.findMetaBlock(TableFormat.FILTER_BLOCK);
       filter = filterHandle == null ? null : new FilterBlock(loadBlock(filterHandle));
       Handle rangesHandle = blocks.findMetaBlock(TableFormat.RANGE_DELETION_BLOCK);
-      rangeDeletions = rangesHandle == null ? null : new RangeDeletions(loadBlock(rangesHandle));
+      rangeDeletions =
+          rangesHandle == null
+              ? null
+              : new RangeDeletions(requirePlainLayout(loadBlock(rangesHandle)));
     } catch (IOException e) {
       close();
       throw e;
@@ -90,7 +94,7 @@ final class TableReader implements AutoCloseable {
 
   /** The newest version of a key comes first. */
   private static Lookup searchBlock(@Nullable ByteBuffer block, byte[] key, long deletionSequence) {
-    if (block == null) {
+    if (block == null || !TableFormat.hasPlainLayout(block)) {
       return Lookup.UNDECIDED;
     }
     BlockCursor cursor = new BlockCursor(block);
@@ -121,7 +125,7 @@ final class TableReader implements AutoCloseable {
     }
     SearchableBlock loaded =
         new SearchableBlock(
-            loadBlock(blocks.requireMetaBlock(TableFormat.INDEX_BLOCK)),
+            requirePlainLayout(loadBlock(blocks.requireMetaBlock(TableFormat.INDEX_BLOCK))),
             blocks.getNumericProperty(TableFormat.INDEX_LACKS_KEY_TRAILERS_PROPERTY) == 0
                 ? TableFormat.KEY_TRAILER_BYTES
                 : 0,
