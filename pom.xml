@@ -195,8 +195,6 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
-          <!-- The class of a deleted message would otherwise stay and fail to compile. -->
-          <cleanOutputDirectories>true</cleanOutputDirectories>
           <failOnMissingSources>false</failOnMissingSources>
         </configuration>
         <executions>

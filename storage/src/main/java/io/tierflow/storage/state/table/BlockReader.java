@@ -6,6 +6,7 @@ import static io.tierflow.storage.state.table.TableFormat.readVarint;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tierflow.storage.disk.NativeFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -1,6 +1,7 @@
 package io.tierflow.storage.state.table;
 
 import io.tierflow.runtime.ReadResult;
+import io.tierflow.storage.disk.NativeFile;
 import io.tierflow.storage.state.compaction.SortedRun;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.compaction.TableLayout;

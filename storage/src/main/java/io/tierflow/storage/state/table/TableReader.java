@@ -4,6 +4,8 @@ import static io.tierflow.storage.state.table.BlockReader.requirePlainLayout;
 import static io.tierflow.storage.state.table.RangeDeletions.NOT_DELETED;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.tierflow.storage.disk.Libc;
+import io.tierflow.storage.disk.NativeFile;
 import io.tierflow.storage.state.compaction.TableFile;
 import io.tierflow.storage.state.table.BlockReader.Handle;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.tierflow.storage.state.table;
+package io.tierflow.storage.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -11,7 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** The functions of 64-bit Linux for which the JDK has no API. Addresses are numbers. */
-final class Libc {
+public final class Libc {
   private static final MethodHandle OPEN = findFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = findFunction("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle ADVISE =
@@ -47,7 +47,7 @@ final class Libc {
     return (int) call(() -> (int) OPEN.invokeExact(path, O_RDONLY_CLOEXEC));
   }
 
-  static void closeFile(int descriptor) {
+  public static void closeFile(int descriptor) {
     call(() -> (int) CLOSE.invokeExact(descriptor));
   }
 
@@ -56,7 +56,7 @@ final class Libc {
   }
 
   /** Starts to write the file's dirty pages, and does not wait for them. */
-  static void startWriteback(int descriptor) {
+  public static void startWriteback(int descriptor) {
     call(() -> (int) SYNC_RANGE.invokeExact(descriptor, 0L, 0L, SYNC_FILE_RANGE_WRITE));
   }
 
@@ -79,7 +79,7 @@ final class Libc {
 
   /** Unlike closing a shared arena, freeing this memory does not interrupt every thread. */
   @SuppressWarnings("restricted")
-  static MemorySegment allocateMemory(long sizeBytes, long alignment) {
+  public static MemorySegment allocateMemory(long sizeBytes, long alignment) {
     long paddedBytes = Math.ceilDiv(sizeBytes, alignment) * alignment;
     long address = call(() -> (long) ALLOCATE.invokeExact(alignment, paddedBytes));
     if (address == 0) {
@@ -88,7 +88,7 @@ final class Libc {
     return MemorySegment.ofAddress(address).reinterpret(sizeBytes);
   }
 
-  static void freeMemory(MemorySegment memory) {
+  public static void freeMemory(MemorySegment memory) {
     call(() -> (int) FREE.invokeExact(memory.address()));
   }
 

@@ -1,4 +1,4 @@
-package io.tierflow.storage.state.table;
+package io.tierflow.storage.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -8,21 +8,21 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 
 /** An immutable file whose reads can be limited to the page cache. Thread-safe until it closes. */
-final class NativeFile implements AutoCloseable {
+public final class NativeFile implements AutoCloseable {
   /** Holds a pair of numbers and then a {@code struct cachestat}, during one call. */
   private static final ThreadLocal<MemorySegment> ARGUMENTS =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(JAVA_LONG, 7));
 
-  final long sizeBytes;
+  public final long sizeBytes;
   private final int descriptor;
 
-  NativeFile(Path path, long sizeBytes) throws IOException {
+  public NativeFile(Path path, long sizeBytes) throws IOException {
     this.sizeBytes = sizeBytes;
     descriptor = openDescriptor(path);
     Libc.adviseFile(descriptor, Libc.POSIX_FADV_RANDOM);
   }
 
-  static int openDescriptor(Path path) throws IOException {
+  public static int openDescriptor(Path path) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor = Libc.openForReading(arena.allocateFrom(path.toString()));
       if (descriptor < 0) {
@@ -36,7 +36,7 @@ final class NativeFile implements AutoCloseable {
    * Returns whether it has read {@code byteCount} bytes to {@code targetAddress}. Unless {@code
    * mayBlock}, it does not wait for the disk.
    */
-  boolean readBytes(long fileOffset, long targetAddress, int byteCount, boolean mayBlock) {
+  public boolean readBytes(long fileOffset, long targetAddress, int byteCount, boolean mayBlock) {
     MemorySegment arguments = ARGUMENTS.get();
     // RWF_NOWAIT alone would submit the missing pages' reads, which blocks if the queue is full.
     if (!mayBlock && hasUncachedPage(fileOffset, byteCount, arguments)) {

@@ -1,4 +1,4 @@
-package io.tierflow.storage.state.table;
+package io.tierflow.storage.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
