@@ -25,6 +25,7 @@ class ChaosCommandTest {
       delimiter = '|',
       value = {
         "kill-leader-and-control | [kill 0, start 0]",
+        "kill-beside-cold-node | [kill 0, start 0, kill beside a cold node 1, start 1]",
         "pause-leader --downtime 1500ms | [pause 0, resume 0]",
         "slow-leader --downtime 200ms | [slow 0, resume 0]",
         "pause-all --request-timeout 200ms --retry-interval 200ms | [pause 0, pause 1, pause 2, resume 0, resume 1, resume 2]",

@@ -24,9 +24,11 @@ public record ChaosRunner(ClusterUnderTest cluster, LoadSettings load, ChaosSett
     ClusterStatus status = poller.awaitStatus("full health", ClusterStatus::isHealthy);
     int faultCount =
         settings.faultCount() == 0 ? scenario.getDefaultFaultCount(status) : settings.faultCount();
+    FailureRehearsal.loseGateway(load);
     try (LoadRun run = new LoadRun(load, progress)) {
       run.prepareCluster();
       run.warmUp(load.scale(), settings.warmUp());
+      poller.awaitStatus("the end of the warm-up", ClusterStatus::isHealthyAndWarm);
       // A restarted node takes its CPU time with it.
       OpenWindow window =
           new OpenWindow(

@@ -24,8 +24,8 @@ public record ClusterStatus(
     int problemCount) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** A member of the cluster. */
-  public record Node(int id, String state) {}
+  /** A member of the cluster. It is cold until its code is compiled, which outlasts its unreadiness. */
+  public record Node(int id, String state, boolean isCold) {}
 
   /** An engine that a node reports as running. */
   public record Engine(int node, long term) {}
@@ -47,7 +47,7 @@ public record ClusterStatus(
         parseNodeIds(root.path("control").path("replicas")),
         root.path("nodes")
             .valueStream()
-            .map(node -> new Node(node.path("id").asInt(), node.path("state").asText()))
+            .map(node -> new Node(node.path("id").asInt(), node.path("state").asText(), node.path("health").asText().equals("COLD")))
             .toList(),
         root.path("partitions").valueStream().map(ClusterStatus::parsePartition).toList(),
         root.path("operations").size(),
@@ -95,6 +95,11 @@ public record ClusterStatus(
 
   boolean isHealthy() {
     return operationCount == 0 && hasAllReplicas();
+  }
+
+  /** Whether a fault now would meet no after-effect of an earlier restart. */
+  boolean isHealthyAndWarm() {
+    return isHealthy() && nodes.stream().noneMatch(Node::isCold);
   }
 
   List<Integer> getNodeIds() {

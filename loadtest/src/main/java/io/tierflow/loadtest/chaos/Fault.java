@@ -126,6 +126,7 @@ final class Fault {
   void awaitHealthAndInterval() throws IOException, InterruptedException {
     awaitStatus("full health", ClusterStatus::isHealthy);
     healthyMs = measureElapsedMs();
+    awaitStatus("the end of the warm-up", ClusterStatus::isHealthyAndWarm);
     waitForInterval();
   }
 

@@ -12,6 +12,7 @@ public final class Scenarios implements Iterable<String> {
   public Scenarios() {
     scenarios.put("kill-leader", fault -> fault.killAndRestart(fault.findBusiestLeader()));
     scenarios.put("kill-leader-and-control", new KillLeaderAndControl());
+    scenarios.put("kill-beside-cold-node", new KillBesideColdNode());
     scenarios.put("pause-leader", new PauseLeader());
     scenarios.put("slow-leader", new SlowLeader());
     scenarios.put("pause-all", new PauseAll());

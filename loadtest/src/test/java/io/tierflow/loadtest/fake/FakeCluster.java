@@ -23,11 +23,15 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
     int port;
     FakeGateway gateway;
     Server server;
+    int remainingColdStatusCount;
 
     boolean isUp() {
       return !server.isShutdown() && !gateway.isSilent;
     }
   }
+
+  /** A restarted node is cold in this many statuses. */
+  private static final int COLD_STATUS_COUNT = 10;
 
   private final FakeEngine engine;
   private final List<Node> nodes = new ArrayList<>();
@@ -92,8 +96,8 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
                 term,
                 nodes.stream()
                     .map(node ->
-                        "{\"id\": %d, \"state\": \"%s\"}"
-                            .formatted(node.id, node.isUp() ? "UP" : "DOWN"))
+                        "{\"id\": %d, \"state\": \"%s\", \"health\": \"%s\"}"
+                            .formatted(node.id, node.isUp() ? "UP" : "DOWN", node.remainingColdStatusCount-- > 0 ? "COLD" : "HEALTHY"))
                     .collect(Collectors.joining(",")),
                 IntStream.rangeClosed(1, partitionCount)
                     .mapToObj(id -> partition.formatted(id, nodeIds, leader, term))
@@ -103,7 +107,8 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
   @Override
   public void killNodes(List<Integer> nodeIds) throws InterruptedException {
     for (int nodeId : nodeIds) {
-      stopServer(recordOperation("kill", nodeId));
+      boolean hasColdSurvivor = nodes.stream().anyMatch(node -> node.id != nodeId && node.remainingColdStatusCount > 0);
+      stopServer(recordOperation(hasColdSurvivor ? "kill beside a cold node" : "kill", nodeId));
     }
   }
 
@@ -136,7 +141,9 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
 
   @Override
   public void startNode(int nodeId) throws IOException {
-    startServer(recordOperation("start", nodeId));
+    Node node = recordOperation("start", nodeId);
+    node.remainingColdStatusCount = COLD_STATUS_COUNT;
+    startServer(node);
   }
 
   private void startServer(Node node) throws IOException {
