@@ -92,14 +92,7 @@ public final class NodeProcess {
     DiskSpace diskSpace = disk.state().getDiskSpace();
     DiskMonitor diskMonitor = new DiskMonitor(context, diskSpace, directory::getTotalBytes, core);
     monitoring = new Monitoring(context.loop(), core, events);
-    monitoring.addGauge("disk.free.bytes", diskSpace::getUsableBytes);
-    monitoring.addGauge("disk.reserved.bytes", diskSpace::getReservedBytes);
-    monitoring.addGauge("disk.damages", () -> directory.listDamages().size());
-    monitoring.addCounter("disk.damages.found", directory::getDamageCount);
-    monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
-    monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
-    monitoring.addCounter("state.loop.read.hits", directory.getLoopReadCounts().hits()::sum);
-    monitoring.addCounter("state.loop.read.misses", directory.getLoopReadCounts().misses()::sum);
+    addDiskMeters(monitoring, directory, diskSpace);
     monitoring.addLoopMeters(threads.loopPool);
     core.setDamageSource(directory::listDamages);
     core.setFeatureLevelListener(
@@ -129,6 +122,18 @@ public final class NodeProcess {
       monitoring.sampleNode();
       core.startBalancingWorkers(monitoring::isReady);
     });
+  }
+
+  private static void addDiskMeters(
+      Monitoring monitoring, DataDirectory directory, DiskSpace diskSpace) {
+    monitoring.addGauge("disk.free.bytes", diskSpace::getUsableBytes);
+    monitoring.addGauge("disk.reserved.bytes", diskSpace::getReservedBytes);
+    monitoring.addGauge("disk.damages", () -> directory.listDamages().size());
+    monitoring.addCounter("disk.damages.found", directory::getDamageCount);
+    monitoring.addCounter("disk.verified.bytes", directory::getVerifiedBytes);
+    monitoring.addGauge("state.index.bytes", directory::getTableMetadataBytes);
+    monitoring.addCounter("state.loop.read.hits", directory.getLoopReadCounts().hits()::sum);
+    monitoring.addCounter("state.loop.read.misses", directory.getLoopReadCounts().misses()::sum);
   }
 
   /** Returns once the listeners are open. The node then joins its cluster. */

@@ -24,7 +24,9 @@ public record ClusterStatus(
     int problemCount) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** A member of the cluster. It is cold until its code is compiled, which outlasts its unreadiness. */
+  /**
+   * A member of the cluster. It is cold until its code is compiled, which outlasts its unreadiness.
+   */
   public record Node(int id, String state, boolean isCold) {}
 
   /** An engine that a node reports as running. */
@@ -47,7 +49,11 @@ public record ClusterStatus(
         parseNodeIds(root.path("control").path("replicas")),
         root.path("nodes")
             .valueStream()
-            .map(node -> new Node(node.path("id").asInt(), node.path("state").asText(), node.path("health").asText().equals("COLD")))
+            .map(node ->
+                new Node(
+                    node.path("id").asInt(),
+                    node.path("state").asText(),
+                    node.path("health").asText().equals("COLD")))
             .toList(),
         root.path("partitions").valueStream().map(ClusterStatus::parsePartition).toList(),
         root.path("operations").size(),

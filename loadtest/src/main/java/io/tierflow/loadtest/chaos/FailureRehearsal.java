@@ -1,9 +1,9 @@
 package io.tierflow.loadtest.chaos;
 
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyRequest;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -51,13 +51,19 @@ final class FailureRehearsal implements Worker.Listener {
     ResettingProxy proxy = new ResettingProxy(gateway);
     try (GatewayDirectory directory =
         new GatewayDirectory(
-            List.of(proxy.getAddress(), gateway), load.credentials(), RetryPolicy.DEFAULT, loop, _ -> {})) {
+            List.of(proxy.getAddress(), gateway),
+            load.credentials(),
+            RetryPolicy.DEFAULT,
+            loop,
+            _ -> {})) {
       directory.startProbes();
       awaitStep(() -> directory.getUpGateways().length == 2);
       GatewayConnection connection = new GatewayConnection(directory, PROXIED_GATEWAY, loop);
       for (boolean isStreaming : List.of(false, true)) {
         Worker.Settings settings = new Worker.Settings(JOB_TYPE, JOB_TYPE, 1_000, isStreaming);
-        awaitStep(new Worker(settings, connection.createSibling(), new FailureRehearsal()).startFetching()::isDone);
+        awaitStep(
+            new Worker(settings, connection.createSibling(), new FailureRehearsal()).startFetching()
+                ::isDone);
       }
       connection.sendCommand(
           Command.createRetried(
@@ -72,7 +78,8 @@ final class FailureRehearsal implements Worker.Listener {
       // Calls on one loop start in order, so the poll is open once this later call has its answer.
       CompletableFuture<Reply<?>> laterReply = new CompletableFuture<>();
       connection.sendCommand(
-          Command.createRetried(GatewayGrpc.getTopologyMethod(), TopologyRequest.getDefaultInstance()),
+          Command.createRetried(
+              GatewayGrpc.getTopologyMethod(), TopologyRequest.getDefaultInstance()),
           laterReply::complete);
       awaitStep(laterReply::isDone);
       proxy.close();
@@ -87,7 +94,8 @@ final class FailureRehearsal implements Worker.Listener {
   private static void awaitStep(BooleanSupplier isDone) throws IOException, InterruptedException {
     if (!LoadRun.waitUntil(isDone, TIMEOUT)) {
       throw new IOException(
-          "the first gateway did not answer for %d s; check the cluster's status".formatted(TIMEOUT.toSeconds()));
+          "the first gateway did not answer for %d s; check the cluster's status"
+              .formatted(TIMEOUT.toSeconds()));
     }
   }
 

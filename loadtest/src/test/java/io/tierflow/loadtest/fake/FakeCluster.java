@@ -97,7 +97,10 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
                 nodes.stream()
                     .map(node ->
                         "{\"id\": %d, \"state\": \"%s\", \"health\": \"%s\"}"
-                            .formatted(node.id, node.isUp() ? "UP" : "DOWN", node.remainingColdStatusCount-- > 0 ? "COLD" : "HEALTHY"))
+                            .formatted(
+                                node.id,
+                                node.isUp() ? "UP" : "DOWN",
+                                node.remainingColdStatusCount-- > 0 ? "COLD" : "HEALTHY"))
                     .collect(Collectors.joining(",")),
                 IntStream.rangeClosed(1, partitionCount)
                     .mapToObj(id -> partition.formatted(id, nodeIds, leader, term))
@@ -107,7 +110,8 @@ public final class FakeCluster implements ClusterUnderTest, AutoCloseable {
   @Override
   public void killNodes(List<Integer> nodeIds) throws InterruptedException {
     for (int nodeId : nodeIds) {
-      boolean hasColdSurvivor = nodes.stream().anyMatch(node -> node.id != nodeId && node.remainingColdStatusCount > 0);
+      boolean hasColdSurvivor =
+          nodes.stream().anyMatch(node -> node.id != nodeId && node.remainingColdStatusCount > 0);
       stopServer(recordOperation(hasColdSurvivor ? "kill beside a cold node" : "kill", nodeId));
     }
   }
