@@ -103,11 +103,43 @@ Without the test for a return, the last figure was 87: a branch that jumps to an
 
 On seeds 1 to 3,000 of `JoinModel`, the engine now fails none with up to three jumps, and five with four: 665, 905, 1809, 2135 and 2584. Each failed before. Nothing of the rule is stored, so a waiting join follows it from its scope's next step.
 
-**What remains.** With jumps into and out of its branches, an outer join can fire first, and then again. The reference asks for more than BPMN 2.0 does, because it knows
-that no jump will be taken. No rule meets it in every model. Take two symmetric joins behind one fork, each followed by a task that may continue to the other join.
-Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither. That model and seed 905 are expected failures. This does not show that each remaining failure is undecidable.
+## Two public bounds, and no guess
 
-**Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps one set of elements per incoming flow, and three more.
+Until 0.3.0, one join of a deadlock fired: the one that the others postdominate, or else the one that dominates their missing flows, or else the lowest id. No rule can be right there.
+Take two symmetric joins behind one fork, each followed by a task that may continue to the other join. Only the tasks' results say which join had to fire first, and BPMN 2.0 fires neither.
+A model tester compared these rules on 300 seeds of `JoinModel`:
 
-**Test.** `InclusiveJoinTest`, `RandomModelTest` with the corrected reference, and `RandomJoinTest`, whose reference counts the tokens of each split and searches no paths.
+| Rule | No jumps | Two jumps | New failures among the 32 cases of `InclusiveJoinTest` |
+| --- | --- | --- | --- |
+| The rule above, with its tie-breakers | 0 | 0 | 0 |
+| BPMN 2.0 exactly | 0 | 14 early, 14 stuck | 11 |
+| Camunda's text, counting tokens at other joins | 5 stuck | 24 stuck | 23 |
+| **Wait if the rule above or BPMN 2.0 waits; no tie-break** | 0 | 14 stuck, none early | 3, all deadlocks |
+
+The last rule never fires where BPMN waits, and never waits where Camunda's text fires, so a public rule permits each decision. A stuck join is now an incident, and resolving it fires that join.
+
+| Design question | Answer |
+| --- | --- |
+| What owns the incident? | An element of the gateway in the state `ACTIVE`. The scope could own only one incident, which would also suspend its other joins |
+| Does that element take the tokens? | No. They stay with the scope, so a token that still arrives fires the join normally |
+| What about the other joins' incidents? | They end in the same step if the firing ends their deadlock. A script that resolves all incidents would otherwise fire both joins, and run a task twice |
+| Raise it only when the scope has no active element? | Rejected: an unrelated branch can wait for days, or for the very task behind the join |
+| Parallel joins in the cycle | One awaits every waiting inclusive join that leads to its empty flows. Before, only the join under test counted, so a cycle through two inclusive joins and a parallel one went unseen |
+
+Seeds 1 to 5,000 of `JoinModel`, resolving the inner join of each deadlock. "Earlier" is by the count of each split's tokens, which knows that no jump is taken:
+
+| Jumps | 0 | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| Models with an incident | 0 | 67 | 154 | 207 | 304 |
+| Outside the bounds, or stuck without an incident | 0 | 0 | 0 | 0 | 0 |
+| Earlier than the count, where BPMN 2.0 fires too | 0 | 0 | 0 | 0 | 4 |
+
+`JoinBounds` is the new oracle: a token game that keeps every marking which the two rules allow. It needs no count, so its runs can also take the jumps and resolve any incident.
+That found a fault which 200 seeds and the count had both missed (seed 205 with two jumps, and 775 with four). With two tokens on one flow, a join fired for the second while the first was still inside
+the gateway's own element, from where no path leads to the join. Firing takes several steps here and one in BPMN, so a join now waits until every firing gateway of its scope has passed its tokens on.
+Then 3,000 seeds each with one, two and four jumps passed.
+
+**Cost.** A join can wait longer, as the model asks: with a loop into one of its branches, also for the tokens that could take that loop. A gateway keeps up to two sets of elements per incoming flow, and two more.
+
+**Test.** `InclusiveJoinTest`, `RandomModelTest` with the corrected reference, and `RandomJoinTest`, with both bounds and a reference that counts the tokens of each split.
 It also repeats its models with sub-processes, multi-instances and link events. `RandomReworkTest` takes rework loops, bypasses, exits and shared handlers, and passed 3,000 seeds.

@@ -50,11 +50,15 @@ public final class Joins {
       if (join instanceof InclusiveGateway gateway && !awaitsElement(scope, gateway)) {
         List<FlowNode> awaitedJoins =
             joins.stream().filter(other -> isAwaited(scope, gateway, other)).toList();
-        if (awaitedJoins.isEmpty()) {
+        if (!awaitedJoins.isEmpty()) {
+          waits.addGateway(gateway, awaitedJoins);
+        } else if (hasFiringGateway(scope)) {
+          execution.getInterpreter().scheduleElement(scope);
+          return;
+        } else {
           fireGateway(execution, scope, gateway);
           return;
         }
-        waits.addGateway(gateway, awaitedJoins);
       }
     }
     JoinIncidents.updateIncidents(execution, scope, waits.findDeadlockedGateways());
@@ -66,6 +70,23 @@ public final class Joins {
     execution.getInterpreter().activateElement(scope, gateway);
     // Another gateway may be ready too, and this one may never end.
     execution.getInterpreter().scheduleElement(scope);
+  }
+
+  /**
+   * In BPMN 2.0, a gateway takes its tokens and passes them on at once. Here that takes several
+   * steps, between which the tokens are on none of the flows that another firing must consider.
+   */
+  private static boolean hasFiringGateway(Element scope) {
+    for (Element child = scope.findLastLiveChild();
+        child != null;
+        child = child.findPreviousLiveSibling()) {
+      if (child.getNode() instanceof InclusiveGateway
+          && !JoinIncidents.isIncidentOwner(child)
+          && child.getDetails().getIncidentKey() == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean awaitsElement(Element scope, InclusiveGateway gateway) {
