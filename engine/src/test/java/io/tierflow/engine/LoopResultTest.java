@@ -136,22 +136,57 @@ class LoopResultTest extends EngineFixture {
             "child",
             connectItems(
                 START,
-                Models.createScript("print", "label", "=item * 10"),
-                Models.createScript("check", "isLast", "=item = 2"))));
+                createScript("print", "label", "=item * 10"),
+                createScript("check", "isLast", "=item = 2"))));
     String call =
-        Models.createNode(
-            "callActivity",
-            "call",
-            Models.createExtensions(
-                "<zeebe:calledElement processId='child' propagateAllChildVariables='false'/>"),
-            Models.createLoop(
+        createIsolatedCall(
+            createLoop(
                 isSequential, "outputCollection='labels' outputElement='=label + 1'", "=isLast"));
 
-    long key =
-        deployAndStart("{'items':[1,2]}", connectItems(START, call, Models.createTask("next")));
+    long key = deployAndStart("{'items':[1,2]}", connectItems(START, call, createTask("next")));
 
     assertThat(client.getVariables(key))
         .containsOnlyKeys("items", "labels")
         .containsEntry("labels", "[11,21]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completionConditionOfSuchACallSeesTheWriteOfEitherProcess(boolean isWrittenByCaller) {
+    client.deployResource(Models.createProcess("child", connectItems(START, createTask("work"))));
+    long key =
+        deployAndStart(
+            "{'items':[1,2],'isDone':false}",
+            connectItems(
+                START, createIsolatedCall(createLoop(true, "", "=isDone")), createTask("next")));
+    if (isWrittenByCaller) {
+      client.setVariables(key, "{'isDone':true}");
+    }
+
+    client.completeJob("work", isWrittenByCaller ? "{}" : "{'isDone':true}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("next");
+    assertThat(client.getVariables(key)).containsEntry("isDone", String.valueOf(isWrittenByCaller));
+  }
+
+  @Test
+  void outputElementCanBeTheInstanceKey() {
+    String loop =
+        createLoop(
+            false, "outputCollection='keys' outputElement='=camunda.processInstance.key'", "");
+
+    long key =
+        deployAndStart(
+            "{'items':[1]}",
+            connectItems(START, createNode("task", "each", loop), createTask("next")));
+
+    assertThat(client.getVariables(key)).containsEntry("keys", "[" + key + "]");
+  }
+
+  private static String createIsolatedCall(String loop) {
+    String extensions =
+        createExtensions(
+            "<zeebe:calledElement processId='child' propagateAllChildVariables='false'/>");
+    return createNode("callActivity", "call", extensions, loop);
   }
 }

@@ -1,6 +1,5 @@
 package io.tierflow.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createCatch;
 import static io.tierflow.engine.Models.createExtensions;
@@ -30,6 +29,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,8 +44,8 @@ class RandomJoinTest {
   private static final int SEED_COUNT = Integer.getInteger("engine.joinSeeds", 200);
 
   /**
-   * The count asks for more than either rule, because it knows that no jump is taken. With four jumps,
-   * BPMN 2.0 and the engine fire earlier than the count in 4 of 5,000 models.
+   * The count asks for more than either rule, because it knows that no jump is taken. With four
+   * jumps, BPMN 2.0 and the engine fire earlier than the count in 4 of 5,000 models.
    */
   private static final int COUNTED_SEED_COUNT = 200;
 
@@ -92,21 +92,21 @@ class RandomJoinTest {
   }
 
   private static void runModelWithJumps(int seed, int jumpCount) {
-      Run run = new Run(seed, jumpCount, 1, Variant.PLAIN);
-      SplittableRandom random = new SplittableRandom(-seed);
-      for (int step = 0; step < MAX_STEP_COUNT; step++) {
-        State state = run.readState();
-        List<String> ids = new ArrayList<>(state.taskIds());
-        ids.addAll(state.incidentIds());
-        if (ids.isEmpty()) {
-          assertThat(!run.isRunning() || run.bounds.mayLackParallelToken())
-              .as("instance of seed %d has ended, or waits at a parallel join", seed)
-              .isTrue();
-          break;
-        }
-        run.client.setVariables(run.key, run.model.selectSuccessorsAndJumps());
-        run.leaveElement(ids.get(random.nextInt(ids.size())), "{}");
+    Run run = new Run(seed, jumpCount, 1, Variant.PLAIN);
+    SplittableRandom random = new SplittableRandom(-seed);
+    for (int step = 0; step < MAX_STEP_COUNT; step++) {
+      State state = run.readState();
+      List<String> ids = new ArrayList<>(state.taskIds());
+      ids.addAll(state.incidentIds());
+      if (ids.isEmpty()) {
+        assertThat(!run.isRunning() || run.bounds.mayLackParallelToken())
+            .as("instance of seed %d has ended, or waits at a parallel join", seed)
+            .isTrue();
+        break;
       }
+      run.client.setVariables(run.key, run.model.selectSuccessorsAndJumps());
+      run.leaveElement(ids.get(random.nextInt(ids.size())), "{}");
+    }
   }
 
   /** Jumps make a branch of the join look like a loop from behind it. */

@@ -84,10 +84,14 @@ public final class Expression {
   }
 
   /**
-   * Returns {@code a} if the expression is {@code a} or a path such as {@code a.b}, otherwise null.
+   * Returns {@code a} if the expression is the variable {@code a} or a path such as {@code a.b},
+   * otherwise null. The {@link InstanceContext} is no variable.
    */
   public @Nullable String getPathRoot() {
-    return syntax.root() instanceof Ref reference ? reference.names().head() : null;
+    return syntax.root() instanceof Ref reference
+            && !InstanceContext.startsWithEntry(reference, InstanceContext.INSTANCE_ENTRY)
+        ? reference.names().head()
+        : null;
   }
 
   /** Returns the result as raw JSON; an undefined variable gives JSON null. */

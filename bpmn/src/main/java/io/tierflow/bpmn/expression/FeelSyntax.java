@@ -45,7 +45,6 @@ public record FeelSyntax(
   private static final int BASE_RULE_BUDGET = 20_000;
   private static final int RULE_BUDGET_PER_CHARACTER = 200;
   private static final Set<String> CLOCK_FUNCTIONS = Set.of("now", "today");
-  private static final String CLUSTER_VARIABLES = InstanceContext.NAME + ".vars";
   private static final String TOO_DEEP = "it is nested too deeply";
 
   private static final Function1<ParsingRun<Object>, ParsingRun<Exp>> EXPRESSION_RULE =
@@ -165,8 +164,7 @@ public record FeelSyntax(
       switch (node) {
         case Ref reference -> {
           variableNames.add(reference.names().head());
-          readsClusterVariables |=
-              reference.names().take(2).mkString(".").equals(CLUSTER_VARIABLES);
+          readsClusterVariables |= InstanceContext.startsWithEntry(reference, "vars");
         }
         case JavaFunctionInvocation _ ->
             throw new LimitExceededException("external Java functions are not supported");

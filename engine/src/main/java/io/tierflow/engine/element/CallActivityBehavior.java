@@ -1,5 +1,6 @@
 package io.tierflow.engine.element;
 
+import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.bpmn.model.CallActivity;
 import io.tierflow.bpmn.model.MultiInstanceBody;
@@ -10,7 +11,9 @@ import io.tierflow.engine.execution.StepFailure;
 import io.tierflow.engine.execution.flow.Behavior;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.VariableSelection;
+import io.tierflow.protocol.Deployments;
 import java.util.List;
+import java.util.Map;
 
 /** A call activity. The called instance is its only child, in the same element tree. */
 record CallActivityBehavior(CallActivity activity) implements Behavior {
@@ -36,6 +39,12 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
                 ? element.getVariables().selectVisible(List.of())
                 : element.getVariables().selectLocal())
             .loadAll(VariableSelection.MAX_PASSED_BYTES);
+    List<String> resultNames = listLocalResultNames();
+    for (JsonVariable variable : variables) {
+      if (resultNames.contains(variable.name())) {
+        element.editDetails().putPassedDigests(variable.name(), computeDigest(variable));
+      }
+    }
     Element process = element.addCalledProcess(called);
     process.getVariables().setLocal(variables);
     execution.getInterpreter().scheduleElement(process);
@@ -43,24 +52,29 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
 
   @Override
   public void onChildCompleted(Execution execution, Element element, Element child) {
-    if (activity.propagatesAllChildVariables() || !activity.getOutputMappings().isEmpty()) {
+    if (returnsAllVariables()) {
       execution
           .getInterpreter()
           .applyResult(
               element,
               child.getVariables().selectLocal().loadAll(VariableSelection.MAX_PASSED_BYTES));
-    } else if (activity.getFlowScope() instanceof MultiInstanceBody body) {
-      // What the loop reads of the result stays local, so nothing propagates.
-      List<String> names = body.getLoop().listResultNames();
-      if (!names.isEmpty()) {
-        element
-            .getVariables()
-            .setLocal(
-                child
-                    .getVariables()
-                    .selectVisible(names)
-                    .loadAll(VariableSelection.MAX_PASSED_BYTES));
-      }
+      return;
+    }
+    List<String> names = listLocalResultNames();
+    if (!names.isEmpty()) {
+      // An unchanged copy is no result, and must not hide a newer value of the caller.
+      Map<String, ByteString> passedDigests = element.getDetails().getPassedDigestsMap();
+      element
+          .getVariables()
+          .setLocal(
+              child
+                  .getVariables()
+                  .selectVisible(names)
+                  .loadAll(VariableSelection.MAX_PASSED_BYTES)
+                  .stream()
+                  .filter(variable ->
+                      !computeDigest(variable).equals(passedDigests.get(variable.name())))
+                  .toList());
     }
   }
 
@@ -69,6 +83,23 @@ record CallActivityBehavior(CallActivity activity) implements Behavior {
     if (!element.hasLiveChildren()) {
       execution.getInterpreter().completeElement(element);
     }
+  }
+
+  private boolean returnsAllVariables() {
+    return activity.propagatesAllChildVariables() || !activity.getOutputMappings().isEmpty();
+  }
+
+  /**
+   * Returns the variables of the called process that stay local, because only a loop reads them.
+   */
+  private List<String> listLocalResultNames() {
+    return !returnsAllVariables() && activity.getFlowScope() instanceof MultiInstanceBody body
+        ? body.getLoop().listResultNames()
+        : List.of();
+  }
+
+  private static ByteString computeDigest(JsonVariable variable) {
+    return Deployments.computeDigest(ByteString.copyFrom(variable.value()));
   }
 
   private static int computeCallDepth(Element element) {
