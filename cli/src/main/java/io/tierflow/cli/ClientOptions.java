@@ -81,13 +81,17 @@ public final class ClientOptions {
     return parseJson(callGateway(method, StringValue.of(request.toString())).getValue());
   }
 
-  /** Replaces control characters in {@code lines}, so that users' text cannot drive a terminal. */
+  /** Keeps users' text from driving a terminal. */
+  static String replaceControlCharacters(String line) {
+    return line.replaceAll("\\p{Cc}", " ");
+  }
+
   void printResult(JsonNode json, List<String> lines) {
     PrintWriter output = command.commandLine().getOut();
     if (printsJson) {
       output.println(json);
     } else {
-      lines.forEach(line -> output.println(line.replaceAll("\\p{Cc}", " ")));
+      lines.forEach(line -> output.println(replaceControlCharacters(line)));
     }
     output.flush();
   }
@@ -101,6 +105,10 @@ public final class ClientOptions {
       lines.add("For the next page, add --after " + endCursor.asText());
     }
     printResult(page, lines.isEmpty() ? List.of(emptyText) : lines);
+  }
+
+  void printWarning(String text) {
+    command.commandLine().getErr().println("Warning: " + replaceControlCharacters(text));
   }
 
   /** Writes to standard error, so that a script can still parse the result. */

@@ -33,6 +33,8 @@ import picocli.CommandLine.ScopeType;
       UpgradeCommand.class,
       CertificatesCommand.class,
       DeployCommand.class,
+      ResourceCommand.class,
+      DecisionCommand.class,
       InstanceCommand.class,
       MessageCommand.class,
       IncidentCommand.class,

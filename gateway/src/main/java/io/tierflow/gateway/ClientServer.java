@@ -20,7 +20,11 @@ import io.tierflow.gateway.connections.BufferBudget;
 import io.tierflow.gateway.connections.ConnectionLimiter;
 import io.tierflow.gateway.connections.GrpcAuthorizer;
 import io.tierflow.gateway.core.GatewayCore;
+import io.tierflow.gateway.deployment.DecisionCalls;
 import io.tierflow.gateway.deployment.Deployer;
+import io.tierflow.gateway.deployment.FormQueries;
+import io.tierflow.gateway.deployment.ResourceApi;
+import io.tierflow.gateway.deployment.ResourceReads;
 import io.tierflow.gateway.grpc.FeedService;
 import io.tierflow.gateway.grpc.GatewayService;
 import io.tierflow.gateway.grpc.MessageLimiter;
@@ -115,15 +119,17 @@ public final class ClientServer {
         new FrameListeners(core.getAdmissionGates(), settings.grpcAuthorizer(), uploadBudget);
     bridge = new CoreBridge(core, context.loop(), ioThreads);
     BufferBudget responseBudget = new BufferBudget(System::nanoTime);
+    InstancePlacement placement = new InstancePlacement(processCache, deployments);
     ClientApi api =
         new ClientApi(
-            bridge,
-            core.getAdmissionGates(),
-            new InstancePlacement(processCache, deployments),
-            context.compilerPool(),
-            responseBudget);
-    Deployer deployer =
-        new Deployer(processCache, context.deploymentPool(), createSubmitter(bridge, control));
+            bridge, core.getAdmissionGates(), placement, context.compilerPool(), responseBudget);
+    ResourceReads reads =
+        new ResourceReads(api, placement.getCatalog(), deployments, context.compilerPool());
+    ResourceApi resources =
+        new ResourceApi(
+            new Deployer(processCache, context.deploymentPool(), createSubmitter(bridge, control)),
+            new DecisionCalls(reads, processCache),
+            new FormQueries(reads, processCache));
     feed = new FeedService(bridge);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(
@@ -150,13 +156,13 @@ public final class ClientServer {
             .permitKeepAliveWithoutCalls(true)
             .keepAliveTime(SERVER_PING_SECONDS, SECONDS);
     List<ServerServiceDefinition> services = new ArrayList<>(settings.grpcServices());
-    services.add(new GatewayService(api, deployer, connectionLimiter).createDefinition());
+    services.add(new GatewayService(api, resources, connectionLimiter).createDefinition());
     services.add(feed.createDefinition());
     services.add(QueryService.createDefinition(api));
     services.forEach(service -> builder.addService(RequestParsing.wrapService(service)));
     settings.grpcInterceptors().forEach(builder::intercept);
     grpcServer = builder.build();
-    List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, deployer));
+    List<HttpRoute> routes = new ArrayList<>(RestApi.createRoutes(api, resources));
     routes.addAll(settings.httpRoutes());
     httpServer =
         new HttpServer(

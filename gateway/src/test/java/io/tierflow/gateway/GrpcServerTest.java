@@ -8,7 +8,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivateJobsResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.EvaluateDecisionRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.EvaluateConditionalRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.StreamActivatedJobsRequest;
@@ -124,7 +124,8 @@ class GrpcServerTest {
         .hasMessageStartingWith("INVALID_ARGUMENT: correlationKey");
     assertThatThrownBy(() -> stub.activateJobs(POLL.toBuilder().setTimeout(0).build()).hasNext())
         .hasMessageStartingWith("INVALID_ARGUMENT: timeout");
-    assertThatThrownBy(() -> stub.evaluateDecision(EvaluateDecisionRequest.getDefaultInstance()))
+    assertThatThrownBy(
+            () -> stub.evaluateConditional(EvaluateConditionalRequest.getDefaultInstance()))
         .hasMessageStartingWith("UNIMPLEMENTED");
     assertThat(fixture.cluster.appliedRequests).isEmpty();
   }

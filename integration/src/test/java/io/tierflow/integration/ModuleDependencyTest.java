@@ -40,7 +40,7 @@ class ModuleDependencyTest {
     "export, protocol history",
     "loadtest, ''",
     "node, protocol runtime raft storage transport bpmn engine control partition gateway",
-    "cli, protocol node loadtest"
+    "cli, protocol gateway node loadtest"
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {
     createDependencyRule(module, allowedModules).check(CLASSES);

@@ -1,5 +1,6 @@
 package io.tierflow.control.deployment;
 
+import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.DeletedResource;
 import io.tierflow.protocol.schema.Deployment;
@@ -40,6 +41,9 @@ public final class DeletedResources {
     resource
         .getProcessesList()
         .forEach(process -> deleted.addDefinitionKeys(process.getDefinitionKey()));
+    if (resource.getProcessesCount() == 0) {
+      deleted.addDefinitionKeys(Deployments.getResourceKey(resource));
+    }
     long deploymentBytes = summary.getSerializedSize() + DeploymentQuota.getContentBytes(summary);
     putCandidate(new Candidate(deleted.build(), deploymentBytes, deletionSequence, false));
   }

@@ -127,7 +127,10 @@ final class DeploymentQuota {
   private static long estimateSummaryBytes(Deployment deployment) {
     List<Resource> resources = deployment.getResourcesList();
     long objectCount =
-        1L + resources.size() + resources.stream().mapToLong(Resource::getProcessesCount).sum();
+        1L
+            + resources.size()
+            + resources.stream().mapToLong(Resource::getProcessesCount).sum()
+            + 2 * resources.stream().mapToLong(Resource::getDefinitionsCount).sum();
     return 2L * deployment.getSerializedSize()
         + objectCount * OBJECT_OVERHEAD_BYTES
         + resources.stream().mapToLong(Resource::getStartNamesCount).sum()

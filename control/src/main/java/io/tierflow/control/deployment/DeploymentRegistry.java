@@ -3,6 +3,8 @@ package io.tierflow.control.deployment;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.DefinitionCatalog;
+import io.tierflow.protocol.DeployedDefinition;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Keys;
 import io.tierflow.protocol.schema.DefinitionDeletion;
@@ -10,14 +12,12 @@ import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Reclamation;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +25,10 @@ import org.jspecify.annotations.Nullable;
  * reused. It retains only summaries.
  */
 public final class DeploymentRegistry {
-  private record Definition(Deployment deployment, Resource resource, ProcessDefinition process) {}
-
   private final DeploymentQuota quota = new DeploymentQuota();
   private final DeletedResources deletedResources = new DeletedResources();
-  private final Map<Long, Definition> undeletedByKey = new HashMap<>();
-  private final Map<String, NavigableMap<Integer, Definition>> undeletedByProcessId =
-      new HashMap<>();
-  private final Map<String, Integer> lastVersionByProcessId = new HashMap<>();
+  private final DefinitionCatalog catalog = new DefinitionCatalog();
   private final List<Deployment> unstoredEntries = new ArrayList<>();
-  private int entryCount;
   private long lastKey;
   private long lastDeletionSequence;
 
@@ -43,7 +37,7 @@ public final class DeploymentRegistry {
   }
 
   public int getEntryCount() {
-    return entryCount;
+    return catalog.getEntryCount();
   }
 
   /** An answer that depends on deletions holds once the partitions have installed this entry. */
@@ -60,33 +54,37 @@ public final class DeploymentRegistry {
 
   /**
    * Returns the existing definitions if every resource has the name and the bytes of the latest
-   * version of its processes, and otherwise null.
+   * version of its definitions, and otherwise null.
    */
   public @Nullable Deployment findDuplicate(Deployment request) throws RefusalException {
     checkResources(request);
     Deployment.Builder result = Deployment.newBuilder().setSequence(lastDeletionSequence);
+    Set<Long> sequences = new HashSet<>();
     for (Resource resource : Deployments.createSummary(request).getResourcesList()) {
-      Definition latest = findUnchanged(resource);
+      DeployedDefinition latest = findUnchanged(resource);
       if (latest == null) {
         return null;
       }
-      Deployment original = latest.deployment();
+      Deployment original = latest.getDeployment();
+      sequences.add(original.getSequence());
       result
           .setSequence(Math.max(result.getSequence(), original.getSequence()))
           .setDeploymentKey(Math.max(result.getDeploymentKey(), original.getDeploymentKey()))
-          .addResources(latest.resource());
+          .addResources(latest.getResource());
     }
-    return createResponse(result.build());
+    return request.getBindsResources() && sequences.size() > 1
+        ? null
+        : createResponse(result.build());
   }
 
   /** Adds the versions of a request that is no duplicate, and returns its definitions. */
   public Deployment addDeployment(Deployment request) throws RefusalException {
     checkResources(request);
-    if (!request.getKeepsUnchangedVersions()) {
+    if (!request.getKeepsUnchangedVersions() || request.getBindsResources()) {
       return addVersions(request);
     }
     List<Resource> summaries = Deployments.createSummary(request).getResourcesList();
-    Deployment.Builder changed = request.toBuilder().clearKeepsUnchangedVersions().clearResources();
+    Deployment.Builder changed = Deployment.newBuilder();
     for (int index = 0; index < summaries.size(); index++) {
       if (findUnchanged(summaries.get(index)) == null) {
         changed.addResources(request.getResources(index));
@@ -94,29 +92,48 @@ public final class DeploymentRegistry {
     }
     Deployment.Builder result = addVersions(changed.build()).toBuilder().clearResources();
     summaries.forEach(
-        summary -> result.addResources(requireNonNull(findUnchanged(summary)).resource()));
+        summary -> result.addResources(requireNonNull(findUnchanged(summary)).getResource()));
     return createResponse(result.build());
   }
 
-  /** Returns the first latest definition of {@code summary}, if that has its name and bytes. */
-  private @Nullable Definition findUnchanged(Resource summary) {
-    Definition latest = findLatest(summary.getProcesses(0).getProcessId());
-    return latest != null && isDuplicate(summary, latest.resource()) ? latest : null;
+  /** Returns the first definition of {@code summary}, if all its latest versions have its bytes. */
+  private @Nullable DeployedDefinition findUnchanged(Resource summary) {
+    DeployedDefinition latest = findLatest(Deployments.getDefinitions(summary).getFirst());
+    if (latest == null) {
+      return null;
+    }
+    Resource stored = latest.getResource();
+    boolean isUnchanged =
+        stored.getName().equals(summary.getName())
+            && stored.getContentDigest().equals(summary.getContentDigest())
+            && Deployments.getDefinitions(stored).stream()
+                .allMatch(definition -> {
+                  DeployedDefinition other = findLatest(definition);
+                  return other != null && other.getKey() == definition.getKey();
+                });
+    return isUnchanged ? latest : null;
   }
 
-  /** Gives every process a new version. */
+  private @Nullable DeployedDefinition findLatest(ResourceDefinition definition) {
+    return catalog.findLatest(definition.getKind(), definition.getId());
+  }
+
+  /** Gives every definition a new version. */
   private Deployment addVersions(Deployment request) throws RefusalException {
     long key = lastKey + 1;
     Deployment.Builder builder =
-        request.toBuilder()
-            .clearDeletion()
-            .clearReclamation()
-            .setSequence(entryCount + 1L)
+        Deployment.newBuilder()
+            .addAllResources(request.getResourcesList())
+            .setSequence(getEntryCount() + 1L)
             .setDeploymentKey(key);
     for (Resource.Builder resource : builder.getResourcesBuilderList()) {
       for (ProcessDefinition.Builder process : resource.getProcessesBuilderList()) {
-        int lastVersion = lastVersionByProcessId.getOrDefault(process.getProcessId(), 0);
+        int lastVersion = catalog.getLastVersion(Kind.PROCESS, process.getProcessId());
         process.setVersion(lastVersion + 1).setDefinitionKey(++key);
+      }
+      for (ResourceDefinition.Builder definition : resource.getDefinitionsBuilderList()) {
+        int lastVersion = catalog.getLastVersion(definition.getKind(), definition.getId());
+        definition.setVersion(lastVersion + 1).setKey(++key);
       }
     }
     if (key >= Keys.FIRST_COUNTER) {
@@ -132,24 +149,33 @@ public final class DeploymentRegistry {
     return createResponse(summary);
   }
 
-  /** Returns false if no undeleted definition has {@code definitionKey}. */
-  public boolean deleteDefinition(long definitionKey) {
-    Definition deleted = undeletedByKey.get(definitionKey);
-    if (deleted == null) {
+  /**
+   * Returns false if no undeleted process, form or decision requirements graph has {@code key}. A
+   * decision is deleted only with its graph.
+   */
+  public boolean deleteDefinition(long key) {
+    DeployedDefinition deleted = catalog.findByKey(key);
+    if (deleted == null || deleted.isDeleted() || deleted.getKind() == Kind.DECISION) {
       return false;
     }
-    DefinitionDeletion.Builder deletion =
-        DefinitionDeletion.newBuilder().setDefinition(deleted.process());
-    NavigableMap<Integer, Definition> versions = getVersions(deleted.process().getProcessId());
-    int version = deleted.process().getVersion();
-    if (versions.lastKey() == version && versions.size() > 1) {
-      Definition restored = versions.lowerEntry(version).getValue();
-      deletion
-          .setRestored(restored.process())
-          .setRestoredSequence(restored.deployment().getSequence());
-    }
-    appendEntry(Deployment.newBuilder().setDeletion(deletion));
+    appendEntry(
+        deleted.getKind() == Kind.PROCESS
+            ? Deployment.newBuilder().setDeletion(createDeletion(deleted))
+            : Deployment.newBuilder().setDeletedResourceKey(key));
     return true;
+  }
+
+  private DefinitionDeletion createDeletion(DeployedDefinition process) {
+    DefinitionDeletion.Builder deletion =
+        DefinitionDeletion.newBuilder().setDefinition(process.toProcessDefinition());
+    DeployedDefinition restored =
+        catalog.findHighestVersion(Kind.PROCESS, process.getId(), process.getVersion() - 1);
+    if (restored != null && process.equals(catalog.findLatest(Kind.PROCESS, process.getId()))) {
+      deletion
+          .setRestored(restored.toProcessDefinition())
+          .setRestoredSequence(restored.getDeployment().getSequence());
+    }
+    return deletion.build();
   }
 
   public DeletedResources getDeletedResources() {
@@ -161,7 +187,7 @@ public final class DeploymentRegistry {
   }
 
   private void appendEntry(Deployment.Builder builder) {
-    Deployment entry = builder.setSequence(entryCount + 1L).build();
+    Deployment entry = builder.setSequence(getEntryCount() + 1L).build();
     indexEntry(entry);
     unstoredEntries.add(entry);
   }
@@ -170,17 +196,19 @@ public final class DeploymentRegistry {
     if (request.getResourcesCount() == 0) {
       throw new RefusalException("the deployment has no resource");
     }
-    Set<String> processIds = new HashSet<>();
+    Set<String> descriptions = new HashSet<>();
     for (Resource resource : request.getResourcesList()) {
-      if (resource.getProcessesCount() == 0) {
+      List<ResourceDefinition> definitions = Deployments.getDefinitions(resource);
+      if (definitions.isEmpty()) {
         throw new RefusalException(
             "resource '%s' has no executable process".formatted(resource.getName()));
       }
-      for (ProcessDefinition process : resource.getProcessesList()) {
-        if (!processIds.add(process.getProcessId())) {
+      for (ResourceDefinition definition : definitions) {
+        String description =
+            Deployments.describeKind(definition.getKind()) + " id '" + definition.getId() + "'";
+        if (!descriptions.add(description)) {
           throw new RefusalException(
-              "the deployment defines the process id '%s' more than once"
-                  .formatted(process.getProcessId()));
+              "the deployment defines the %s more than once".formatted(description));
         }
       }
     }
@@ -195,54 +223,31 @@ public final class DeploymentRegistry {
     return response.build();
   }
 
-  private boolean isDuplicate(Resource resource, Resource stored) {
-    return stored.getName().equals(resource.getName())
-        && stored.getContentDigest().equals(resource.getContentDigest())
-        && stored.getProcessesList().stream()
-            .allMatch(process -> {
-              Definition latest = findLatest(process.getProcessId());
-              return latest != null && latest.process().equals(process);
-            });
-  }
-
-  private @Nullable Definition findLatest(String processId) {
-    NavigableMap<Integer, Definition> versions = undeletedByProcessId.get(processId);
-    return versions == null || versions.isEmpty() ? null : versions.lastEntry().getValue();
-  }
-
-  private NavigableMap<Integer, Definition> getVersions(String processId) {
-    return undeletedByProcessId.computeIfAbsent(processId, _ -> new TreeMap<>());
-  }
-
   private void indexEntry(Deployment summary) {
-    entryCount++;
+    catalog.addEntry(summary);
     quota.addDeployment(summary);
     if (summary.hasDeletion()) {
-      lastDeletionSequence = summary.getSequence();
-      removeDefinition(summary.getDeletion().getDefinition());
+      releaseDefinition(summary.getDeletion().getDefinition().getDefinitionKey(), summary);
+    } else if (summary.getDeletedResourceKey() != 0) {
+      releaseDefinition(summary.getDeletedResourceKey(), summary);
     }
     deletedResources.applyReclamation(summary.getReclamation(), summary.getSequence());
     lastKey = Math.max(lastKey, summary.getDeploymentKey());
     for (Resource resource : summary.getResourcesList()) {
-      for (ProcessDefinition process : resource.getProcessesList()) {
-        Definition definition = new Definition(summary, resource, process);
-        undeletedByKey.put(process.getDefinitionKey(), definition);
-        getVersions(process.getProcessId()).put(process.getVersion(), definition);
-        lastVersionByProcessId.put(process.getProcessId(), process.getVersion());
-        lastKey = process.getDefinitionKey();
-      }
+      Deployments.getDefinitions(resource).forEach(definition -> lastKey = definition.getKey());
     }
   }
 
-  private void removeDefinition(ProcessDefinition process) {
-    Definition removed = requireNonNull(undeletedByKey.remove(process.getDefinitionKey()));
-    Resource resource = removed.resource();
-    getVersions(process.getProcessId()).remove(process.getVersion());
-    quota.releaseDefinition(resource, process.getProcessId());
+  private void releaseDefinition(long key, Deployment deletion) {
+    lastDeletionSequence = deletion.getSequence();
+    DeployedDefinition deleted = requireNonNull(catalog.findByKey(key));
+    Resource resource = deleted.getResource();
+    quota.releaseDefinition(resource, deleted.getId());
     if (resource.getProcessesList().stream()
-        .noneMatch(sibling -> undeletedByKey.containsKey(sibling.getDefinitionKey()))) {
+        .allMatch(
+            sibling -> requireNonNull(catalog.findByKey(sibling.getDefinitionKey())).isDeleted())) {
       quota.releaseResource(resource);
-      deletedResources.addResource(removed.deployment(), resource, lastDeletionSequence);
+      deletedResources.addResource(deleted.getDeployment(), resource, lastDeletionSequence);
     }
   }
 }

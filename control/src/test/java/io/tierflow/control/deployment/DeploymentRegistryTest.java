@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.tierflow.control.placement.RefusalException;
+import io.tierflow.protocol.DefinitionCatalog;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.schema.DefinitionDeletion;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import io.tierflow.runtime.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +96,57 @@ class DeploymentRegistryTest {
     ProcessDefinition fourth = deployProcess("a", "first");
     assertThat(fourth.getVersion()).isEqualTo(4);
     assertThat(fourth.getDefinitionKey()).isGreaterThan(third.getDefinitionKey());
+  }
+
+  @Test
+  void eachKindHasItsOwnVersionsAndADecisionMayMoveToAnotherGraph() throws RefusalException {
+    deployProcess("a", "first");
+    Resource first = deployResources(createGraph("a", "a", "b")).getResources(0);
+    Resource second = deployResources(createGraph("other", "b")).getResources(0);
+    restartLeader();
+
+    assertThat(first.getDefinitionsList()).map(ResourceDefinition::getVersion).containsOnly(1);
+    assertThat(second.getDefinitionsList())
+        .map(ResourceDefinition::getVersion)
+        .containsExactly(1, 2);
+    assertThat(registry.deleteDefinition(second.getDefinitions(1).getKey())).isFalse();
+    assertThat(registry.deleteDefinition(second.getDefinitions(0).getKey())).isTrue();
+    restartLeader();
+    assertThat(registry.getDeletedResources().isEmpty()).isFalse();
+    assertThat(deployResources(createGraph("a", "a", "b")).getResources(0)).isEqualTo(first);
+    deployResources(createGraph("other", "b"));
+    assertThat(deployResources(createGraph("a", "a", "b")).getResources(0).getDefinitionsList())
+        .as("an unchanged file, one of whose decisions is not the latest")
+        .map(ResourceDefinition::getVersion)
+        .containsExactly(2, 2, 4);
+  }
+
+  @Test
+  void aBindingResolvesAsOfASequence() throws RefusalException {
+    deployResources(createResource("called", "first").addProcessVersionTags("v1"));
+    long callerKey =
+        deployResources(
+                createResource("caller", "first"),
+                createResource("called", "second").addProcessVersionTags("v1"))
+            .getResources(0)
+            .getProcesses(0)
+            .getDefinitionKey();
+    deployProcess("called", "third");
+    assertThat(registry.deleteDefinition(callerKey + 1)).isTrue();
+    restartLeader();
+    DefinitionCatalog catalog = new DefinitionCatalog();
+    catalog.addEntries(storedSummaries);
+
+    assertThat(List.of(1, 2, 3, 4))
+        .map(sequence -> catalog.findLatestAt(Kind.PROCESS, "called", sequence).getVersion())
+        .containsExactly(1, 2, 3, 3);
+    assertThat(List.of(1, 2, 3, 4))
+        .map(sequence -> catalog.findTaggedAt(Kind.PROCESS, "called", "v1", sequence).getVersion())
+        .containsExactly(1, 2, 2, 1);
+    var caller = catalog.findByKey(callerKey);
+    assertThat(catalog.findDeployedWith(Kind.PROCESS, "called", caller, 3).getVersion())
+        .isEqualTo(2);
+    assertThat(catalog.findDeployedWith(Kind.PROCESS, "called", caller, 4)).isNull();
   }
 
   @Test
@@ -221,6 +275,15 @@ class DeploymentRegistryTest {
     List.of(resources).forEach(request::addResources);
     Deployment duplicate = registry.findDuplicate(request.build());
     return duplicate == null ? registry.addDeployment(request.build()) : duplicate;
+  }
+
+  private static Resource.Builder createGraph(String graphId, String... decisionIds) {
+    Resource.Builder resource = Resource.newBuilder().setName(graphId + ".dmn");
+    resource.addDefinitionsBuilder().setKind(Kind.DECISION_REQUIREMENTS).setId(graphId);
+    for (String id : decisionIds) {
+      resource.addDefinitionsBuilder().setKind(Kind.DECISION).setId(id);
+    }
+    return resource;
   }
 
   private static Resource.Builder createResource(String processId, String content) {

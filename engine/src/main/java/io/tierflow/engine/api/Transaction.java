@@ -48,6 +48,11 @@ public interface Transaction {
     return TimeOffset.getDefaultInstance();
   }
 
+  /** Returns the number of deployment entries that the partition has installed. */
+  default long getDeploymentSequence() {
+    return 0;
+  }
+
   /** Returns the part of {@link #getTimeMillis} that may have been an error of restarted clocks. */
   default UnverifiedDowntime getUnverifiedDowntime() {
     return UnverifiedDowntime.getDefaultInstance();

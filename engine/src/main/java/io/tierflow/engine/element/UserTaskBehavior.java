@@ -32,6 +32,7 @@ record UserTaskBehavior(UserTask task) implements Behavior {
             .setDefinition(element.getDefinition().metadata())
             .setElementId(task.getId())
             .setElementInstanceKey(element.getKey())
+            .setDeploymentSequence(execution.getTransaction().getDeploymentSequence())
             .setCreationTimeMillis(nowMillis)
             .setRootInstanceKey(element.getInstance().getKey())
             .addAllTags(element.getInstance().getAttributes().getTagsList())

@@ -79,6 +79,26 @@ public final class ClientApi {
     return bridge.getReplyQueue();
   }
 
+  public ResponseLimiter getResponseLimiter() {
+    return responseLimiter;
+  }
+
+  /** Returns the node's stored copy. Thread-safe. */
+  public Metadata getMetadata() {
+    return bridge.getMetadata();
+  }
+
+  /** Asks any partition. Its answer covers every acknowledged deployment and deletion. */
+  public void getDeploymentSequence(CallOptions options, Consumer<CallResult> callback) {
+    Request request =
+        Request.newBuilder()
+            .setGetDeploymentSequence(true)
+            .setSlot(gates.chooseSlot(ThreadLocalRandom.current()))
+            .build();
+    submitCommand(
+        request, new CallOptions(options.timeoutMillis(), null, options.isCancelled()), callback);
+  }
+
   /** Returns false if a request of this size must be refused. Call before parsing it. */
   public boolean tryAdmitSize(int sizeBytes) {
     return gates.tryAdmitSize(sizeBytes);

@@ -46,7 +46,7 @@ public final class ReplyQueue {
 
   /** Call on the I/O thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels the task.
-  void scheduleOnIoThread(long delayMillis, Runnable task) {
+  public void scheduleOnIoThread(long delayMillis, Runnable task) {
     ioThread.schedule(task, delayMillis, MILLISECONDS);
   }
 

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /**
  * Replaces a large response by a failure while clients have not read enough of the earlier ones.
  */
-final class ResponseLimiter {
+public final class ResponseLimiter {
   private static final String CAUSE = "this node has too many bytes that clients have not read";
 
   private final BufferBudget budget;
@@ -35,18 +35,35 @@ final class ResponseLimiter {
         replies.addReply(() -> callback.accept(result));
         return;
       }
-      // Once the callback has written the response, its connection counts the bytes.
-      BufferBudget.Transfer transfer = budget.createTransfer(() -> {});
-      if (transfer.reserveBytes(sizeBytes)) {
-        replies.addReply(() -> {
-          transfer.releaseBytes();
-          callback.accept(result);
-        });
-      } else {
-        transfer.releaseBytes();
-        CallResult failure = isCommand ? createResultFailure(response) : createQueryFailure();
-        replies.addReply(() -> callback.accept(failure));
-      }
+      replies.addReply(
+          limitReply(
+              sizeBytes,
+              () -> callback.accept(result),
+              () ->
+                  callback.accept(
+                      isCommand ? createResultFailure(response) : createQueryFailure())));
+    };
+  }
+
+  /** Runs the reply to a query, or {@code onFailure}, on the I/O thread. Thread-safe. */
+  public void sendReply(
+      ReplyQueue replies, int sizeBytes, Runnable reply, Consumer<CallResult> onFailure) {
+    replies.runOnIoThread(
+        sizeBytes < BufferBudget.MIN_RESPONSE_BYTES
+            ? reply
+            : limitReply(sizeBytes, reply, () -> onFailure.accept(createQueryFailure())));
+  }
+
+  /** Once the reply has written the response, its connection counts the bytes. */
+  private Runnable limitReply(int sizeBytes, Runnable reply, Runnable refusal) {
+    BufferBudget.Transfer transfer = budget.createTransfer(() -> {});
+    if (!transfer.reserveBytes(sizeBytes)) {
+      transfer.releaseBytes();
+      return refusal;
+    }
+    return () -> {
+      transfer.releaseBytes();
+      reply.run();
     };
   }
 

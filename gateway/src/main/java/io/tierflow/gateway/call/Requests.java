@@ -35,6 +35,7 @@ public final class Requests {
               Slots.getSlotOfCorrelationKey(request.getListMessages().getCorrelationKey());
           case BROADCAST_SIGNAL ->
               Slots.getSlotOfCorrelationKey(request.getBroadcastSignal().getName());
+          case GET_DEPLOYMENT_SEQUENCE -> request.getSlot();
           default -> Keys.getSlot(getTargetKey(request));
         };
     return request.setSlot(slot).build();

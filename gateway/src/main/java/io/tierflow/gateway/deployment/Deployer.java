@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
-import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
@@ -86,10 +85,6 @@ public final class Deployer {
     int nameBytes = 0;
     for (GatewayOuterClass.Resource resource : request.getResourcesList()) {
       Checks.requireName("A resource's name", resource.getName());
-      Checks.requireCondition(
-          !resource.getName().endsWith(".dmn") && !resource.getName().endsWith(".form"),
-          "Resource '%s': decisions and forms are not supported. Deploy only BPMN files"
-              .formatted(resource.getName()));
       contentBytes += resource.getContent().size();
       nameBytes += RESOURCE_OVERHEAD_BYTES + Character.BYTES * resource.getName().length();
     }
@@ -145,9 +140,10 @@ public final class Deployer {
         }
         compiler.addResource(resource);
       }
-      return null;
-    } catch (InvalidModelException e) {
-      return Result.createFailure(Outcome.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
+      DeploymentReport report = compiler.finishReport();
+      return report.getProblemCount() == 0
+          ? null
+          : Result.createFailure(Outcome.INVALID_ARGUMENT, report.describeRefusal());
     } catch (RuntimeException | StackOverflowError e) {
       LOG.error("The validation of a deployment failed", e);
       return Result.createFailure(Outcome.INTERNAL, "The validation failed. Nothing was deployed");

@@ -6,87 +6,228 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass;
 import io.tierflow.bpmn.BpmnCompiler;
+import io.tierflow.bpmn.CachedResource;
+import io.tierflow.bpmn.CompiledDecisions;
 import io.tierflow.bpmn.CompiledResource;
+import io.tierflow.bpmn.FormSchema;
 import io.tierflow.bpmn.InvalidModelException;
 import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.decision.Decision;
+import io.tierflow.bpmn.decision.DecisionGraph;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.json.UnicodeText;
+import io.tierflow.bpmn.model.Binding;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.model.StartTrigger;
+import io.tierflow.gateway.deployment.DeploymentReport.ResourceReport;
 import io.tierflow.protocol.Deployments;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * Builds one deployment, and refuses it if a partition could not install it in bounded steps. The
- * control tier checks the limits on all deployments together.
+ * Builds one deployment, and finds every reason to refuse it that does not depend on a cluster,
+ * such as that a partition could not install it in bounded steps. The control tier checks the
+ * limits on all deployments together.
  */
-final class DeploymentCompiler {
+public final class DeploymentCompiler {
   private static final int MAX_START_NAMES = 4_000;
+  private static final int MAX_OTHER_DEFINITIONS = 2_000;
+  private static final int MAX_QUOTED_ID_LENGTH = 200;
+
+  private record DefinitionName(Kind kind, String id) {}
+
+  /** A form with the binding type {@code deployment}. */
+  private record BoundForm(String formId, ResourceReport report) {}
 
   private final ProcessCache processCache;
   private final Deployment.Builder deployment = Deployment.newBuilder();
-  private final Set<String> processIds = new HashSet<>();
+  private final List<ResourceReport> reports = new ArrayList<>();
+  private final Map<DefinitionName, String> resourceNamesByDefinition = new HashMap<>();
+  private final List<BoundForm> boundForms = new ArrayList<>();
+  private final Set<String> exceededUnits = new HashSet<>();
   private long compiledBytes;
+  private int processCount;
+  private int otherDefinitionCount;
   private int startNameCount;
 
   DeploymentCompiler(ProcessCache processCache) {
     this.processCache = processCache;
   }
 
-  Deployment getDeployment() {
-    return deployment.build();
+  /** Checks {@code resources} as one deployment, without a cluster. Blocks. */
+  public static DeploymentReport checkResources(List<GatewayOuterClass.Resource> resources) {
+    DeploymentCompiler compiler = new DeploymentCompiler(new ProcessCache());
+    long contentBytes = 0;
+    for (GatewayOuterClass.Resource resource : resources) {
+      compiler.addResource(resource);
+      contentBytes += resource.getContent().size();
+      compiler.checkLimit(contentBytes, Limits.MAX_PAYLOAD_BYTES, "bytes");
+      compiler.checkLimit(compiler.reports.size(), Deployer.MAX_RESOURCES, "resources");
+    }
+    return compiler.finishReport();
   }
 
-  void addResource(GatewayOuterClass.Resource source) throws InvalidModelException {
-    String name = source.getName();
-    CompiledResource compiled = processCache.getOrCompile(name, source.getContent().toByteArray());
+  /** The result is incomplete if the report has a problem. */
+  Deployment getDeployment() {
+    return deployment.setBindsResources(!boundForms.isEmpty()).build();
+  }
+
+  /** Call once, after the last resource. */
+  DeploymentReport finishReport() {
+    for (BoundForm form : boundForms) {
+      if (!resourceNamesByDefinition.containsKey(new DefinitionName(Kind.FORM, form.formId()))) {
+        form.report()
+            .warnings()
+            .add(
+                "form '%s' has the binding type 'deployment' and is not part of this one, so it cannot be fetched"
+                    .formatted(UnicodeText.truncateText(form.formId(), MAX_QUOTED_ID_LENGTH)));
+      }
+    }
+    return new DeploymentReport(reports);
+  }
+
+  void addResource(GatewayOuterClass.Resource source) {
+    ResourceReport report =
+        new ResourceReport(source.getName(), new ArrayList<>(), new ArrayList<>());
+    reports.add(report);
     Resource.Builder resource =
         deployment
             .addResourcesBuilder()
-            .setName(name)
+            .setName(source.getName())
             .setContent(source.getContent())
-            .setContentDigest(Deployments.computeDigest(source.getContent()))
-            .setIndexTables(
-                ByteString.copyFrom(BpmnCompiler.encodeIndexTables(compiled.getProcesses())));
-    for (ExecutableProcess process : compiled.getProcesses()) {
-      addProcess(resource, process);
+            .setContentDigest(Deployments.computeDigest(source.getContent()));
+    byte[] content = source.getContent().toByteArray();
+    try {
+      switch (ResourceType.findByName(source.getName())) {
+        case FORM -> addForm(resource, content);
+        case DMN -> addDecisions(resource, content);
+        case BPMN -> addProcesses(resource, content);
+        case null -> addProcesses(resource, content);
+      }
+    } catch (InvalidModelException e) {
+      report.problems().addAll(e.getProblems());
     }
-    compiledBytes += compiled.getSizeBytes();
-    checkLimit(name, compiledBytes, BpmnCompiler.MAX_COMPILED_BYTES, "bytes once compiled");
-    checkLimit(name, processIds.size(), Limits.MAX_DEPLOYED_PROCESSES, "processes");
-    checkLimit(name, startNameCount, MAX_START_NAMES, "message and signal start events");
+    Deployments.getDefinitions(resource).forEach(this::checkDefinition);
+    processCount += resource.getProcessesCount();
+    otherDefinitionCount += resource.getDefinitionsCount();
+    startNameCount += resource.getStartNamesCount();
+    checkLimit(compiledBytes, BpmnCompiler.MAX_COMPILED_BYTES, "bytes once compiled");
+    checkLimit(processCount, Limits.MAX_DEPLOYED_PROCESSES, "processes");
+    checkLimit(otherDefinitionCount, MAX_OTHER_DEFINITIONS, "forms, decisions and decision graphs");
+    checkLimit(startNameCount, MAX_START_NAMES, "message and signal start events");
   }
 
-  private void addProcess(Resource.Builder resource, ExecutableProcess process)
+  private void addForm(Resource.Builder resource, byte[] content) throws InvalidModelException {
+    FormSchema form = FormSchema.parseResource(resource.getName(), content);
+    resource
+        .addDefinitionsBuilder()
+        .setKind(Kind.FORM)
+        .setId(form.id())
+        .setVersionTag(form.versionTag());
+  }
+
+  private void addDecisions(Resource.Builder resource, byte[] content)
       throws InvalidModelException {
-    if (UnicodeText.exceedsUtf8Length(process.getId(), Limits.MAX_NAME_BYTES)) {
-      throw new InvalidModelException(
-          resource.getName(), "a process id is longer than " + Limits.MAX_NAME_BYTES + " bytes");
+    CompiledDecisions compiled = processCache.getOrCompileDecisions(resource.getName(), content);
+    addCompiled(compiled);
+    DecisionGraph graph = compiled.getGraph();
+    resource
+        .addDefinitionsBuilder()
+        .setKind(Kind.DECISION_REQUIREMENTS)
+        .setId(graph.id())
+        .setName(graph.name());
+    for (Decision decision : graph.decisionsById().values()) {
+      resource
+          .addDefinitionsBuilder()
+          .setKind(Kind.DECISION)
+          .setId(decision.getId())
+          .setName(decision.getName())
+          .setVersionTag(decision.getVersionTag());
     }
-    if (!processIds.add(process.getId())) {
-      throw new InvalidModelException(
-          resource.getName(), "the deployment defines process '" + process.getId() + "' twice");
+  }
+
+  private void addProcesses(Resource.Builder resource, byte[] content)
+      throws InvalidModelException {
+    CompiledResource compiled = processCache.getOrCompile(resource.getName(), content);
+    addCompiled(compiled);
+    List<ExecutableProcess> processes = compiled.getProcesses();
+    resource.setIndexTables(ByteString.copyFrom(BpmnCompiler.encodeIndexTables(processes)));
+    for (ExecutableProcess process : processes) {
+      addStartNames(resource, process);
+      resource.addProcessesBuilder().setProcessId(process.getId());
+      process.getFormsByElementId().values().stream()
+          .filter(form -> form.binding().type() == Binding.Type.DEPLOYMENT)
+          .distinct()
+          .forEach(form -> boundForms.add(new BoundForm(form.formId(), reports.getLast())));
     }
+    if (processes.stream().anyMatch(process -> !process.getVersionTag().isEmpty())) {
+      processes.forEach(process -> resource.addProcessVersionTags(process.getVersionTag()));
+    }
+  }
+
+  private void addCompiled(CachedResource compiled) {
+    compiledBytes += compiled.getSizeBytes();
+    reports.getLast().warnings().addAll(compiled.getWarnings());
+  }
+
+  private void addStartNames(Resource.Builder resource, ExecutableProcess process) {
     for (StartEvent event : process.getStartEvents()) {
       try {
         StartTrigger trigger = StartTrigger.evaluateTrigger(event, 0);
         if (trigger != null) {
-          startNameCount++;
           resource
               .addStartNamesBuilder()
               .setProcessIndex(resource.getProcessesCount())
               .setHash(computeHash(trigger));
         }
       } catch (EvaluationException e) {
-        throw new InvalidModelException(resource.getName(), event + ": " + e.getMessage());
+        addProblem(event + ": " + e.getMessage());
       }
     }
-    resource.addProcessesBuilder().setProcessId(process.getId());
+  }
+
+  private void checkDefinition(ResourceDefinition definition) {
+    String description =
+        "%s '%s'"
+            .formatted(
+                Deployments.describeKind(definition.getKind()),
+                UnicodeText.truncateText(definition.getId(), MAX_QUOTED_ID_LENGTH));
+    for (String text :
+        List.of(definition.getId(), definition.getName(), definition.getVersionTag())) {
+      if (UnicodeText.exceedsUtf8Length(text, Limits.MAX_NAME_BYTES)) {
+        addProblem(
+            "%s: its id, name or version tag is longer than %d bytes"
+                .formatted(description, Limits.MAX_NAME_BYTES));
+        break;
+      }
+    }
+    String otherName =
+        resourceNamesByDefinition.putIfAbsent(
+            new DefinitionName(definition.getKind(), definition.getId()), reports.getLast().name());
+    if (otherName != null) {
+      addProblem("the deployment defines %s twice, also in '%s'".formatted(description, otherName));
+    }
+  }
+
+  /** Reports each limit once, for the resource that exceeds it. */
+  private void checkLimit(long total, long limit, String unit) {
+    if (total > limit && exceededUnits.add(unit)) {
+      addProblem("with it the deployment has %d %s; the limit is %d".formatted(total, unit, limit));
+    }
+  }
+
+  private void addProblem(String problem) {
+    reports.getLast().problems().add(problem);
   }
 
   private static long computeHash(StartTrigger trigger) {
@@ -96,14 +237,5 @@ final class DeploymentCompiler {
         .putString(trigger.name(), UTF_8)
         .hash()
         .asLong();
-  }
-
-  private static void checkLimit(String resourceName, long total, long limit, String unit)
-      throws InvalidModelException {
-    if (total > limit) {
-      throw new InvalidModelException(
-          resourceName,
-          "with it the deployment has %d %s; the limit is %d".formatted(total, unit, limit));
-    }
   }
 }

@@ -12,6 +12,8 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceRequest
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeleteResourceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceResponse;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.EvaluateDecisionRequest;
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.EvaluateDecisionResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.FailJobResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ResolveIncidentResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.SetVariablesResponse;
@@ -25,8 +27,13 @@ import io.grpc.ServerServiceDefinition;
 import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.ReplyQueue;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.connections.ConnectionLimiter;
+import io.tierflow.gateway.deployment.DecisionCalls;
 import io.tierflow.gateway.deployment.Deployer;
+import io.tierflow.gateway.deployment.DeploymentResponses;
+import io.tierflow.gateway.deployment.ResourceApi;
 import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Request;
@@ -45,14 +52,16 @@ public final class GatewayService {
 
   private final ClientApi api;
   private final Deployer deployer;
+  private final DecisionCalls decisions;
   private final ConnectionLimiter connections;
   private final ServerServiceDefinition.Builder service =
       ServerServiceDefinition.builder(GatewayGrpc.SERVICE_NAME);
 
-  public GatewayService(ClientApi api, Deployer deployer, ConnectionLimiter connections) {
+  public GatewayService(ClientApi api, ResourceApi resources, ConnectionLimiter connections) {
     this.connections = connections;
     this.api = api;
-    this.deployer = deployer;
+    deployer = resources.deployer();
+    decisions = resources.decisions();
   }
 
   /** Call once. */
@@ -80,6 +89,7 @@ public final class GatewayService {
     addJobMethods();
     addDeployProcess();
     addMethod(GatewayGrpc.getDeleteResourceMethod(), this::deleteResource);
+    addMethod(GatewayGrpc.getEvaluateDecisionMethod(), this::evaluateDecision);
     addMethod(GatewayGrpc.getCreateProcessInstanceMethod(), this::createInstance);
     service.addMethod(
         GatewayGrpc.getCreateProcessInstanceWithResultMethod(),
@@ -88,11 +98,12 @@ public final class GatewayService {
     addMethod(
         GatewayGrpc.getDeployResourceMethod(),
         (request, options, call) ->
-            deployResources(request, false, options, call, Responses::describeDeployment));
+            deployResources(
+                request, false, options, call, DeploymentResponses::describeDeployment));
     addMethod(
         DEPLOY_CHANGED_METHOD,
         (request, options, call) ->
-            deployResources(request, true, options, call, Responses::describeDeployment));
+            deployResources(request, true, options, call, DeploymentResponses::describeDeployment));
     return service.build();
   }
 
@@ -149,7 +160,13 @@ public final class GatewayService {
               deployment ->
                   GatewayOuterClass.DeployProcessResponse.newBuilder()
                       .setKey(deployment.getDeploymentKey())
-                      .addAllProcesses(Responses.describeProcesses(deployment))
+                      .addAllProcesses(
+                          DeploymentResponses.describeDeployment(deployment)
+                              .getDeploymentsList()
+                              .stream()
+                              .filter(GatewayOuterClass.Deployment::hasProcess)
+                              .map(GatewayOuterClass.Deployment::getProcess)
+                              .toList())
                       .build());
         });
   }
@@ -227,6 +244,23 @@ public final class GatewayService {
         request,
         options,
         result -> replies.runOnIoThread(() -> GrpcCalls.sendResult(call, result, _ -> deleted)));
+  }
+
+  private void evaluateDecision(
+      EvaluateDecisionRequest request,
+      CallOptions options,
+      ServerCall<?, EvaluateDecisionResponse> call) {
+    decisions.evaluateDecision(
+        request,
+        options,
+        response -> GrpcCalls.sendResponse(call, response),
+        // gateway.proto specifies INVALID_ARGUMENT for an unknown decision.
+        failure ->
+            GrpcCalls.sendFailure(
+                call,
+                failure.outcome() == Outcome.NOT_FOUND
+                    ? new CallResult(Outcome.INVALID_ARGUMENT, failure.response())
+                    : failure));
   }
 
   private void sendTopology(ServerCall<?, TopologyResponse> call) {

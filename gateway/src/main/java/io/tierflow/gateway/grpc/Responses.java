@@ -4,19 +4,12 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ActivatedJob;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.BroadcastSignalResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceResponse;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.CreateProcessInstanceWithResultResponse;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceResponse;
-import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.ProcessMetadata;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.PublishMessageResponse;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.JsonTexts;
-import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeasedJob;
-import io.tierflow.protocol.schema.ProcessDefinition;
-import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Translates the partitions' answers to Zeebe's responses. */
 final class Responses {
@@ -93,32 +86,5 @@ final class Responses {
       result.setBusinessId(creation.getBusinessId());
     }
     return result.build();
-  }
-
-  static DeployResourceResponse describeDeployment(Deployment deployment) {
-    DeployResourceResponse.Builder response =
-        DeployResourceResponse.newBuilder()
-            .setKey(deployment.getDeploymentKey())
-            .setTenantId(Checks.DEFAULT_TENANT);
-    describeProcesses(deployment)
-        .forEach(process -> response.addDeploymentsBuilder().setProcess(process));
-    return response.build();
-  }
-
-  static List<ProcessMetadata> describeProcesses(Deployment deployment) {
-    List<ProcessMetadata> processes = new ArrayList<>();
-    for (Resource resource : deployment.getResourcesList()) {
-      for (ProcessDefinition process : resource.getProcessesList()) {
-        processes.add(
-            ProcessMetadata.newBuilder()
-                .setBpmnProcessId(process.getProcessId())
-                .setVersion(process.getVersion())
-                .setProcessDefinitionKey(process.getDefinitionKey())
-                .setResourceName(resource.getName())
-                .setTenantId(Checks.DEFAULT_TENANT)
-                .build());
-      }
-    }
-    return processes;
   }
 }

@@ -10,15 +10,16 @@ import io.tierflow.bpmn.json.InvalidJsonException;
 import io.tierflow.bpmn.json.JsonDocuments;
 import io.tierflow.bpmn.json.JsonVariable;
 import io.tierflow.gateway.call.IdempotencyKeys;
-import io.tierflow.gateway.placement.DefinitionIndex.Definition;
+import io.tierflow.protocol.DefinitionCatalog;
+import io.tierflow.protocol.DeployedDefinition;
 import io.tierflow.protocol.DeploymentReader;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.CreateInstance;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Metadata;
-import io.tierflow.protocol.schema.ProcessDefinition;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,7 @@ public final class InstancePlacement {
 
   private final ProcessCache processCache;
   private final DeploymentReader deployments;
-  private final DefinitionIndex index = new DefinitionIndex();
+  private final DefinitionCatalog catalog = new DefinitionCatalog();
   private final Map<Long, Optional<Expression>> mainKeyByDefinitionKey = new ConcurrentHashMap<>();
   private long cachedKeyBytes;
 
@@ -47,24 +48,29 @@ public final class InstancePlacement {
     this.deployments = deployments;
   }
 
+  /** Returns the gateway's one catalog. Whoever reads it first adds the entries that it needs. */
+  public DefinitionCatalog getCatalog() {
+    return catalog;
+  }
+
   /** Returns whether {@link #createRequest} needs {@link #compileMainKey} first. */
   public boolean needsCompilation(
       CreateInstance creation, @Nullable String idempotencyKey, Metadata metadata) {
-    Definition definition = findDefinition(creation, idempotencyKey, metadata);
-    return definition != null
-        && !mainKeyByDefinitionKey.containsKey(definition.process().getDefinitionKey());
+    DeployedDefinition definition = findDefinition(creation, idempotencyKey, metadata);
+    return definition != null && !mainKeyByDefinitionKey.containsKey(definition.getKey());
   }
 
   /** Blocks. Has no effect while the node's copy of the model is damaged. */
   public void compileMainKey(
       CreateInstance creation, @Nullable String idempotencyKey, Metadata metadata) {
-    Definition definition = findDefinition(creation, idempotencyKey, metadata);
+    DeployedDefinition definition = findDefinition(creation, idempotencyKey, metadata);
     Deployment deployment =
-        definition == null ? null : deployments.readDeployment(definition.sequence());
+        definition == null
+            ? null
+            : deployments.readDeployment(definition.getDeployment().getSequence());
     if (definition != null && deployment != null) {
-      ProcessDefinition process = definition.process();
-      Resource resource = deployment.getResources(definition.resourceIndex());
-      cacheMainKey(process.getDefinitionKey(), findMainKey(resource, process.getProcessId()));
+      Resource resource = deployment.getResources(definition.getResourceIndex());
+      cacheMainKey(definition.getKey(), findMainKey(resource, definition.getId()));
     }
   }
 
@@ -82,11 +88,9 @@ public final class InstancePlacement {
       @Nullable String idempotencyKey,
       Metadata metadata,
       IntSupplier anySlot) {
-    Definition definition = findDefinition(creation, idempotencyKey, metadata);
+    DeployedDefinition definition = findDefinition(creation, idempotencyKey, metadata);
     Optional<Expression> expression =
-        definition == null
-            ? null
-            : mainKeyByDefinitionKey.get(definition.process().getDefinitionKey());
+        definition == null ? null : mainKeyByDefinitionKey.get(definition.getKey());
     if (expression == null && idempotencyKey != null) {
       return null;
     }
@@ -96,7 +100,7 @@ public final class InstancePlacement {
     request
         .getCreateInstanceBuilder()
         .setPlacementDefinitionKey(
-            definition == null || expression == null ? 0 : definition.process().getDefinitionKey());
+            definition == null || expression == null ? 0 : definition.getKey());
     if (mainKey != null) {
       request.setSlot(Slots.getSlotOfCorrelationKey(mainKey));
       request.getCreateInstanceBuilder().setPlacementKey(mainKey);
@@ -108,20 +112,31 @@ public final class InstancePlacement {
     return IdempotencyKeys.applyKey(request.build(), idempotencyKey);
   }
 
-  private @Nullable Definition findDefinition(
+  private @Nullable DeployedDefinition findDefinition(
       CreateInstance creation, @Nullable String idempotencyKey, Metadata metadata) {
-    index.addDeployments(metadata.getDeploymentsList());
+    catalog.addEntries(metadata.getDeploymentsList());
     String processId = creation.getProcessId();
     if (creation.getDefinitionKey() != 0) {
-      Definition definition = index.findByKey(creation.getDefinitionKey());
-      if (definition == null || idempotencyKey == null) {
+      DeployedDefinition definition = catalog.findByKey(creation.getDefinitionKey());
+      if (definition == null || definition.getKind() != Kind.PROCESS) {
+        return null;
+      }
+      if (idempotencyKey == null) {
         return definition;
       }
-      processId = definition.process().getProcessId();
+      processId = definition.getId();
     }
     return idempotencyKey == null
-        ? index.findVersionOrLatest(processId, creation.getVersion())
-        : index.findFirstVersion(processId);
+        ? findVersionOrLatest(processId, creation.getVersion())
+        : catalog.findFirstVersion(Kind.PROCESS, processId);
+  }
+
+  /** Returns the undeleted version with this number, or else the latest. */
+  private @Nullable DeployedDefinition findVersionOrLatest(String processId, int version) {
+    DeployedDefinition selected = catalog.findHighestVersion(Kind.PROCESS, processId, version);
+    return selected != null && selected.getVersion() == version
+        ? selected
+        : catalog.findLatest(Kind.PROCESS, processId);
   }
 
   /** Returns null if the process has no main key, or if the start variables do not determine it. */

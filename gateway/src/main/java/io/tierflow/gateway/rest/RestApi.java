@@ -6,7 +6,7 @@ import io.tierflow.gateway.api.CallOptions;
 import io.tierflow.gateway.api.ClientApi;
 import io.tierflow.gateway.api.JobListener;
 import io.tierflow.gateway.core.GatewayCore;
-import io.tierflow.gateway.deployment.Deployer;
+import io.tierflow.gateway.deployment.ResourceApi;
 import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
@@ -26,16 +26,15 @@ public final class RestApi {
   }
 
   private final ClientApi api;
-  private final Deployer deployer;
 
-  private RestApi(ClientApi api, Deployer deployer) {
+  private RestApi(ClientApi api) {
     this.api = api;
-    this.deployer = deployer;
   }
 
-  public static List<HttpRoute> createRoutes(ClientApi api, Deployer deployer) {
-    List<HttpRoute> routes = new ArrayList<>(new RestApi(api, deployer).createCommandRoutes());
+  public static List<HttpRoute> createRoutes(ClientApi api, ResourceApi resources) {
+    List<HttpRoute> routes = new ArrayList<>(new RestApi(api).createCommandRoutes());
     routes.addAll(new RestQueries(api).createRoutes());
+    routes.addAll(new ResourceRoutes(api, resources).createRoutes());
     return routes;
   }
 
@@ -65,9 +64,7 @@ public final class RestApi {
         createRoute("PUT", "/element-instances/{}/variables", RestParsers::parseVariableUpdate),
         createRoute("POST", "/process-instances/{}/cancellation", RestParsers::parseCancellation),
         createRoute("POST", "/incidents/{}/resolution", RestParsers::parseResolution),
-        createRoute("POST", "/user-tasks/{}/completion", RestParsers::parseUserTaskCompletion),
-        RestCalls.createRoute("POST", "/resources/{}/deletion", this::deleteResource),
-        RestCalls.createRoute("POST", "/deployments", this::deployResources));
+        createRoute("POST", "/user-tasks/{}/completion", RestParsers::parseUserTaskCompletion));
   }
 
   /** Returns the route of a command that has a key in its path and no result. */
@@ -77,7 +74,8 @@ public final class RestApi {
         path,
         call ->
             api.submitCommand(
-                parseBody(call, body -> parser.parseCommand(RestCalls.getPathKey(call), body)),
+                RestCalls.parseBody(
+                    call, body -> parser.parseCommand(RestCalls.getPathKey(call), body)),
                 RestCalls.getOptions(call),
                 result -> RestCalls.sendResult(call, result, response -> HttpReply.NO_CONTENT)));
   }
@@ -92,7 +90,7 @@ public final class RestApi {
         path,
         call ->
             api.submitCommand(
-                parseBody(call, parser),
+                RestCalls.parseBody(call, parser),
                 RestCalls.getOptions(call),
                 RestCalls.createResponder(call, view)));
   }
@@ -111,13 +109,6 @@ public final class RestApi {
         });
   }
 
-  private static <T> T parseBody(HttpCall call, Function<JsonBody, T> parser) {
-    JsonBody body = new JsonBody(call.getBody());
-    T parsed = parser.apply(body);
-    body.rejectUnreadFields();
-    return parsed;
-  }
-
   private void createInstance(HttpCall call) {
     JsonBody body = new JsonBody(call.getBody());
     boolean withResult = body.takeBoolean("awaitCompletion");
@@ -133,7 +124,7 @@ public final class RestApi {
   }
 
   private void activateJobs(HttpCall call) {
-    ActivateJobsRequest request = parseBody(call, RestParsers::parseActivation);
+    ActivateJobsRequest request = RestCalls.parseBody(call, RestParsers::parseActivation);
     // The listener lives as long as the poll, so it must not keep the request's lists.
     JobListener listener =
         new RestPollListener(
@@ -141,23 +132,5 @@ public final class RestApi {
     call.setDisconnectListener(
         api.pollJobs(request, GatewayCore.MAX_WAIT_MILLIS, RestCalls.getOptions(call), listener)
             ::close);
-  }
-
-  private void deleteResource(HttpCall call) {
-    long resourceKey = RestCalls.getPathKey(call);
-    deployer.deleteResource(
-        parseBody(call, body -> RestParsers.parseDeletion(resourceKey, body)),
-        RestCalls.getOptions(call),
-        RestCalls.createResponder(call, _ -> RestViews.describeDeletion(resourceKey)));
-  }
-
-  private void deployResources(HttpCall call) {
-    deployer.deployResources(
-        DeploymentForms.parseForm(call),
-        RestCalls.getOptions(call),
-        result ->
-            RestCalls.createResponder(
-                    call, response -> RestViews.describeDeployment(result.deployment()))
-                .accept(result.call()));
   }
 }

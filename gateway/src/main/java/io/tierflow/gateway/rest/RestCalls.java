@@ -41,6 +41,13 @@ final class RestCalls {
         TIMEOUT_MILLIS, call.getHeader(CallOptions.IDEMPOTENCY_KEY), () -> !call.isConnected());
   }
 
+  static <T> T parseBody(HttpCall call, Function<JsonBody, T> parser) {
+    JsonBody body = new JsonBody(call.getBody());
+    T parsed = parser.apply(body);
+    body.rejectUnreadFields();
+    return parsed;
+  }
+
   static long getPathKey(HttpCall call) {
     return Checks.parseLong("The key in the path", call.getPathParameter(0));
   }

@@ -10,6 +10,7 @@ import io.tierflow.gateway.validation.Commands;
 import io.tierflow.protocol.schema.ListRecords;
 import io.tierflow.protocol.schema.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -47,6 +48,7 @@ public final class RestQueries {
   List<HttpRoute> createRoutes() {
     return List.of(
         RestCalls.createRoute("GET", "/topology", this::getTopology),
+        RestCalls.createRoute("GET", "/status", this::getStatus),
         createRoute(
             "GET", "/process-instances/{}", call -> getInstance(RestCalls.getPathKey(call))),
         createRoute("POST", "/process-instances/search", call -> searchInstances(call.getBody())),
@@ -73,6 +75,13 @@ public final class RestQueries {
     api.getTopology(
         topology -> call.respond(HttpReply.createJson(RestViews.describeTopology(topology))),
         failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  /** Clients expect no body with either status. */
+  private void getStatus(HttpCall call) {
+    api.getTopology(
+        _ -> call.respond(HttpReply.NO_CONTENT),
+        _ -> call.respond(new HttpReply(503, "", new byte[0], Map.of())));
   }
 
   public static JsonQuery getInstance(long instanceKey) {

@@ -14,14 +14,12 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.Partition;
 import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.TopologyResponse;
 import io.tierflow.gateway.validation.Checks;
 import io.tierflow.gateway.validation.JsonTexts;
-import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.ElementView;
 import io.tierflow.protocol.schema.IncidentView;
 import io.tierflow.protocol.schema.InstanceView;
 import io.tierflow.protocol.schema.LeasedJob;
 import io.tierflow.protocol.schema.Page;
 import io.tierflow.protocol.schema.ProcessDefinition;
-import io.tierflow.protocol.schema.Resource;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.UserTaskProperties;
 import io.tierflow.protocol.schema.UserTaskView;
@@ -44,13 +42,6 @@ final class RestViews {
 
   static ObjectNode describeKey(String field, Response response) {
     return createEntity().put(field, formatKey(response.getKey()));
-  }
-
-  static JsonNode describeDeletion(long resourceKey) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("resourceKey", formatKey(resourceKey))
-        .putNull("batchOperation");
   }
 
   static JsonNode describeCorrelation(Response response) {
@@ -125,25 +116,6 @@ final class RestViews {
       views.add(view);
     }
     return response;
-  }
-
-  static JsonNode describeDeployment(Deployment deployment) {
-    ObjectNode view = createEntity().put("deploymentKey", formatKey(deployment.getDeploymentKey()));
-    ArrayNode entries = view.putArray("deployments");
-    for (Resource resource : deployment.getResourcesList()) {
-      for (ProcessDefinition process : resource.getProcessesList()) {
-        putNulls(
-                entries.addObject(),
-                "decisionDefinition",
-                "decisionRequirements",
-                "form",
-                "resource")
-            .set(
-                "processDefinition",
-                describeDefinition(process).put("resourceName", resource.getName()));
-      }
-    }
-    return view;
   }
 
   static JsonNode describeTopology(TopologyResponse topology) {

@@ -73,7 +73,7 @@ public final class Checks {
     }
   }
 
-  static ByteString checkVariables(String variables) {
+  public static ByteString checkVariables(String variables) {
     if (variables.isEmpty()) {
       return ByteString.EMPTY;
     }

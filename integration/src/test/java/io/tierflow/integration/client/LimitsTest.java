@@ -135,8 +135,7 @@ class LimitsTest extends ClusterTest {
 
   @Test
   void answersUnimplementedForMissingMethods() {
-    assertRejected(UNIMPLEMENTED, client.newEvaluateDecisionCommand().decisionKey(1)::execute);
-    assertRejected(UNIMPLEMENTED, client.newEvaluateDecisionCommand().decisionId("d")::execute);
+    assertRejected(UNIMPLEMENTED, client.newEvaluateConditionalCommand().variable("a", 1)::execute);
   }
 
   @Test
@@ -196,9 +195,9 @@ class LimitsTest extends ClusterTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"rates.dmn", "approval.form"})
-  void namesAnUnsupportedResourceType(String name) {
+  void namesAnInvalidDecisionOrForm(String name) {
     assertRefused(
-        "not supported",
+        "Resource '" + name + "' is invalid",
         client.newDeployResourceCommand().addResourceStringUtf8("{}", name)::execute);
   }
 

@@ -102,7 +102,8 @@ class ClientCommandsTest extends ClusterTest {
     Path broken = Files.writeString(directory.resolve("broken.bpmn"), "\n<definitions");
 
     assertThat(runFailing("deploy", broken.toString())).contains("broken.bpmn", "line 2");
-    assertThat(runFailing("deploy", directory.toString())).contains("is not a file");
+    assertThat(runFailing("deploy", directory.resolve("absent").toString()))
+        .contains("is not a file");
     assertThat(runFailing("instance", "create", processId)).contains("NOT_FOUND", processId);
     assertThat(runFailing("message", "publish", "m", "--variables=[1]")).contains("JSON object");
     assertThat(runFailing("instance", "find", "Z\uFFFDrich")).contains("UTF-8");

@@ -82,6 +82,7 @@ class SecurityTest {
   @CsvSource({
     // path, then the status for no token, another cluster's, the client's, monitor's and operator's
     "/v2/topology, 401, 401, 200, 403, 200",
+    "/v2/status, 204, 204, 204, 204, 204",
     "/metrics, 401, 401, 403, 200, 200",
     "/status, 401, 401, 403, 200, 200",
     "/unknown, 401, 401, 403, 403, 404",

@@ -81,7 +81,8 @@ public final class AccessControl implements ServerInterceptor, GrpcAuthorizer, H
   /** The console's static files are open: they contain no data, and they ask for the token. */
   private static @Nullable Role getPathRole(String path) {
     if (path.startsWith("/v2/")) {
-      return Role.CLIENT;
+      // Clients use it as a health check, and it has no body.
+      return path.equals("/v2/status") ? null : Role.CLIENT;
     }
     if (path.equals("/") || path.startsWith("/assets/") || path.startsWith("/health/")) {
       return null;

@@ -99,6 +99,11 @@ final class OverlayTransaction implements Transaction {
   }
 
   @Override
+  public long getDeploymentSequence() {
+    return counters.deploymentSequence;
+  }
+
+  @Override
   public UnverifiedDowntime getUnverifiedDowntime() {
     return counters.unverifiedDowntime;
   }

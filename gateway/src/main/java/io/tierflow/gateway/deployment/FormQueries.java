@@ -1,0 +1,147 @@
+package io.tierflow.gateway.deployment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tierflow.bpmn.CompiledResource;
+import io.tierflow.bpmn.FormSchema;
+import io.tierflow.bpmn.InvalidModelException;
+import io.tierflow.bpmn.ProcessCache;
+import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.model.FormLink;
+import io.tierflow.bpmn.model.StartEvent;
+import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.deployment.ResourceReads.Read;
+import io.tierflow.gateway.deployment.ResourceReads.ReadFailure;
+import io.tierflow.protocol.DefinitionCatalog;
+import io.tierflow.protocol.DeployedDefinition;
+import io.tierflow.protocol.schema.Resource;
+import io.tierflow.protocol.schema.ResourceDefinition.Kind;
+import io.tierflow.protocol.schema.UserTaskView;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the linked form of an element. Call on an I/O thread; callbacks run on the same thread. */
+public final class FormQueries {
+  /** {@code schema} is the text of the resource. */
+  public record Form(DeployedDefinition definition, String schema) {}
+
+  private final ResourceReads reads;
+  private final ProcessCache processCache;
+
+  public FormQueries(ResourceReads reads, ProcessCache processCache) {
+    this.reads = reads;
+    this.processCache = processCache;
+  }
+
+  /** The result is empty if the process has no none start event with a linked form. */
+  public void getStartForm(
+      long definitionKey,
+      CallOptions options,
+      Consumer<Optional<Form>> callback,
+      Consumer<CallResult> onFailure) {
+    reads.startRead(
+        0,
+        0,
+        options,
+        onFailure,
+        reads.loader,
+        read -> {
+          DeployedDefinition definition = reads.catalog.findByKey(definitionKey);
+          if (definition == null
+              || definition.getKind() != Kind.PROCESS
+              || !definition.existsAt(read.sequence)) {
+            throw new ReadFailure(
+                Outcome.NOT_FOUND, "No process definition has the key " + definitionKey);
+          }
+          ExecutableProcess process = loadProcess(definition);
+          StartEvent start = process.getNoneStartEvent();
+          FormLink link = start == null ? null : process.getFormsByElementId().get(start.getId());
+          sendForm(read, definition, link, read.sequence, callback);
+        });
+  }
+
+  /** Resolves the binding as of the task's creation. The result is empty without a linked form. */
+  public void getUserTaskForm(
+      UserTaskView task,
+      CallOptions options,
+      Consumer<Optional<Form>> callback,
+      Consumer<CallResult> onFailure) {
+    reads.startRead(
+        task.getSerializedSize(),
+        task.getDeploymentSequence(),
+        options,
+        onFailure,
+        reads.loader,
+        read -> {
+          DeployedDefinition definition =
+              requireNonNull(reads.catalog.findByKey(task.getDefinition().getDefinitionKey()));
+          FormLink link = loadProcess(definition).getFormsByElementId().get(task.getElementId());
+          long sequence =
+              task.getDeploymentSequence() == 0 ? read.sequence : task.getDeploymentSequence();
+          sendForm(read, definition, link, sequence, callback);
+        });
+  }
+
+  private ExecutableProcess loadProcess(DeployedDefinition definition)
+      throws ReadFailure, InvalidModelException {
+    Resource resource = reads.readResource(definition);
+    CompiledResource compiled =
+        processCache.getOrCompileDeployed(
+            resource.getName(),
+            resource.getContent().toByteArray(),
+            resource.getIndexTables().toByteArray());
+    return compiled.getProcesses().get(compiled.getProcessIndex(definition.getId()));
+  }
+
+  private void sendForm(
+      Read read,
+      DeployedDefinition process,
+      @Nullable FormLink link,
+      long bindingSequence,
+      Consumer<Optional<Form>> callback)
+      throws ReadFailure, InvalidModelException {
+    if (link == null) {
+      read.sendReply(0, () -> callback.accept(Optional.empty()));
+      return;
+    }
+    DeployedDefinition definition = resolveLink(link, process, bindingSequence);
+    if (definition == null) {
+      throw new ReadFailure(Outcome.NOT_FOUND, describeAbsence(link));
+    }
+    if (!definition.existsAt(read.sequence)) {
+      throw new ReadFailure(
+          Outcome.NOT_FOUND,
+          "Version %d of form '%s' is deleted".formatted(definition.getVersion(), link.formId()));
+    }
+    Resource resource = reads.readResource(definition);
+    FormSchema schema =
+        FormSchema.parseResource(resource.getName(), resource.getContent().toByteArray());
+    Form form = new Form(definition, schema.text());
+    read.sendReply(resource.getContent().size(), () -> callback.accept(Optional.of(form)));
+  }
+
+  private @Nullable DeployedDefinition resolveLink(
+      FormLink link, DeployedDefinition process, long sequence) {
+    DefinitionCatalog catalog = reads.catalog;
+    return switch (link.binding().type()) {
+      case LATEST -> catalog.findLatestAt(Kind.FORM, link.formId(), sequence);
+      case DEPLOYMENT -> catalog.findDeployedWith(Kind.FORM, link.formId(), process, sequence);
+      case VERSION_TAG ->
+          catalog.findTaggedAt(Kind.FORM, link.formId(), link.binding().versionTag(), sequence);
+    };
+  }
+
+  private static String describeAbsence(FormLink link) {
+    String condition =
+        switch (link.binding().type()) {
+          case LATEST -> "";
+          case DEPLOYMENT -> " in the deployment of the process";
+          case VERSION_TAG -> " with the version tag '" + link.binding().versionTag() + "'";
+        };
+    return "No form '%s' was found%s. A user task needs its form when it is created"
+        .formatted(link.formId(), condition);
+  }
+}

@@ -1,0 +1,120 @@
+package io.tierflow.gateway.rest;
+
+import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.EvaluateDecisionRequest;
+import io.tierflow.gateway.api.CallOptions;
+import io.tierflow.gateway.api.ClientApi;
+import io.tierflow.gateway.call.CallResult;
+import io.tierflow.gateway.call.Outcome;
+import io.tierflow.gateway.call.Requests;
+import io.tierflow.gateway.deployment.DeploymentResponses;
+import io.tierflow.gateway.deployment.FormQueries;
+import io.tierflow.gateway.deployment.ResourceApi;
+import io.tierflow.gateway.http.HttpCall;
+import io.tierflow.gateway.http.HttpReply;
+import io.tierflow.gateway.http.HttpRoute;
+import io.tierflow.gateway.validation.Checks;
+import io.tierflow.protocol.schema.ListRecords;
+import io.tierflow.protocol.schema.Request;
+import io.tierflow.protocol.schema.UserTaskView;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The REST endpoints that deploy, delete and use resources. */
+record ResourceRoutes(ClientApi api, ResourceApi resources) {
+  List<HttpRoute> createRoutes() {
+    return List.of(
+        RestCalls.createRoute("POST", "/deployments", this::deployResources),
+        RestCalls.createRoute("POST", "/resources/{}/deletion", this::deleteResource),
+        RestCalls.createRoute("POST", "/decision-definitions/evaluation", this::evaluateDecision),
+        RestCalls.createRoute("GET", "/process-definitions/{}/form", this::getStartForm),
+        RestCalls.createRoute("GET", "/user-tasks/{}/form", this::getUserTaskForm));
+  }
+
+  private void deployResources(HttpCall call) {
+    resources
+        .deployer()
+        .deployResources(
+            DeploymentForms.parseForm(call),
+            RestCalls.getOptions(call),
+            result ->
+                RestCalls.createResponder(
+                        call,
+                        _ ->
+                            ResourceViews.describeDeployment(
+                                DeploymentResponses.describeDeployment(result.deployment())))
+                    .accept(result.call()));
+  }
+
+  private void deleteResource(HttpCall call) {
+    long resourceKey = RestCalls.getPathKey(call);
+    resources
+        .deployer()
+        .deleteResource(
+            RestCalls.parseBody(call, body -> RestParsers.parseDeletion(resourceKey, body)),
+            RestCalls.getOptions(call),
+            RestCalls.createResponder(call, _ -> ResourceViews.describeDeletion(resourceKey)));
+  }
+
+  private void evaluateDecision(HttpCall call) {
+    resources
+        .decisions()
+        .evaluateDecision(
+            RestCalls.parseBody(call, ResourceRoutes::parseEvaluation),
+            RestCalls.getOptions(call),
+            response ->
+                call.respond(HttpReply.createJson(ResourceViews.describeEvaluation(response))),
+            failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  private static EvaluateDecisionRequest parseEvaluation(JsonBody body) {
+    return EvaluateDecisionRequest.newBuilder()
+        .setDecisionId(body.takeString("decisionDefinitionId"))
+        .setDecisionKey(body.takeLong("decisionDefinitionKey"))
+        .setVariables(body.takeJson("variables"))
+        .setTenantId(body.takeString("tenantId"))
+        .build();
+  }
+
+  private void getStartForm(HttpCall call) {
+    resources
+        .forms()
+        .getStartForm(
+            RestCalls.getPathKey(call),
+            RestCalls.getOptions(call),
+            createFormResponder(call),
+            failure -> RestCalls.sendFailure(call, failure));
+  }
+
+  private void getUserTaskForm(HttpCall call) {
+    long taskKey = RestCalls.getPathKey(call);
+    Checks.requireCondition(taskKey > 0, "The key in the path must be positive");
+    CallOptions options = RestCalls.getOptions(call);
+    Consumer<CallResult> onFailure = failure -> RestCalls.sendFailure(call, failure);
+    ListRecords.Builder list = ListRecords.newBuilder().setStartKey(taskKey).setLimit(1);
+    api.listRecords(
+        Requests.addressToSlot(Request.newBuilder().setListUserTasks(list)),
+        options,
+        result -> {
+          List<UserTaskView> tasks = result.response().getPage().getUserTasksList();
+          if (!result.isOk()) {
+            onFailure.accept(result);
+          } else if (tasks.isEmpty() || tasks.getFirst().getUserTaskKey() != taskKey) {
+            onFailure.accept(
+                CallResult.createFailure(Outcome.NOT_FOUND, "No user task has the key " + taskKey));
+          } else {
+            resources
+                .forms()
+                .getUserTaskForm(tasks.getFirst(), options, createFormResponder(call), onFailure);
+          }
+        });
+  }
+
+  private static Consumer<Optional<FormQueries.Form>> createFormResponder(HttpCall call) {
+    return form ->
+        call.respond(
+            form.map(ResourceViews::describeSchema)
+                .map(HttpReply::createJson)
+                .orElse(HttpReply.NO_CONTENT));
+  }
+}
