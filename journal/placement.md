@@ -26,6 +26,8 @@ is down keeps its replicas and ranks until the replacement delay (5 minutes) has
 moves nothing. The control group shrinks from five voters to three if a dead voter has no
 replacement, because that voter would delay the admission of every other one that restarts.
 
+[Zones](zones.md) later changed the control group's size and the replacement.
+
 ## Slot moves
 
 The larger quotas go to the partitions that are largest now, and a shrink retires the smallest. That

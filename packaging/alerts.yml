@@ -22,13 +22,19 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Restart no other node"
+          summary: "{{ $labels.instance }} does not answer. Run 'tierflow node can-stop' before you stop another node"
       - alert: TierflowMemberUnreachable
         expr: min by (job, node) (tierflow_member_up) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Node {{ $labels.node }} is down, or cut off from another node"
+      - alert: TierflowGroupDependsOnZone
+        expr: max by (job) (tierflow_zone_dependent_groups) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one zone would stop {{ $value }} groups. Run 'tierflow status'"
       - alert: TierflowNodeNotReady
         expr: tierflow_ready == 0
         for: 5m

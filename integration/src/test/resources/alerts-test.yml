@@ -52,6 +52,7 @@ tests:
       - {series: 'tierflow_engine_slots{job="tierflow", partition="1"}', values: 8192+0x40}
       - {series: 'tierflow_member_up{job="tierflow", node="0"}', values: 0+0x40}
       - {series: 'tierflow_ready{job="tierflow"}', values: 0+0x40}
+      - {series: 'tierflow_zone_dependent_groups{job="tierflow"}', values: 1+0x40}
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="0.1"}', values: 0+90x40}
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="0.25"}', values: 0+100x40}
       - {series: 'tierflow_request_seconds_bucket{job="tierflow", le="+Inf"}', values: 0+100x40}
@@ -70,4 +71,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 10m
-        exp_samples: [{labels: '{}', value: 16}]
+        exp_samples: [{labels: '{}', value: 17}]

@@ -63,6 +63,13 @@ public final class LocalCluster {
   public static LocalCluster create(
       Path directory, int nodeCount, int basePort, Map<String, String> settings)
       throws IOException {
+    return create(directory, nodeCount, basePort, settings, List.of());
+  }
+
+  /** The nodes take {@code zones} in turn, unless that is empty. */
+  public static LocalCluster create(
+      Path directory, int nodeCount, int basePort, Map<String, String> settings, List<String> zones)
+      throws IOException {
     LocalCluster cluster = new LocalCluster(Files.createDirectories(directory));
     Map<String, String> shared = new TreeMap<>(settings);
     shared.put(
@@ -71,6 +78,9 @@ public final class LocalCluster {
             .mapToObj(id -> id + "=127.0.0.1:" + (basePort + PORTS_PER_NODE * id + 2))
             .collect(Collectors.joining(",")));
     for (int id = 0; id < nodeCount; id++) {
+      if (!zones.isEmpty()) {
+        shared.put(Setting.ZONE.getKey(), zones.get(id % zones.size()));
+      }
       cluster.writeConfig(id, basePort + PORTS_PER_NODE * id, shared);
     }
     return cluster;

@@ -7,6 +7,7 @@ import io.tierflow.node.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,12 @@ final class LocalCommand {
               description = "Node i listens on this port + 10*i and the next two. Default: 26500.")
           @Nullable Integer basePort,
       @Option(
+              names = "--zones",
+              paramLabel = "ZONE",
+              split = ",",
+              description = "The zones, which the nodes take in turn. Default: none.")
+          @Nullable List<String> zoneOption,
+      @Option(
               names = "--set",
               paramLabel = "SETTING=VALUE",
               description = "A setting of 'node start' for all nodes.")
@@ -61,17 +68,23 @@ final class LocalCommand {
     }
     addOption(settings, Setting.PARTITIONS, partitionCount);
     addOption(settings, Setting.REPLICAS, replicaCount);
+    List<String> zones = requireNonNullElse(zoneOption, List.of());
+    if (!zones.isEmpty() && settings.containsKey(Setting.ZONE.getKey())) {
+      throw new CommandException("Give --zones or --set zone, not both");
+    }
     LocalCluster cluster;
     if (LocalCluster.isClusterDirectory(directory)) {
       cluster = LocalCluster.open(directory);
       checkUnchanged(cluster.getNodes().getFirst(), nodeCount, basePort, settings);
+      checkZonesUnchanged(cluster, zones);
     } else {
       cluster =
           createCluster(
               directory,
               requireNonNullElse(nodeCount, 3),
               requireNonNullElse(basePort, 26500),
-              settings);
+              settings,
+              zones);
     }
     cluster.start();
     cluster.awaitWarmUp(() ->
@@ -109,7 +122,7 @@ final class LocalCommand {
   }
 
   private static LocalCluster createCluster(
-      Path directory, int nodeCount, int basePort, Map<String, String> settings)
+      Path directory, int nodeCount, int basePort, Map<String, String> settings, List<String> zones)
       throws IOException {
     checkRange("--nodes", nodeCount, 1, 1000);
     checkRange("--base-port", basePort, 1, 65_535 - 10 * nodeCount);
@@ -123,7 +136,7 @@ final class LocalCommand {
         Math.ceilDiv(partitionCount * replicationFactor, nodeCount),
         1,
         NodeConfig.MAX_REPLICAS_PER_NODE);
-    return LocalCluster.create(directory, nodeCount, basePort, settings);
+    return LocalCluster.create(directory, nodeCount, basePort, settings, zones);
   }
 
   private static NodeConfig parseSettings(Map<String, String> settings) {
@@ -149,6 +162,16 @@ final class LocalCommand {
     for (String key : settings.keySet()) {
       Setting setting = NodeConfig.findSetting(key);
       checkUnchanged(node, key, given.getString(setting), config.getString(setting));
+    }
+  }
+
+  private static void checkZonesUnchanged(LocalCluster cluster, List<String> zones) {
+    for (LocalNode node : cluster.getNodes()) {
+      NodeConfig config = node.readConfig();
+      if (!zones.isEmpty() && config.getMembers().containsKey(node.id())) {
+        checkUnchanged(
+            node, "the zone", zones.get(node.id() % zones.size()), config.getString(Setting.ZONE));
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.Int32Value;
 import io.tierflow.node.TrainingRun;
 import io.tierflow.node.admin.AdminService;
 import io.tierflow.node.status.RunningLeaders;
+import io.tierflow.node.status.StopCheck;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ConfirmDiskRequest;
@@ -43,6 +44,14 @@ final class NodeCommand {
     boolean waits;
 
     @Mixin ConnectionOptions connection = new ConnectionOptions();
+  }
+
+  /** The option of the operations that take all replicas off a member. */
+  static final class ZoneOptions {
+    @Option(
+        names = "--allow-zone-majority",
+        description = "Proceed even if the loss of one zone would then stop a group.")
+    boolean allowsZoneMajority;
   }
 
   @Spec CommandSpec command;
@@ -96,19 +105,63 @@ final class NodeCommand {
   }
 
   @Command(name = "drain", description = "Moves all replicas off a node, which stays a member.")
-  void drainNode(@Mixin MemberOptions options) throws InterruptedException {
+  void drainNode(@Mixin MemberOptions options, @Mixin ZoneOptions zones)
+      throws InterruptedException {
     submitOperation(
         options,
-        ControlRequest.newBuilder().setDrainNodeId(options.nodeId),
+        ControlRequest.newBuilder()
+            .setDrainNodeId(options.nodeId)
+            .setAllowsZoneMajority(zones.allowsZoneMajority),
         ControlOperation.Kind.DRAIN_NODE);
   }
 
   @Command(
       name = "remove",
       description = "Drains a node, which may be down, and removes it from the cluster.")
-  void removeNode(@Mixin MemberOptions options) throws InterruptedException {
+  void removeNode(@Mixin MemberOptions options, @Mixin ZoneOptions zones)
+      throws InterruptedException {
     submitOperation(
-        options, Operations.createRemoveNode(options.nodeId), ControlOperation.Kind.REMOVE_NODE);
+        options,
+        Operations.createRemoveNode(options.nodeId).setAllowsZoneMajority(zones.allowsZoneMajority),
+        ControlOperation.Kind.REMOVE_NODE);
+  }
+
+  @Command(
+      name = "can-stop",
+      description =
+          "Exits with 0 only if every group keeps its quorum while these nodes are stopped. It changes and reserves nothing.")
+  void checkStop(
+      @Option(
+              names = "--id",
+              paramLabel = "N",
+              split = ",",
+              required = true,
+              description = "The ids of the nodes that are to stop together.")
+          Set<Integer> nodeIds,
+      @Option(names = "--wait", description = "Repeat the check until it passes.") boolean waits,
+      @Mixin ConnectionOptions connection)
+      throws InterruptedException {
+    try (AdminClient client = connection.openClient()) {
+      String lastReason = "";
+      while (true) {
+        ClusterView view = client.getClusterView();
+        nodeIds.forEach(nodeId -> requireMember(view, nodeId));
+        String reason = String.join(". ", StopCheck.findObstacles(view, nodeIds));
+        if (reason.isEmpty()) {
+          break;
+        }
+        if (!waits) {
+          throw new CommandException(
+              reason + ". Start the nodes that are down, or wait; 'tierflow status' has details");
+        }
+        if (!reason.equals(lastReason)) {
+          command.commandLine().getErr().println(reason);
+          lastReason = reason;
+        }
+        Thread.sleep(Operations.POLL_INTERVAL_MILLIS);
+      }
+    }
+    command.commandLine().getOut().println("Every group keeps its quorum without nodes " + nodeIds);
   }
 
   @Command(

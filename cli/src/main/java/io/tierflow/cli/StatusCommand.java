@@ -85,6 +85,7 @@ final class StatusCommand implements Runnable {
       }
     }
     status.path("problems").forEach(problem -> output.printf("%nProblem: %s", problem.asText()));
+    status.path("warnings").forEach(warning -> output.printf("%nWarning: %s", warning.asText()));
     output.println();
   }
 

@@ -62,10 +62,18 @@ final class RequestExecutor {
                 request.getMoveNode().getClusterAddress());
         case DRAIN_NODE_ID ->
             Membership.evacuateNode(
-                state, statistics, request.getDrainNodeId(), Member.Intent.DRAIN);
+                state,
+                statistics,
+                request.getDrainNodeId(),
+                Member.Intent.DRAIN,
+                request.getAllowsZoneMajority());
         case REMOVE_NODE_ID ->
             Membership.evacuateNode(
-                state, statistics, request.getRemoveNodeId(), Member.Intent.REMOVE);
+                state,
+                statistics,
+                request.getRemoveNodeId(),
+                Member.Intent.REMOVE,
+                request.getAllowsZoneMajority());
         case RAISE_FEATURE_LEVEL ->
             FeatureLevelRules.raiseLevel(state, request.getRaiseFeatureLevel());
         case GET_STATUS -> response.setControlStatus(status.createStatus());

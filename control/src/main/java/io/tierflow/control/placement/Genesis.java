@@ -28,7 +28,7 @@ public final class Genesis {
         .setReplicationFactor(replicationFactor);
     FeatureLevelRules.setInitialLevel(state);
     ReplicaLayout layout = new ReplicaLayout(state, new ClusterStatistics());
-    layout.createGroup(ReplicaPlanner.getControlVoterCount(members.size()), List.of());
+    layout.createGroup(ControlGroupPlanner.getVoterCount(members), List.of());
     for (int index = 0; index < partitionCount; index++) {
       SlotRange slots =
           Slots.createRange(

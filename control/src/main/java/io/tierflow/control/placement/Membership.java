@@ -5,6 +5,7 @@ import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.Zones;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.ReplicaId;
@@ -65,7 +66,11 @@ public final class Membership {
 
   /** {@code intent} is DRAIN or REMOVE. */
   public static void evacuateNode(
-      ClusterState state, ClusterStatistics statistics, int nodeId, Member.Intent intent)
+      ClusterState state,
+      ClusterStatistics statistics,
+      int nodeId,
+      Member.Intent intent,
+      boolean allowsZoneMajority)
       throws RefusalException {
     Member member = getMember(state, nodeId);
     if (member.getIntent() == Member.Intent.SERVE) {
@@ -76,6 +81,9 @@ public final class Membership {
               .toList();
       checkNodeCount(state, nodeId, remaining);
       checkGroups(state, statistics, nodeId, remaining);
+      if (!allowsZoneMajority) {
+        checkZones(state, nodeId, remaining);
+      }
     }
     setIntent(state, member, intent);
   }
@@ -196,6 +204,36 @@ public final class Membership {
                 .formatted(group.getGroupId(), bytes, emptiest.getKey(), emptiest.getValue()));
       }
       emptiest.setValue(emptiest.getValue() - bytes);
+    }
+  }
+
+  /** Refuses to let a group that survives the loss of any zone depend on one. */
+  private static void checkZones(ClusterState state, int nodeId, List<Member> remaining)
+      throws RefusalException {
+    List<Integer> groupIds = new ArrayList<>();
+    for (Group group : state.getLiveGroups()) {
+      List<Integer> hostIds = Groups.getNodeIds(group.getTarget());
+      List<Member> hosts =
+          state.getMembers().stream()
+              .filter(member -> hostIds.contains(member.getNodeId()))
+              .toList();
+      List<Member> candidates =
+          remaining.stream()
+              .filter(member -> isUpOrJoining(member) || hostIds.contains(member.getNodeId()))
+              .toList();
+      // The control group shrinks to three voters if that spreads it.
+      int replicaCount =
+          group.getGroupId() == CONTROL_GROUP_ID ? Math.min(3, hosts.size()) : hosts.size();
+      if (hostIds.contains(nodeId)
+          && Zones.isSpread(hosts)
+          && !Zones.canSpreadReplicas(candidates, Math.min(replicaCount, candidates.size()))) {
+        groupIds.add(group.getGroupId());
+      }
+    }
+    if (!groupIds.isEmpty()) {
+      throw new RefusalException(
+          "without node %d, the loss of one zone would stop groups %s; add a node to zone '%s' first, or pass --allow-zone-majority"
+              .formatted(nodeId, groupIds, getMember(state, nodeId).getZone()));
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
 import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.Zones;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Member;
@@ -123,11 +124,36 @@ final class ReplicaLayout {
     if (node.member.getDiskNearlyFull() || statistics.isSuspected(node.getId())) {
       return false;
     }
-    long bytes = statistics.getReport(groupId).getStateBytes();
-    for (int incomingId : node.incomingGroupIds) {
-      bytes += statistics.getReport(incomingId).getStateBytes();
+    return getSpareBytesAfter(node, groupId) >= 0;
+  }
+
+  /**
+   * Returns whether the node, with a replica of the group, stays within {@link ReplicaLimit} and
+   * has space for its state to grow by a quarter.
+   */
+  boolean keepsHeadroom(Node node, int groupId) {
+    long stateBytes = sumStateBytes(node.partitionIds) + sumStateBytes(Set.of(groupId));
+    return groupId == CONTROL_GROUP_ID
+        || (node.getReplicaCount() < ReplicaLimit.MAX_REPLICAS_PER_NODE
+            && getSpareBytesAfter(node, groupId) >= stateBytes / 4);
+  }
+
+  private long getSpareBytesAfter(Node node, int groupId) {
+    return statistics.getSpareBytes(node.getId())
+        - sumStateBytes(node.incomingGroupIds)
+        - statistics.getReport(groupId).getStateBytes();
+  }
+
+  private long sumStateBytes(Set<Integer> groupIds) {
+    long bytes = 0;
+    for (int groupId : groupIds) {
+      bytes += statistics.getReport(groupId).getStateBytes();
     }
-    return bytes <= statistics.getSpareBytes(node.getId());
+    return bytes;
+  }
+
+  boolean isSpread(List<ReplicaId> replicas) {
+    return Zones.isSpread(replicas.stream().map(replica -> getNode(replica).member).toList());
   }
 
   /**
@@ -138,8 +164,7 @@ final class ReplicaLayout {
     return selectNode(groupId, peers, node -> canStoreReplica(node, groupId));
   }
 
-  private @Nullable Node selectNode(
-      int groupId, List<ReplicaId> peers, Predicate<Node> isEligible) {
+  @Nullable Node selectNode(int groupId, List<ReplicaId> peers, Predicate<Node> isEligible) {
     Node[] peerNodes = peers.stream().map(this::getNode).toArray(Node[]::new);
     Node best = null;
     long[] bestRank = {Long.MAX_VALUE};
@@ -266,7 +291,8 @@ final class ReplicaLayout {
 
   private void indexGroup(Group group) {
     int groupId = group.getGroupId();
-    boolean changing = isChanging(group);
+    // A learner receives its copy even while another replica of the target is down.
+    boolean changing = !Groups.isSettled(group) && state.hasQuorum(group);
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
       if (groupId != CONTROL_GROUP_ID) {
         getNode(replica).partitionIds.add(groupId);

@@ -1,7 +1,5 @@
 package io.tierflow.control.placement;
 
-import static io.tierflow.control.state.Groups.CONTROL_GROUP_ID;
-
 import io.tierflow.control.placement.ReplicaLayout.Node;
 import io.tierflow.control.state.ClusterState;
 import io.tierflow.control.state.ClusterStatistics;
@@ -44,7 +42,9 @@ public final class ReplicaPlanner {
     state.getLiveGroups().forEach(planner::renewIdentities);
     state.getLivePartitions().forEach(planner::releaseDeployments);
     state.getLiveGroups().forEach(planner::demoteDrainingLeader);
-    planner.resizeControlGroup();
+    ControlGroupPlanner.resizeGroup(
+        planner.layout,
+        state.getMembers().stream().filter(member -> !planner.mustLeave(member)).toList());
     state.getLiveGroups().forEach(planner::evacuateReplica);
     if (!planner.isResizeActive()) {
       new ReplicaBalancer(planner.layout).balanceCluster();
@@ -57,10 +57,6 @@ public final class ReplicaPlanner {
     return state.getHeader().hasResize()
         && (state.getHeader().getResize().getPhase() != ResizeState.Phase.PAUSED
             || !state.getActiveMoves().isEmpty());
-  }
-
-  static int getControlVoterCount(long nodeCount) {
-    return nodeCount >= 5 ? 5 : nodeCount >= 3 ? 3 : 1;
   }
 
   /**
@@ -131,50 +127,22 @@ public final class ReplicaPlanner {
     }
   }
 
-  /**
-   * A dead voter delays the admission of every voter that restarts, so five voters shrink to three
-   * if it has no replacement. Three shrink to one only by an operator's removal.
-   */
-  private void resizeControlGroup() {
-    Group group = state.getGroup(CONTROL_GROUP_ID);
-    List<Member> serving =
-        state.getMembers().stream()
-            .filter(member -> member.getIntent() == Member.Intent.SERVE)
-            .toList();
-    long liveCount =
-        serving.stream().filter(member -> !isNodeDead.test(member.getNodeId())).count();
-    int voterCount =
-        Math.max(
-            getControlVoterCount(liveCount), Math.min(3, getControlVoterCount(serving.size())));
-    List<ReplicaId> replicas = new ArrayList<>(group.getTarget().getReplicasList());
-    if (replicas.size() == voterCount || !state.hasQuorum(group)) {
-      return;
-    }
-    while (replicas.size() < voterCount) {
-      Node node = layout.selectNode(CONTROL_GROUP_ID, replicas);
-      if (node == null || !Groups.isSettled(group)) {
-        return;
-      }
-      replicas.add(ReplicaLayout.createNextReplica(group, node));
-    }
-    replicas.sort(
-        Comparator.comparing(this::mustLeave)
-            .thenComparing(replica -> !state.isReplicaUp(replica)));
-    layout.setReplicas(group, replicas.subList(0, voterCount));
-  }
-
   private void evacuateReplica(Group group) {
     for (ReplicaId replica : group.getTarget().getReplicasList()) {
+      Member source = layout.getNode(replica).member;
       // A change that depends on a dead node may never finish, so it is superseded.
       boolean mayChange =
           Groups.isSettled(group)
               || !group.getCommitted().getReplicasList().contains(replica)
               || !state.isNodeUp(replica.getNodeId());
-      if (!mustLeave(replica) || !mayChange || !state.hasQuorum(group)) {
+      if (!mustLeave(source) || !mayChange || !state.hasQuorum(group)) {
         continue;
       }
       Node destination =
-          layout.selectNode(group.getGroupId(), ReplicaLayout.getPeers(group, replica));
+          layout.selectNode(
+              group.getGroupId(),
+              ReplicaLayout.getPeers(group, replica),
+              node -> canReplace(source, node, group.getGroupId()));
       if (destination == null || destination.incomingGroupIds.size() >= MAX_REPAIRS_PER_NODE) {
         continue;
       }
@@ -183,9 +151,19 @@ public final class ReplicaPlanner {
     }
   }
 
-  private boolean mustLeave(ReplicaId replica) {
-    return layout.getNode(replica).member.getIntent() != Member.Intent.SERVE
-        || isNodeDead.test(replica.getNodeId());
+  /**
+   * The loss of one of three zones would add half to every survivor's replicas, and no operator has
+   * asked for that. A group without the replica still serves, but a node that is full does not.
+   */
+  private boolean canReplace(Member source, Node destination, int groupId) {
+    return layout.canStoreReplica(destination, groupId)
+        && (source.getIntent() != Member.Intent.SERVE
+            || source.getZone().equals(destination.member.getZone())
+            || layout.keepsHeadroom(destination, groupId));
+  }
+
+  private boolean mustLeave(Member member) {
+    return member.getIntent() != Member.Intent.SERVE || isNodeDead.test(member.getNodeId());
   }
 
   private void advanceDrains() {

@@ -1,5 +1,6 @@
 package io.tierflow.control.placement;
 
+import static io.tierflow.control.placement.InstantGroups.commitTargets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tierflow.control.state.ClusterState;
@@ -66,7 +67,8 @@ class PlannerPropertiesTest {
       Member member = members.get(random.nextInt(members.size()));
       switch (random.nextInt(4)) {
         case 0 ->
-            Membership.evacuateNode(state, statistics, member.getNodeId(), Member.Intent.REMOVE);
+            Membership.evacuateNode(
+                state, statistics, member.getNodeId(), Member.Intent.REMOVE, true);
         case 1 -> {
           state.putMember(member.toBuilder().setState(Member.State.DOWN).build());
           deadIds.add(member.getNodeId());
@@ -199,33 +201,8 @@ class PlannerPropertiesTest {
     return Collections.max(countByNode.values()) - Collections.min(countByNode.values());
   }
 
-  /** Returns the number of planning rounds that changed something. */
   private int runUntilStable(ClusterState state, Set<Integer> deadIds) {
-    for (int round = 0; round < 500; round++) {
-      commitTargets(state);
-      state.sealChanges();
-      ReplicaPlanner.planReplicas(state, statistics, deadIds::contains);
-      if (!state.hasChanges()) {
-        return round;
-      }
-    }
-    throw new AssertionError("The planner did not converge in 500 rounds");
-  }
-
-  private static void commitTargets(ClusterState state) {
-    for (Group group : state.getLiveGroups()) {
-      int leaderId =
-          Groups.getNodeIds(group.getTarget()).stream()
-              .filter(state::isNodeUp)
-              .findFirst()
-              .orElseThrow();
-      state.putGroup(
-          group.toBuilder()
-              .setCommitted(group.getTarget())
-              .setLeaderTerm(1)
-              .setLeaderNodeId(leaderId)
-              .build());
-    }
+    return InstantGroups.runUntilStable(state, statistics, deadIds, () -> {});
   }
 
   private static ClusterState createState(

@@ -84,7 +84,8 @@ class ResizePacingTest {
     assertThat(state.getHeader().hasResize()).isFalse();
 
     createCluster(4, 340);
-    assertThatThrownBy(() -> Membership.evacuateNode(state, statistics, 0, Member.Intent.DRAIN))
+    assertThatThrownBy(
+            () -> Membership.evacuateNode(state, statistics, 0, Member.Intent.DRAIN, false))
         .hasMessageContaining("340 replicas on one node");
 
     createCluster(3, 400);

@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -49,12 +50,18 @@ public final class TestCluster implements AutoCloseable {
 
   public TestCluster(Path directory, int nodeCount, Map<String, String> settings)
       throws IOException, InterruptedException {
+    this(directory, nodeCount, settings, List.of());
+  }
+
+  public TestCluster(
+      Path directory, int nodeCount, Map<String, String> settings, List<String> zones)
+      throws IOException, InterruptedException {
     this.directory = directory;
     basePort = findFreeBasePort();
     Map<String, String> allSettings =
         new TreeMap<>(Map.of("state-memory", "128MiB", "min-free-disk", "1MiB"));
     allSettings.putAll(settings);
-    cluster = LocalCluster.create(directory, nodeCount, basePort, allSettings);
+    cluster = LocalCluster.create(directory, nodeCount, basePort, allSettings, zones);
     faults = new LocalClusterUnderTest(cluster);
     boolean started = false;
     try {

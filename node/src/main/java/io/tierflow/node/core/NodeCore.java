@@ -158,6 +158,10 @@ public final class NodeCore implements Network.Listener {
     return recoveryCommands;
   }
 
+  public int getNodeId() {
+    return context.nodeId();
+  }
+
   public ClusterHealthTracker getClusterHealth() {
     return clusterHealth;
   }
@@ -398,6 +402,7 @@ public final class NodeCore implements Network.Listener {
             .addAllDiskDamages(damageSource.get())
             .setWarmingUp(warmingUp)
             .setFeatureLevel(gateway.getFeatureLevel())
+            .setStopping(gateway.isJobDeliveryStopped())
             .setHealth(healthMonitor.getHealth())
             .setDelayNanos(healthMonitor.getDelayNanos())
             .setWallClockMillis(context.loop().getWallClockMillis())

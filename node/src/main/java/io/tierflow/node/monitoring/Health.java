@@ -6,11 +6,6 @@ import io.camunda.zeebe.gateway.protocol.GatewayGrpc;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.protobuf.services.HealthStatusManager;
-import io.tierflow.control.state.Groups;
-import io.tierflow.control.state.MetadataTable;
-import io.tierflow.protocol.schema.Group;
-import io.tierflow.protocol.schema.Member;
-import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.api.Role;
@@ -118,25 +113,13 @@ final class Health {
                     && replica.catchUp().caughtUp())
             .map(ReplicaStatus::groupId)
             .collect(Collectors.toSet());
-    // A replica that is still opening, or that a new disk lacks, has no status.
-    return sample.assignedGroupIds().stream()
+    // A replica that is still opening, or that a new disk lacks, has no status. A group without a
+    // leader serves through no other node either.
+    return sample.ledGroupIds().stream()
         .filter(groupId -> !caughtUpGroupIds.contains(groupId))
-        .filter(groupId -> !isEmptyPartitionWithNodeDown(sample.metadata(), groupId))
         .findFirst()
         .map(Health::describeLag)
         .orElse(null);
-  }
-
-  /** A new partition elects no leader without all of its nodes, and no request needs it yet. */
-  private static boolean isEmptyPartitionWithNodeDown(Metadata metadata, int groupId) {
-    Group group = MetadataTable.GROUPS.findRow(metadata, groupId);
-    return group != null
-        && Groups.isLivePartition(group)
-        && metadata.getSlotMapList().stream().noneMatch(owner -> owner.getPartitionId() == groupId)
-        && metadata.getMembersList().stream()
-            .anyMatch(member ->
-                member.getState() == Member.State.DOWN
-                    && Groups.isHostedBy(group, member.getNodeId()));
   }
 
   private static @Nullable String findLaggingVoter(NodeSample sample) {

@@ -50,6 +50,7 @@ final class MetricDescriptions implements MeterFilter {
           entry("member.disk.nearly.full", "1 if the member has reported less than min-free-disk"),
           entry("health", "0 healthy, 1 recovering, 2 cold, 3 degraded"),
           entry("delay.seconds", "Average delay of this node's links, event loops and log"),
+          entry("zone.dependent.groups", "Groups that have no majority outside of one zone"),
           entry("ready", "1 if /health/ready answers 200"),
           entry("resize.planned.slots", "Slots that the running resize moves in all"),
           entry("resize.moved.slots", "Slots that the running resize has moved"),

@@ -18,6 +18,7 @@ import io.tierflow.gateway.http.HttpReply;
 import io.tierflow.gateway.http.HttpRoute;
 import io.tierflow.node.core.NodeCore;
 import io.tierflow.node.status.StatusDocument;
+import io.tierflow.node.status.StopCheck;
 import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.NodeStatus;
@@ -27,9 +28,11 @@ import io.tierflow.transport.loop.LoopPool;
 import io.tierflow.transport.loop.MovableLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ public final class Monitoring {
   private static final long SAMPLE_INTERVAL_NANOS = 250_000_000;
   private static final int MAX_PENDING_CALLS = 32;
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+  private static final String CAN_STOP_PATH = "/health/can-stop";
+  private static final HttpReply OK_REPLY =
+      new HttpReply(200, "text/plain", "OK\n".getBytes(UTF_8), Map.of());
 
   private final EventLoop loop;
   private final NodeCore core;
@@ -89,7 +95,8 @@ public final class Monitoring {
   public void sampleNode() {
     core.getReplicaLoops()
         .collectStatus(local -> {
-          core.getClusterHealth().announceEngines(core.getMetadata(), local.engines());
+          core.getClusterHealth()
+              .announceEngines(core.getMetadata(), local.replicas(), local.engines());
           NodeSample sample = NodeSample.create(core, local, events);
           latestSample = sample;
           health.onSample(sample);
@@ -112,7 +119,8 @@ public final class Monitoring {
   public List<HttpRoute> createRoutes() {
     return List.of(
         new HttpRoute("GET", "/metrics", this::serveMetrics),
-        new HttpRoute("GET", "/status", this::serveStatus),
+        new HttpRoute("GET", "/status", call -> serveView(call, Monitoring::renderStatus)),
+        new HttpRoute("GET", CAN_STOP_PATH, call -> serveView(call, this::renderStopCheck)),
         new HttpRoute(
             "GET", "/health/live", call -> serveHealth(call, health.findLivenessFailure())),
         new HttpRoute(
@@ -121,7 +129,7 @@ public final class Monitoring {
 
   private static void serveHealth(HttpCall call, @Nullable String failureReason) {
     if (failureReason == null) {
-      call.respond(new HttpReply(200, "text/plain", "OK\n".getBytes(UTF_8), Map.of()));
+      call.respond(OK_REPLY);
     } else {
       call.respondWithProblem(503, "UNAVAILABLE", failureReason);
     }
@@ -133,12 +141,12 @@ public final class Monitoring {
     }
   }
 
-  private void serveStatus(HttpCall call) {
+  private void serveView(HttpCall call, Function<ClusterView, HttpReply> render) {
     if (acquirePermit(call, statusPermits)) {
       loop.execute(() ->
           core.collectClusterView(
               ClusterViewRequest.getDefaultInstance(),
-              view -> renderReply(call, statusPermits, () -> renderStatus(view))));
+              view -> renderReply(call, statusPermits, () -> render.apply(view))));
     }
   }
 
@@ -178,6 +186,13 @@ public final class Monitoring {
       sampledMetrics.updateMeters(sample);
     }
     return new HttpReply(200, PROMETHEUS_TEXT, events.registry.scrape().getBytes(UTF_8), Map.of());
+  }
+
+  private HttpReply renderStopCheck(ClusterView view) {
+    List<String> obstacles = StopCheck.findObstacles(view, Set.of(core.getNodeId()));
+    return obstacles.isEmpty()
+        ? OK_REPLY
+        : HttpReply.createProblem(503, "UNAVAILABLE", String.join(". ", obstacles), CAN_STOP_PATH);
   }
 
   private static HttpReply renderStatus(ClusterView view) {

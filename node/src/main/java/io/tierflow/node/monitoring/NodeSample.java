@@ -18,13 +18,14 @@ import java.util.stream.Collectors;
 /**
  * An immutable copy of the core's state, for other threads.
  *
+ * @param ledGroupIds the groups that are assigned to the node, unless no node leads them
  * @param recordLagSeconds by partition, how long the local engine has run without being recorded
  */
 record NodeSample(
     long sampledNanos,
     Metadata metadata,
     List<ReplicaStatus> replicas,
-    List<Integer> assignedGroupIds,
+    List<Integer> ledGroupIds,
     List<EngineStatus> engines,
     Map<Integer, Double> recordLagSeconds,
     GatewayStats gateway,
@@ -53,7 +54,9 @@ record NodeSample(
         System.nanoTime(),
         core.getMetadata(),
         local.replicas(),
-        core.getAssignedGroupIds(),
+        core.getAssignedGroupIds().stream()
+            .filter(groupId -> !core.getClusterHealth().isLeaderless(groupId))
+            .toList(),
         engines,
         recordLagSeconds,
         core.getGateway().getStats(),

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.tierflow.control.state.Groups;
+import io.tierflow.control.state.Zones;
 import io.tierflow.gateway.call.GatewayStats;
 import io.tierflow.partition.EngineStatus;
 import io.tierflow.protocol.schema.Group;
@@ -40,6 +41,13 @@ final class SampledMetrics {
         node -> node.metadata().getPurgeWatermarkMillis() / 1e3);
     addGauge("health", node -> node.health().getNumber());
     addGauge("delay.seconds", node -> (double) node.delayNanos() / 1e9);
+    addGauge(
+        "zone.dependent.groups",
+        node ->
+            Zones.findDependentGroupIds(node.metadata()).values().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .count());
     addGauge("workers", node -> node.gateway().workerCount());
     addGauge("resize.planned.slots", node -> node.metadata().getResize().getTotalSlotCount());
     addGauge("resize.moved.slots", node -> node.metadata().getResize().getMovedSlotCount());

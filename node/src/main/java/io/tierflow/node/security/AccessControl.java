@@ -10,6 +10,7 @@ import io.tierflow.gateway.http.HttpCall;
 import io.tierflow.gateway.http.HttpFilter;
 import io.tierflow.gateway.http.HttpReply;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,10 +85,15 @@ public final class AccessControl implements ServerInterceptor, GrpcAuthorizer, H
       // Clients use it as a health check, and it has no body.
       return path.equals("/v2/status") ? null : Role.CLIENT;
     }
-    if (path.equals("/") || path.startsWith("/assets/") || path.startsWith("/health/")) {
+    if (path.equals("/")
+        || path.startsWith("/assets/")
+        || path.equals("/health/live")
+        || path.equals("/health/ready")) {
       return null;
     }
-    return path.equals("/metrics") || path.equals("/status") ? Role.MONITOR : Role.OPERATOR;
+    return Set.of("/metrics", "/status", "/health/can-stop").contains(path)
+        ? Role.MONITOR
+        : Role.OPERATOR;
   }
 
   private Status checkRole(@Nullable Role required, @Nullable String authorization) {

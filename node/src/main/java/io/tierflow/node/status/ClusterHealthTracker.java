@@ -6,17 +6,20 @@ import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.raft.api.ReplicaStatus;
+import io.tierflow.raft.api.Role;
 import io.tierflow.runtime.LoopContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks which nodes and engines run, from announcements that every node sends to every member. The
- * control group's records cannot tell, because an outage usually stops that group too, and they
- * then keep their last values. Confined to the main loop.
+ * Tracks which nodes, leaders and engines run, from announcements that every node sends to every
+ * member. The control group's records cannot tell, because an outage usually stops that group too,
+ * and they then keep their last values. Confined to the main loop.
  */
 public final class ClusterHealthTracker implements ClusterHealth {
   /** The {@code query_id} of a {@link NodeStatus} that answers no query. */
@@ -31,11 +34,13 @@ public final class ClusterHealthTracker implements ClusterHealth {
   private final long startNanos;
   private final Map<Integer, Long> announcedNanosByNode = new HashMap<>();
   private final Map<Integer, Long> announcedNanosByPartition = new HashMap<>();
+  private final Map<Integer, Long> leaderNanosByGroup = new HashMap<>();
   private final Map<Integer, Boolean> isDiskNearlyFullByNode = new HashMap<>();
   private final Map<Integer, Long> rewriteDiskBytesByNode = new HashMap<>();
   private boolean isDiskNearlyFull;
   private long rewriteDiskBytes;
   private long nextAnnouncementNanos;
+  private @Nullable Long firstPeerAnnouncementNanos;
   private volatile long lastEngineNanos;
 
   public ClusterHealthTracker(LoopContext context) {
@@ -45,11 +50,13 @@ public final class ClusterHealthTracker implements ClusterHealth {
     lastEngineNanos = startNanos - TIMEOUT_NANOS;
   }
 
-  /** Call several times a second with the local engines. */
-  public void announceEngines(Metadata metadata, List<EngineStatus> engines) {
+  /** Call several times a second with the local replicas and engines. */
+  public void announceEngines(
+      Metadata metadata, List<ReplicaStatus> replicas, List<EngineStatus> engines) {
     long nowNanos = context.loop().getMonotonicNanos();
     engines.forEach(engine -> recordEngine(engine.partitionId()));
     announcedNanosByPartition.values().removeIf(nanos -> !isRecent(nanos));
+    leaderNanosByGroup.values().removeIf(nanos -> !isRecent(nanos));
     if (nowNanos - nextAnnouncementNanos < 0) {
       return;
     }
@@ -61,6 +68,9 @@ public final class ClusterHealthTracker implements ClusterHealth {
             .setDiskNearlyFull(isDiskNearlyFull)
             .setRewriteDiskBytes(rewriteDiskBytes);
     StatusCollector.addStatuses(status, List.of(), engines);
+    replicas.stream()
+        .filter(replica -> replica.role() == Role.LEADER)
+        .forEach(replica -> status.addLedGroupIds(replica.groupId()));
     Envelope envelope = Envelope.newBuilder().setNodeStatus(status).build();
     metadata
         .getMembersList()
@@ -76,6 +86,13 @@ public final class ClusterHealthTracker implements ClusterHealth {
   public boolean hasEngine(int partitionId) {
     Long announcedNanos = announcedNanosByPartition.get(partitionId);
     return announcedNanos != null && isRecent(announcedNanos);
+  }
+
+  /** Whether other nodes have been heard for a whole timeout, in which none led the group. */
+  public boolean isLeaderless(int groupId) {
+    return firstPeerAnnouncementNanos != null
+        && !isRecent(firstPeerAnnouncementNanos)
+        && !leaderNanosByGroup.containsKey(groupId);
   }
 
   @Override
@@ -115,7 +132,12 @@ public final class ClusterHealthTracker implements ClusterHealth {
   public void onAnnouncement(NodeStatus status) {
     rewriteDiskBytesByNode.put(status.getNodeId(), status.getRewriteDiskBytes());
     isDiskNearlyFullByNode.put(status.getNodeId(), status.getDiskNearlyFull());
-    announcedNanosByNode.put(status.getNodeId(), context.loop().getMonotonicNanos());
+    long nowNanos = context.loop().getMonotonicNanos();
+    announcedNanosByNode.put(status.getNodeId(), nowNanos);
+    if (firstPeerAnnouncementNanos == null && status.getNodeId() != context.nodeId()) {
+      firstPeerAnnouncementNanos = nowNanos;
+    }
+    status.getLedGroupIdsList().forEach(groupId -> leaderNanosByGroup.put(groupId, nowNanos));
     status.getEnginesList().forEach(engine -> recordEngine(engine.getPartitionId()));
   }
 

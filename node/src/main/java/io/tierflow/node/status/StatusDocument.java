@@ -92,6 +92,7 @@ public final class StatusDocument {
     root.set("operations", renderOperations());
     root.set("catchUp", catchUps);
     root.set("problems", problems);
+    RedundancyWarnings.findWarnings(metadata).forEach(root.putArray("warnings")::add);
     return root;
   }
 

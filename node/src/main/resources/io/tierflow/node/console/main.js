@@ -38,6 +38,7 @@ function showStatus(status) {
     ...status.nodes.filter(node => node.health === 'RECOVERING')
       .map(node => `Node ${node.id} was degraded, and its leaderships have not returned yet`),
     ...status.problems,
+    ...status.warnings,
   ];
   if (status.partitions.some(partition => partition.slotCount > 0 && partition.engines.length === 0)) {
     showHealth('bad', 'Outage', problems);

@@ -11,7 +11,6 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettyServerBuilder;
 import io.tierflow.gateway.call.GatewayStats;
-import io.tierflow.protocol.schema.Member;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
 import java.io.IOException;
@@ -24,35 +23,20 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthTest {
-  /** Partition 1 owns the slots, and partition 2 none. */
   @ParameterizedTest
-  @CsvSource({"0, DOWN, false", "1, DOWN, false", "2, UP, false", "2, DOWN, true"})
-  void startWaitsForEachGroupExceptAnEmptyPartitionWithANodeDown(
-      int leaderlessGroupId, Member.State peerState, boolean expectsReady) {
+  @ValueSource(ints = {0, 1})
+  void startWaitsForEachGroupThatHasALeader(int groupId) {
     Metadata.Builder metadata = Metadata.newBuilder();
-    metadata.addMembersBuilder().setNodeId(1).setState(peerState);
     metadata.addSlotMapBuilder().setPartitionId(1);
-    for (int groupId = 0; groupId <= 2; groupId++) {
-      metadata
-          .addGroupsBuilder()
-          .setGroupId(groupId)
-          .getTargetBuilder()
-          .addReplicasBuilder()
-          .setNodeId(1);
-    }
     Health health = new Health();
 
-    health.onSample(createSample(System.nanoTime(), metadata.build(), List.of(leaderlessGroupId)));
+    health.onSample(createSample(System.nanoTime(), metadata.build(), List.of(groupId)));
 
     assertThat(health.findReadinessFailure())
-        .isEqualTo(
-            expectsReady
-                ? null
-                : "The replica of group %d has not caught up with a leader"
-                    .formatted(leaderlessGroupId));
+        .isEqualTo("The replica of group %d has not caught up with a leader", groupId);
   }
 
   @Test
@@ -101,17 +85,17 @@ class HealthTest {
   }
 
   private static NodeSample createSample(
-      long sampledNanos, Metadata metadata, List<Integer> assignedGroupIds) {
-    return createSample(sampledNanos, metadata, assignedGroupIds, false);
+      long sampledNanos, Metadata metadata, List<Integer> ledGroupIds) {
+    return createSample(sampledNanos, metadata, ledGroupIds, false);
   }
 
   private static NodeSample createSample(
-      long sampledNanos, Metadata metadata, List<Integer> assignedGroupIds, boolean isDiskStalled) {
+      long sampledNanos, Metadata metadata, List<Integer> ledGroupIds, boolean isDiskStalled) {
     return new NodeSample(
         sampledNanos,
         metadata,
         List.of(),
-        assignedGroupIds,
+        ledGroupIds,
         List.of(),
         Map.of(),
         new GatewayStats(0, 0, 0, 0, 0, 0, 0, 0, 0),

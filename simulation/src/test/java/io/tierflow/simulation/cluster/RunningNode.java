@@ -76,8 +76,9 @@ public record RunningNode(
 
   /** Sends one of the announcements that a real node's monitoring repeats. */
   public void announceEngines() {
-    loop.execute(
-        () -> core.getClusterHealth().announceEngines(core.getMetadata(), getEngineStatuses()));
+    loop.execute(() ->
+        core.getClusterHealth()
+            .announceEngines(core.getMetadata(), getReplicas(), getEngineStatuses()));
   }
 
   /** Starts or ends the warm-up. */

@@ -132,6 +132,12 @@ public final class SimulatedCluster {
     return List.copyOf(machines);
   }
 
+  public List<Machine> getZoneMachines(String zone) {
+    return machines.stream()
+        .filter(machine -> settings.getZone(machine.getNodeId()).equals(zone))
+        .toList();
+  }
+
   public Machine getMachine(int nodeId) {
     return machines.get(nodeId);
   }

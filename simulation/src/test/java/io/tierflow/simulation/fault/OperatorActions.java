@@ -81,12 +81,18 @@ final class OperatorActions {
 
   static void drainNode(FaultInjector injector) {
     submitRequest(
-        injector, ControlRequest.newBuilder().setDrainNodeId(injector.pickMachine().getNodeId()));
+        injector,
+        ControlRequest.newBuilder()
+            .setDrainNodeId(injector.pickMachine().getNodeId())
+            .setAllowsZoneMajority(true));
   }
 
   static void removeNode(FaultInjector injector) {
     submitRequest(
-        injector, ControlRequest.newBuilder().setRemoveNodeId(injector.pickMachine().getNodeId()));
+        injector,
+        ControlRequest.newBuilder()
+            .setRemoveNodeId(injector.pickMachine().getNodeId())
+            .setAllowsZoneMajority(true));
   }
 
   static void submitRequest(FaultInjector injector, ControlRequest.Builder request) {
