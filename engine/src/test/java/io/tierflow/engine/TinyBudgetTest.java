@@ -47,7 +47,10 @@ class TinyBudgetTest {
   class LateTimer extends LateTimerTest {}
 
   @Nested
-  class DelayedDelivery extends DelayedDeliveryTest {}
+class InputOrder extends InputOrderTest {}
+
+@Nested
+class DelayedDelivery extends DelayedDeliveryTest {}
 
   @Nested
   class LoopResult extends LoopResultTest {}

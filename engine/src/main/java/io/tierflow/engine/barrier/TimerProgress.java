@@ -107,7 +107,7 @@ public final class TimerProgress {
     lateTimersBySignalNames.values().forEach(timers -> timers.resetTimers(host.getTimeMillis()));
   }
 
-  /** Returns a calendar time before which no timer will begin a wait for a message, or 0. */
+  /** Returns a calendar time before which no timer or held call will begin a wait for a message, or 0. */
   public long getPurgeBoundMillis() {
     // Without signals, nothing else removes them.
     removeFinishedSignalTimers();
@@ -117,7 +117,10 @@ public final class TimerProgress {
           return events == null || events.hasMessages();
         });
     lateMessageTimers.removeFinished(unfinishedMillis);
-    return Math.min(unfinishedMillis, lateMessageTimers.getFirstDueMillis());
+    // The waits of a held call count from its arrival.
+    return heldInputs.getInstanceKeys().stream()
+        .mapToLong(key -> toCalendarMillis(key, heldInputs.getFirstChangeMillis(key)))
+        .reduce(Math.min(unfinishedMillis, lateMessageTimers.getFirstDueMillis()), Math::min);
   }
 
   /**
@@ -268,7 +271,10 @@ public final class TimerProgress {
     if (droppedKey != null) {
       dueMillis = Math.min(dueMillis, DueIndex.getDueMillis(droppedKey));
     }
-    return SlotCommandTimes.shiftTime(
-        dueMillis, -host.getTimeOffsetMillis(Keys.getSlot(instanceKey)));
+    return toCalendarMillis(instanceKey, dueMillis);
+}
+
+private long toCalendarMillis(long instanceKey, long slotMillis) {
+return SlotCommandTimes.shiftTime(slotMillis, -host.getTimeOffsetMillis(Keys.getSlot(instanceKey)));
   }
 }

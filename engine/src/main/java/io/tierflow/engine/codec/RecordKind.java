@@ -33,6 +33,7 @@ public enum RecordKind {
   USER_TASK(0x18),
   RESULT(0x19),
   START_TIMERS(0x1A),
+TREE_NODE(0x1B),
   STEP_QUEUE_PAGE(0x1E),
   // The indexes; see StorageKeys.FIRST_INDEX_KIND.
   THROWN_SIGNAL(0x20),

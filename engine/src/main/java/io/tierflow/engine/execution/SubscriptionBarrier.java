@@ -1,5 +1,11 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.engine.execution.message.DeliveryDelayEstimator;
+import io.tierflow.engine.execution.message.SiblingOrder;
+import io.tierflow.engine.execution.timer.TimerEntries;
+import io.tierflow.engine.schema.TimerId;
+import io.tierflow.engine.state.instance.BufferedBounds;
+import io.tierflow.engine.state.instance.Subscription;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
 import io.tierflow.engine.execution.start.StartLockTransitions;
@@ -24,17 +30,34 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain StartLockTransitions successor}. Until then it applies only buffered messages, and
  * nothing that shows its state leaves. See journal/held-effects.md.
  *
- * <p>Draining waits only for answers to buffered deliveries, which never wait, so there is no
- * deadlock.
+ * <p>An instance applies its inputs in the order of their event times. A buffered message waits only
+ * for earlier inputs, and for the answers of other channels, which never wait for an instance to
+ * settle. So draining has no deadlock. {@link Execution} lists what waits for what.
  */
 public final class SubscriptionBarrier {
-  private final Execution execution;
+  /** Times of two partitions that differ by less than this have no order. */
+private static final long TOLERANCE_MILLIS = DeliveryDelayEstimator.MIN_DELAY_MILLIS;
+
+/** The result of {@link #runEarlierInput}. */
+public enum Precedence {
+/** No input precedes the message. */
+MESSAGE_IS_NEXT,
+/** The transaction has run an earlier input, which may have changed the subscription. */
+INPUT_HAS_RUN,
+/** The message stays in its channel, which repeats the delivery. */
+DEFERRED
+}
+
+private final Execution execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
 
   /** The longest start delay of the late timers that this transaction has started. */
   private final Map<Instance, Long> timerDelayMillisByInstance = new LinkedHashMap<>(0);
 
-  /** The due time of the timer that this transaction fires, or 0. */
+  /** This transaction has deferred a message of these for a scan or a held input. */
+private final List<Instance> blockedInstances = new ArrayList<>(0);
+
+/** The due time of the timer that this transaction fires, or 0. */
   private long timerDueMillis;
 
   /**
@@ -65,11 +88,125 @@ public final class SubscriptionBarrier {
    */
   public boolean acceptsInput(Instance instance, @Nullable Object source) {
     Holds holds = execution.getServices().holds();
+    if (holds.getInputs().precedesBufferedMessages(instance.getKey(), source)
+        && !execution.getInterpreter().hasDeferredSteps(instance)) {
+      return true;
+    }
     return isSettled(instance)
         && !execution.getStartLockTransitions().yieldsToPublications(instance)
         && !holds.getInputs().hasEarlierInput(instance.getKey(), source)
         && !holds.getAnswers().isAwaited(new HeldAnswers.InstanceSettled(instance.getKey()))
         && !hasEarlierTimer(instance, source);
+  }
+
+  /** Returns the event time of the call or live delivery of {@code source}. */
+  public long getArrivalMillis(Instance instance, Object source) {
+    return getInputs().getArrivalMillis(instance.getKey(), source, execution.getTimeMillis());
+  }
+
+  /**
+   * Runs the first step or timer that precedes a buffered message of {@code subscription}, or defers
+   * that message until no unknown or held input can precede it.
+   *
+   * @param publishMillis the publication by the channel's clock, or 0 in a delivery of release 0.2.0
+   * @param earliestMillis a time of this slot that is not after the publication
+   */
+  public Precedence runEarlierInput(
+      Instance instance, Subscription subscription, long publishMillis, long earliestMillis) {
+    if (execution.getInterpreter().hasDeferredSteps(instance)) {
+      execution.getInterpreter().resumeStepQueue(instance);
+      execution.runSteps();
+      return Precedence.INPUT_HAS_RUN;
+    }
+    long leadMillis = getLeadMillis(publishMillis, earliestMillis);
+    boolean isLate = publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getMillis();
+    List<Subscription> siblings = SiblingOrder.listUndrained(instance, subscription, isLate);
+    long timerBoundMillis = earliestMillis;
+    if (siblings.size() < instance.getAttributes().getUndrainedSubscriptionCount()) {
+      BufferedBounds bounds = instance.getBufferedBounds();
+      if (isLate) {
+        // The channel has chosen the earliest message of all siblings.
+        siblings.forEach(sibling -> bounds.raiseBound(sibling, publishMillis, leadMillis));
+        if (bounds.getFirstMillis() < publishMillis - TOLERANCE_MILLIS) {
+          bounds.markDeferred(subscription);
+          return Precedence.DEFERRED;
+        }
+      }
+      timerBoundMillis =
+          Math.min(earliestMillis, publishMillis - TOLERANCE_MILLIS - bounds.getLeadMillis());
+    }
+    Precedence precedence = runEarlierTimer(instance, subscription, timerBoundMillis);
+    if (precedence == Precedence.DEFERRED) {
+      BufferedBounds bounds = instance.getBufferedBounds();
+      siblings.forEach(sibling -> bounds.raiseBound(sibling, publishMillis, leadMillis));
+      bounds.markDeferred(subscription);
+      blockedInstances.add(instance);
+    }
+    return precedence;
+  }
+
+  /** Notes that no buffered message of {@code subscription} precedes {@code publishMillis}. */
+  public void recordBufferedBound(
+      Instance instance, Subscription subscription, long publishMillis, long earliestMillis) {
+    // Only another subscription's message waits for a bound, and only for one after the clock.
+    if (instance.getAttributes().getUndrainedSubscriptionCount() > 1
+        && publishMillis > instance.getClock().getMillis()) {
+      instance
+          .getBufferedBounds()
+          .raiseBound(subscription, publishMillis, getLeadMillis(publishMillis, earliestMillis));
+    }
+  }
+
+  /** Returns by how much the clock of {@code publishMillis} is known to be ahead. */
+  private static long getLeadMillis(long publishMillis, long earliestMillis) {
+    return Math.max(0, publishMillis - TOLERANCE_MILLIS - earliestMillis);
+  }
+
+  /** A held change runs first if it arrived before that timer was due. */
+  private Precedence runEarlierTimer(Instance instance, Subscription subscription, long boundMillis) {
+    DueTasks dueTasks = execution.getDueTasks();
+    TimerEntries entries = new TimerEntries(execution, instance);
+    if (!instance.tryLoadDueElements()) {
+      TimerId entry = dueTasks.findScannedTimer(instance, boundMillis, subscription.getElementKey());
+      if (entry == null && dueTasks.awaitsScan(instance, null, boundMillis)) {
+        return Precedence.DEFERRED;
+      }
+      if (entry != null && !entries.isLiveTimer(entry)) {
+        dueTasks.cancelTimer(entry);
+        dueTasks.discardHeldEntry(instance, entry);
+        entries.runEntry(entry);
+        execution.getState().getBudget().chargeStep();
+        return Precedence.INPUT_HAS_RUN;
+      }
+    }
+    TimerEntries.DueTimer timer = entries.findTimerBefore(boundMillis, subscription);
+    if (timer == null) {
+      return Precedence.MESSAGE_IS_NEXT;
+    }
+    HeldInputs inputs = getInputs();
+    if (inputs.getFirstChangeMillis(instance.getKey()) < timer.readyMillis()) {
+      execution.getTransaction().runAfterSuccess(() -> inputs.resumeFirstChange(instance.getKey()));
+      return Precedence.DEFERRED;
+    }
+    timerDueMillis = timer.id().getDueMillis();
+    dueTasks.discardHeldEntry(instance, timer.id());
+    entries.fireBeforeEntry(timer.id());
+    execution.runSteps();
+    return Precedence.INPUT_HAS_RUN;
+  }
+
+  /** Saves a deferred message its channel's resend timeout, once no bound precedes it. */
+  private void resumeDeferredMessages(Instance instance) {
+    if (instance.mayHaveBufferedBounds() && !blockedInstances.contains(instance)) {
+      BufferedBounds bounds = instance.getBufferedBounds();
+      bounds
+          .takeDeferredKeys(bounds.getFirstMillis() + TOLERANCE_MILLIS)
+          .forEach(execution.getSubscriptions()::resumeDelivery);
+    }
+  }
+
+  private HeldInputs getInputs() {
+    return execution.getServices().holds().getInputs();
   }
 
   /**
@@ -93,7 +230,7 @@ public final class SubscriptionBarrier {
   }
 
   private long getTimerBoundMillis(Instance instance, @Nullable Object source) {
-    HeldInputs inputs = execution.getServices().holds().getInputs();
+    HeldInputs inputs = getInputs();
     return inputs.getTimerBoundMillis(instance.getKey(), source, execution.getTimeMillis());
   }
 
@@ -115,7 +252,7 @@ public final class SubscriptionBarrier {
     List<ByteString> heldKeys =
         dueTasks.streamHeldTimers(instance, input.source(), boundMillis).toList();
     DueIndex index = execution.getServices().dueTasks();
-    HeldInputs inputs = execution.getServices().holds().getInputs();
+    HeldInputs inputs = getInputs();
     int slot = execution.getTransaction().getSlot();
     execution
         .getTransaction()
@@ -133,7 +270,7 @@ public final class SubscriptionBarrier {
 
   private boolean tryHoldInput(
       long awaitedKey, HeldInputs.Input input, List<HeldInputs.Input> earlierTimers) {
-    HeldInputs inputs = execution.getServices().holds().getInputs();
+    HeldInputs inputs = getInputs();
     boolean hasCapacity = inputs.hasCapacity(awaitedKey, input.source());
     if (hasCapacity) {
       long nowMillis = execution.getTimeMillis();
@@ -205,7 +342,8 @@ public final class SubscriptionBarrier {
       boolean isSettled = isSettled(instance);
       instance.saveRetiredKeys(isSettled);
       if (!isSettled) {
-        execution.getListedRecords().limitHeldChanges(instance);
+        resumeDeferredMessages(instance);
+execution.getListedRecords().limitHeldChanges(instance);
         TimerSteps.reportUnsettled(execution, instance, timerDueMillis);
         continue;
       }

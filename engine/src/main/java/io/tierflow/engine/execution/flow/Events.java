@@ -133,9 +133,8 @@ public final class Events {
         if (filter.test(owner.getDefinition().getNode(timer.getEventIndex()))) {
           new TimerEntries(execution, owner.getInstance()).cancelTimer(owner, timer);
         } else {
-          record.addTimers(timer);
-        }
-      }
+          record.addTimers(timer); } }
+new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
     }
     execution.getSubscriptions().detachSubscriptions(owner, filter);
   }
@@ -191,6 +190,7 @@ public final class Events {
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
+new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
         runTimerStep(owner, timer);
         return;
       }
@@ -284,7 +284,9 @@ public final class Events {
     if (timer.getDueMillis() != TimerSchedule.NEVER) {
       TimerRecord started = new Timers(execution.getTransaction()).recordStartDelay(owner, timer);
       owner.editDetails().addTimers(started);
-      new TimerEntries(execution, owner.getInstance()).addTimer(owner, started);
+      TimerEntries entries = new TimerEntries(execution, owner.getInstance());
+entries.addTimer(owner, started);
+entries.updateLateTimers(owner);
       execution.getSubscriptionBarrier().onTimerStarted(owner.getInstance(), started);
     }
   }

@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution.flow;
 
+import io.tierflow.engine.execution.timer.TimerEntries;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.LimitExceededException;
@@ -240,8 +241,12 @@ public final class Interpreter {
         // Removing early lets a following wait take a terminated one's subscription over.
         removals.runRemovals();
       }
-      if (stepQueue.isEmpty()) {
-        stepQueue.isRunnable = false;
+      Instance instance = stepQueue.getInstance();
+      if (stepQueue.isEmpty() && instance.hasLateTimers() && !new TimerEntries(execution, instance).tryPruneLateTimers()) {
+        // This step has no effect, but keeps the instance unsettled until the pruning has ended.
+        stepQueue.addElement(instance.getRoot());
+      }
+      if (stepQueue.isEmpty()) { stepQueue.isRunnable = false;
         stepQueue.endRun();
         runnableStepQueues.remove(stepQueue);
       }

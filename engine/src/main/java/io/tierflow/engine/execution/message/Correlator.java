@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution.message;
 
+import java.util.function.BiConsumer;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.execution.Execution;
@@ -204,11 +205,19 @@ public final class Correlator {
 
   /** Lets the group's new subscribers drain, because its pending delivery may wait for that. */
   public void onDeferred(SubscriptionAddress address) {
+    updateDelivery(address, Deliveries::deferDelivery);
+  }
+
+  /** Offers a subscriber the buffered message that it has deferred. */
+  public void onResumed(SubscriptionAddress address) {
+    updateDelivery(address, Deliveries::repeatDelivery);
+  }
+
+  private void updateDelivery(SubscriptionAddress address, BiConsumer<Deliveries, Subscriber> update) {
     Channel channel = getChannel(address);
     Subscriber subscriber = channel.findSubscriber(address.getKey());
     if (subscriber != null) {
-      new Deliveries(execution, channel, channel.getGroup(address.getProcessId()))
-          .deferDelivery(subscriber);
+      update.accept(new Deliveries(execution, channel, channel.getGroup(address.getProcessId())), subscriber);
       requestMatch(channel, address);
     }
   }

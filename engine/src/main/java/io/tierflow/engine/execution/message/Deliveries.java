@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution.message;
 
+import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.execution.Execution;
@@ -121,6 +122,14 @@ final class Deliveries {
     }
   }
 
+  /** Sends the subscriber's pending buffered delivery again, if it has one. */
+  void repeatDelivery(Subscriber subscriber) {
+    Delivery delivery = findDelivery(subscriber.getKey());
+    if (delivery != null && !delivery.getIsLive()) {
+      putDelivery(subscriber, delivery.toBuilder());
+    }
+  }
+
   /** Tells a subscription that it is registered, and that no buffered message is left for it. */
   void drainSubscriber(Subscriber subscriber) {
     if (!isLocal(subscriber.getKey())) {
@@ -170,7 +179,7 @@ final class Deliveries {
           Keys.getSlot(subscriber.getKey()),
           SlotCommand.newBuilder()
               .setSubscription(createAddress(subscriber))
-              .setBufferedFromMillis(publishMillis));
+              .setSentAtMillis(execution.getTimeMillis()).setBufferedFromMillis(publishMillis));
     }
   }
 
@@ -253,11 +262,13 @@ final class Deliveries {
           || !subscriptionBarrier.acceptsInput(instance, null)) {
         return sendBatch(cursor, subscriber, message);
       }
-    } else if (execution
-        .getSubscriptions()
-        .mustDeferMessage(instance, subscription, message.getPublishTimeMillis())) {
-      // The subscription's open is in the outbox, and its resend repeats the matching.
-      return Outcome.WAITING;
+    } else {
+      long publishMillis = message.getPublishTimeMillis();
+      Precedence precedence = subscriptionBarrier.runEarlierInput(instance, subscription, publishMillis, publishMillis);
+      if (precedence != Precedence.MESSAGE_IS_NEXT) {
+        // The subscription's open is in the outbox, and its resend repeats a deferred matching.
+        return precedence == Precedence.DEFERRED ? Outcome.WAITING : Outcome.DELIVERED;
+      }
     }
     DeliveredMessage delivered = createDelivered(subscriber, message).build();
     long lastAppliedKey = subscription.getLastAppliedMessageKey();

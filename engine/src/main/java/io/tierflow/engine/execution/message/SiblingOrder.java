@@ -75,6 +75,32 @@ public final class SiblingOrder {
                 && !address.getName().equals(subscription.getName()));
   }
 
+  /**
+   * Returns {@code subscription} and its siblings in memory, as far as they are undrained. With
+   * {@code loadsOthers}, those are all unless the instance is large.
+   */
+  public static List<Subscription> listUndrained(
+      Instance instance, Subscription subscription, boolean loadsOthers) {
+    List<Subscription> own = subscription.isDrained() ? List.of() : List.of(subscription);
+    if (instance.getAttributes().getUndrainedSubscriptionCount() == own.size()) {
+      return own;
+    }
+    if (loadsOthers) {
+      instance.loadSubscriptionsIfFew();
+    }
+    Element process = requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
+    return instance.getLoadedSubscriptions().stream()
+        .filter(other -> !other.isDrained() && !other.getName().equals(MainKeys.CHANNEL_NAME))
+        .filter(other -> other.getCorrelationKey().equals(subscription.getCorrelationKey()))
+        .filter(other -> isOwnedByProcess(instance, other, process.getKey()))
+        .toList();
+  }
+
+  private static boolean isOwnedByProcess(Instance instance, Subscription subscription, long processKey) {
+    Element owner = instance.findElement(subscription.getElementKey());
+    return owner != null && owner.getProcess().getKey() == processKey;
+  }
+
   /** Returns the subscriptions that an open registers, each with the start of its wait. */
   public static Map<SubscriptionAddress, Long> listWaitStarts(SlotCommand command) {
     SubscriptionAddress address = command.getSubscription();
@@ -187,10 +213,7 @@ public final class SiblingOrder {
         .filter(other -> other.getCorrelationKey().equals(address.getCorrelationKey()))
         .filter(other -> !other.getName().equals(address.getName()))
         .filter(other -> !other.getName().equals(MainKeys.CHANNEL_NAME))
-        .filter(other -> {
-          Element owner = instance.findElement(other.getElementKey());
-          return owner != null && owner.getProcess().getKey() == processKey;
-        })
+        .filter(other -> isOwnedByProcess(instance, other, processKey))
         .toList();
   }
 }

@@ -1,5 +1,9 @@
 package io.tierflow.engine.execution.message;
 
+import io.tierflow.engine.api.EngineHost;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.SlotCommands;
@@ -88,10 +92,13 @@ public final class SubscriptionCommands {
   }
 
   public void recordBufferedFrom() {
-    Subscription subscription =
-        findSubscription(execution.getState().findInstance(address.getInstance()));
-    if (subscription != null) {
-      subscription.raiseBufferedFromMillis(command.getBufferedFromMillis());
+    Instance instance = execution.getState().findInstance(address.getInstance());
+    Subscription subscription = findSubscription(instance);
+    if (instance != null && subscription != null) {
+      long publishMillis = command.getBufferedFromMillis();
+      execution
+          .getSubscriptionBarrier()
+          .recordBufferedBound(instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
     }
   }
 
@@ -108,25 +115,26 @@ public final class SubscriptionCommands {
   }
 
   /**
-   * Applies and answers buffered messages at once, because settling waits for that answer. Only a
-   * delivery that a new sibling has outdated waits, for an answer of the channel's own slot.
+   * Applies and answers buffered messages although the instance is unsettled, because settling waits
+   * for that answer. They wait only for earlier inputs, and for the registration of a new sibling.
    */
   private void applyBuffered(Instance instance, Subscription subscription) {
     long selectionKey = command.getDelivery().getSelectionKey();
-    for (DeliveredMessage message : listUnapplied(subscription)) {
-      if (isOutdated(instance, subscription)) {
-        break;
-      }
-      if (execution
-          .getSubscriptions()
-          .mustDeferMessage(instance, subscription, message.getPublishTimeMillis())) {
-        if (!message.equals(command.getDelivery().getMessages(0))) {
+    Deque<DeliveredMessage> messages = new ArrayDeque<>(listUnapplied(subscription));
+    while (!messages.isEmpty() && !isOutdated(instance, subscription)) {
+      long publishMillis = messages.getFirst().getPublishTimeMillis();
+      Precedence precedence =
+          execution.getSubscriptionBarrier().runEarlierInput(instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
+      if (precedence == Precedence.DEFERRED) {
+        if (hasAppliedAny(subscription)) {
           answerAccepted(subscription);
         }
         return;
       }
       SiblingOrder.getDrainingKey(instance, address.getCorrelationKey());
-      if (!applyMessage(instance, subscription, message)
+if ((precedence == Precedence.MESSAGE_IS_NEXT
+              && !applyMessage(instance, subscription, messages.removeFirst(), execution.getTimeMillis()))
+          || findSubscription(instance) == null
           || !execution.getState().getBudget().allowsDelivery()) {
         break;
       }
@@ -144,7 +152,7 @@ public final class SubscriptionCommands {
       returnDelivery(address, subscription, selectionKey);
     } else if (execution.getInterpreter().hasDeferredSteps(instance)) {
       repeatDelivery();
-    } else if (listUnapplied(subscription).size() == command.getDelivery().getMessagesCount()) {
+    } else if (!hasAppliedAny(subscription)) {
       // A timer or deferred steps came first. Accepting nothing would cost a resend timeout.
       returnDelivery(address, subscription, selectionKey);
     } else {
@@ -207,23 +215,22 @@ public final class SubscriptionCommands {
     if (precedesHeldInputs
         ? !subscriptionBarrier.isSettled(instance)
         : !subscriptionBarrier.acceptsInput(instance, getSource())) {
-      holdDelivery(instance);
+      holdDelivery(instance, subscription);
       return;
     }
-    boolean hasApplied = unapplied.size() < command.getDelivery().getMessagesCount();
-    if (hasApplied && !unapplied.isEmpty()) {
+    if (hasAppliedAny(subscription) &&  !unapplied.isEmpty()) {
       // The next message may leave the instance unsettled, which must not delay this answer.
       answerAccepted(subscription);
     }
     for (DeliveredMessage message : unapplied) {
-      applyMessage(instance, subscription, message);
-      execution.runUntilIdle();
+      applyMessage(instance, subscription, message, subscriptionBarrier.getArrivalMillis(instance, getSource()));
+execution.runUntilIdle();
       if (findSubscription(instance) == null) {
         answerDeferred();
         return;
       }
       if (!subscriptionBarrier.isSettled(instance)) {
-        holdDelivery(instance);
+        holdDelivery(instance, subscription);
         return;
       }
       if (!execution.getState().getBudget().allowsDelivery()
@@ -236,7 +243,7 @@ public final class SubscriptionCommands {
 
   /** Returns whether the message was applied and the subscription is still open. */
   private boolean applyMessage(
-      Instance instance, Subscription subscription, DeliveredMessage message) {
+      Instance instance, Subscription subscription, DeliveredMessage message, long arrivalMillis) {
     Delivery delivery = command.getDelivery();
     // The next message of release 0.1.0 did not wait for this one, and may have no TTL.
     boolean isAcknowledgedEarly =
@@ -246,26 +253,29 @@ public final class SubscriptionCommands {
         isAcknowledgedEarly
             ? message.getMatchTimeMillis()
             : DeliveryDelayEstimator.estimateStartMillis(
-                message.getMatchTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
-    long publishMillis =
-        DeliveryDelayEstimator.estimateEarliestMillis(
-            message.getPublishTimeMillis(), command.getSentAtMillis(), execution.getTimeMillis());
-    DeliveredMessage converted = message.toBuilder().setPublishTimeMillis(publishMillis).build();
-    return execution.getSubscriptions().applyMessage(instance, subscription, converted, startMillis)
+                message.getMatchTimeMillis(), command.getSentAtMillis(), arrivalMillis);
+return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
         && findSubscription(instance) != null;
   }
 
   /** Beyond the limit of held inputs the delivery is dropped, and the channel repeats it. */
-  private void holdDelivery(Instance instance) {
+  private void holdDelivery(Instance instance, Subscription subscription) {
     answerDeferred();
+    // The answer for an applied message needs a settled instance.
+    HeldInputs.Effect effect = hasAppliedAny(subscription) ? HeldInputs.Effect.NONE : HeldInputs.Effect.CHANGE;
+    EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
     execution
         .getSubscriptionBarrier()
-        .tryHoldInput(
-            instance,
-            new HeldInputs.Input(
-                getSource(),
-                command.getSerializedSize(),
-                SlotCommands.createTask(execution.getServices(), command)));
+        .tryHoldInput(instance, new HeldInputs.Input(getSource(), command.getSerializedSize(), task, effect, 0));
+  }
+
+  private boolean hasAppliedAny(Subscription subscription) {
+    return command.getDelivery().getMessages(0).getKey() <= subscription.getLastAppliedMessageKey();
+  }
+
+  private long estimateEarliestMillis(long publishMillis) {
+    return DeliveryDelayEstimator.estimateEarliestMillis(
+        publishMillis, command.getSentAtMillis(), execution.getTimeMillis());
   }
 
   private boolean isReturned() {

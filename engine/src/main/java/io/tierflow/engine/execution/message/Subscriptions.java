@@ -6,9 +6,7 @@ import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.SubscriptionBarrier;
 import io.tierflow.engine.execution.flow.StepQueue;
-import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.execution.timer.TimerSteps;
-import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.DetachedRecord;
 import io.tierflow.engine.schema.HeldClose;
@@ -18,7 +16,6 @@ import io.tierflow.engine.schema.OutboxRecord;
 import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.StepQueueRecord;
 import io.tierflow.engine.schema.SubscriptionAddress;
-import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
@@ -212,19 +209,13 @@ public final class Subscriptions {
 
   /**
    * Triggers the subscription's event and runs the resulting steps. If its element is terminated
-   * but not yet removed, closes the subscription instead and returns false. If the instance has
-   * deferred steps or a timer, which precede the message, takes those instead and returns false.
+   * but not yet removed, closes the subscription instead and returns false. No input may precede the message.
    *
    * @param startMillis when the waits that the message causes begin, in this slot's time
    */
   boolean applyMessage(
       Instance instance, Subscription subscription, DeliveredMessage message, long startMillis) {
-    if (execution.getInterpreter().hasDeferredSteps(instance)
-        || tryFireEarlierTimer(instance, subscription, message.getPublishTimeMillis())) {
-      execution.getInterpreter().resumeStepQueue(instance);
-      execution.runSteps();
-      return false;
-    }
+    
     Element owner = requireNonNull(instance.findElement(subscription.getElementKey()));
     boolean isLive = owner.isLive();
     if (isLive) {
@@ -244,69 +235,13 @@ public final class Subscriptions {
     return isLive;
   }
 
-  /**
-   * A delayed wait can find a message buffered that was published after a timer was due. That timer
-   * must not overtake an earlier held input, or the unknown buffered messages of another key.
-   */
-  private boolean tryFireEarlierTimer(
-      Instance instance, Subscription subscription, long publishMillis) {
-    if (publishMillis <= 0) {
-      return false;
-    }
-    TimerEntries entries = new TimerEntries(execution, instance);
-    boolean needsIndex = !instance.tryLoadDueElements();
-    if (!needsIndex && entries.findTimerBefore(publishMillis, subscription) == null) {
-      return false;
-    }
-    HeldInputs inputs = execution.getServices().holds().getInputs();
-    long boundMillis =
-        Math.min(
-            Math.min(publishMillis, inputs.getFirstArrivalMillis(instance.getKey())),
-            getOtherKeysBoundMillis(instance, subscription)
-                - DeliveryDelayEstimator.MIN_DELAY_MILLIS);
-    if (needsIndex) {
-      return execution.getDueTasks().tryRunIndexedTimer(instance, boundMillis);
-    }
-    TimerId timer = entries.findTimerBefore(boundMillis, subscription);
-    if (timer == null) {
-      return false;
-    }
-    execution.getSubscriptionBarrier().setTimerDueMillis(timer.getDueMillis());
-    entries.fireBeforeEntry(timer);
-    return true;
-  }
-
-  /**
-   * Returns whether an input that is not known yet may precede the buffered message with {@code
-   * publishMillis}. That is the channel's own timestamp: all competing instances compare the same
-   * values, so their waits form no cycle.
-   */
-  boolean mustDeferMessage(Instance instance, Subscription subscription, long publishMillis) {
-    long earliestMillis = publishMillis - DeliveryDelayEstimator.MIN_DELAY_MILLIS;
-    if (earliestMillis <= instance.getClock().getMillis()
-        || execution.getInterpreter().hasDeferredSteps(instance)) {
-      return false;
-    }
-    subscription.raiseBufferedFromMillis(publishMillis);
-    return getOtherKeysBoundMillis(instance, subscription) < earliestMillis
-        || execution.getDueTasks().awaitsScan(instance, null, publishMillis);
-  }
-
-  /** Returns the minimum buffered-from time of the undrained subscriptions for other keys. */
-  private static long getOtherKeysBoundMillis(Instance instance, Subscription subscription) {
-    int ownCount = subscription.isDrained() ? 0 : 1;
-    if (instance.getAttributes().getUndrainedSubscriptionCount() == ownCount) {
-      return Long.MAX_VALUE;
-    }
-    instance.getRoot().loadDescendants();
-    return instance.getLoadedElements().stream()
-        .flatMap(element -> element.listSubscriptionKeys().stream())
-        .map(key -> requireNonNull(instance.findSubscription(key)))
-        .filter(other ->
-            !other.isDrained()
-                && !other.getCorrelationKey().equals(subscription.getCorrelationKey()))
-        .mapToLong(Subscription::getBufferedFromMillis)
-        .reduce(Long.MAX_VALUE, Math::min);
+  /** Asks the channel of an undrained subscription to repeat its delivery. Must follow {@link #storeOpens}. */
+  public void resumeDelivery(long subscriptionKey) {
+    OutboxRecord open =
+        requireNonNull(execution.getServices().outbox().findEntry(execution.getTransaction(), subscriptionKey));
+    execution.sendSlotCommand(
+        open.getTargetSlot(),
+        SlotCommand.newBuilder().setSubscription(open.getCommand().getSubscription()).setResumeDelivery(true));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution.timer;
 
+import static java.util.Objects.requireNonNull;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;
@@ -31,8 +32,13 @@ public final class TimerEntries {
           .thenComparingLong(TimerId::getOwnerKey)
           .thenComparingInt(TimerId::getEventIndex);
 
-  /** A timer whose time has come. */
-  private record DueTimer(
+  /**
+   * A timer whose time has come.
+   *
+   * @param readyMillis its event time
+   * @param waitEndMillis the same, unless a clock correction has postponed it
+   */
+  public record DueTimer(
       TimerId id, long readyMillis, long dateMillis, long waitEndMillis, boolean isDuration) {
     /** Past dates become ready together, with the input that began their waits. */
     static final Comparator<DueTimer> ORDER =
@@ -120,16 +126,7 @@ public final class TimerEntries {
    * return a later entry before the retained one has moved.
    */
   public boolean tryFireEarlierTimer(TimerId entry) {
-    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
-    Element owner = instance.findElement(entry.getOwnerKey());
-    if (owner != null
-        && owner.getDetails().getTimersList().stream()
-            .anyMatch(timer -> timer.getOverdueMillis() > 0)) {
-      instance.tryLoadDueElements();
-    }
-    if (retained.hasTimer() && FIRING_ORDER.compare(retained.getTimer(), entry) < 0) {
-      instance.findElement(retained.getTimer().getOwnerKey());
-    }
+    instance.findElement(entry.getOwnerKey());
     List<DueTimer> timers = listDueTimers();
     long dueMillis = entry.getDueMillis();
     DueTimer own =
@@ -146,21 +143,59 @@ public final class TimerEntries {
   }
 
   /**
-   * Returns the first timer that precedes a message of {@code subscription} published at {@code
-   * millis}, unless there are too many. A duration that began with an undrained subscription does
-   * so only together with another timer: calls see that step only after its buffered messages.
+   * Returns the first timer of the loaded elements that precedes a message of {@code subscription}
+   * published at {@code millis}. A duration that began with an undrained subscription does so only
+   * together with another timer: calls see that step only after its buffered messages.
    */
-  public @Nullable TimerId findTimerBefore(long millis, Subscription subscription) {
-    if (!instance.tryLoadDueElements()) {
-      return null;
-    }
+  public @Nullable DueTimer findTimerBefore(long millis, Subscription subscription) {
     long newOwnerKey = subscription.isDrained() ? 0 : subscription.getElementKey();
     List<DueTimer> timers = listDueTimers();
     timers.removeIf(timer -> timer.waitEndMillis() >= millis);
     return timers.stream()
             .allMatch(timer -> timer.isDuration() && timer.id().getOwnerKey() == newOwnerKey)
         ? null
-        : Collections.min(timers, DueTimer.ORDER).id();
+        : Collections.min(timers, DueTimer.ORDER);
+  }
+
+  /** Loads the owner of {@code entry}, and returns whether the entry would fire a timer. */
+  public boolean isLiveTimer(TimerId entry) {
+    Element owner = instance.findElement(entry.getOwnerKey());
+    return owner != null
+        && owner.isLive()
+        && owner.getDetails().getTimersList().stream()
+            .anyMatch(timer -> createId(owner.getKey(), timer).equals(entry));
+  }
+
+  /** Must follow each change of the timers of {@code owner}. See {@link Instance#getLateTimers}. */
+  public void updateLateTimers(Element owner) {
+    DueTimer first = null;
+    for (TimerRecord timer : owner.getDetails().getTimersList()) {
+      if (timer.getStartDelayMillis() > 0 || timer.getOverdueMillis() > 0) {
+        DueTimer late = describeTimer(owner, timer);
+        first = first == null || DueTimer.ORDER.compare(late, first) < 0 ? late : first;
+      }
+    }
+    if (first != null) {
+      instance.getLateTimers().putEntry(owner.getKey(), first.readyMillis(), first.dateMillis());
+    } else if (instance.hasLateTimers()) {
+      instance.getLateTimers().removeEntry(owner.getKey());
+    }
+  }
+
+  /**
+   * Forgets the first late timers while their owners are terminated but not yet removed, because
+   * they would hide the live ones. Returns false if the budget has ended that.
+   */
+  public boolean tryPruneLateTimers() {
+    Element owner = findFirstLateOwner();
+    while (owner != null && !owner.isLive() && instance.getRoot().isLive()) {
+      instance.getLateTimers().removeEntry(owner.getKey());
+      if (!execution.getState().getBudget().allowsStep()) {
+        return false;
+      }
+      owner = findFirstLateOwner();
+    }
+    return true;
   }
 
   /** Fires a due timer whose entry has not run, and deletes that entry. */
@@ -192,25 +227,39 @@ public final class TimerEntries {
     return entries.stream().distinct().sorted(FIRING_ORDER).toList();
   }
 
+  /** Also loads the first of the timers that the index does not find in their order. */
   private List<DueTimer> listDueTimers() {
+    findFirstLateOwner();
+    RetainedTimerEntry retained = attributes.getRetainedTimerEntry();
+    if (retained.hasTimer() && retained.getTimer().getDueMillis() <= execution.getTimeMillis()) {
+      instance.findElement(retained.getTimer().getOwnerKey());
+    }
     List<DueTimer> timers = new ArrayList<>(0);
     // Checking whether an element is live may load others.
     for (Element owner : List.copyOf(instance.getLoadedElements())) {
       for (TimerRecord timer : owner.getDetails().getTimersList()) {
-        long dueMillis = timer.getDueMillis();
-        if (dueMillis <= execution.getTimeMillis() && owner.isLive()) {
-          long delayMillis = timer.getStartDelayMillis();
-          timers.add(
-              new DueTimer(
-                  createId(owner.getKey(), timer),
-                  dueMillis - delayMillis,
-                  dueMillis - Math.max(timer.getOverdueMillis(), delayMillis),
-                  new Timers(execution.getTransaction()).getWaitEndMillis(timer),
-                  timer.getWaitMillis() > 0 && !timer.getHasDates()));
+        if (timer.getDueMillis() <= execution.getTimeMillis() && owner.isLive()) {
+          timers.add(describeTimer(owner, timer));
         }
       }
     }
     return timers;
+  }
+
+  private DueTimer describeTimer(Element owner, TimerRecord timer) {
+    long dueMillis = timer.getDueMillis();
+    return new DueTimer(
+        createId(owner.getKey(), timer),
+        dueMillis - timer.getStartDelayMillis(),
+        dueMillis - Math.max(timer.getOverdueMillis(), timer.getStartDelayMillis()),
+        new Timers(execution.getTransaction()).getWaitEndMillis(timer),
+        timer.getWaitMillis() > 0 && !timer.getHasDates());
+  }
+
+  private @Nullable Element findFirstLateOwner() {
+    return instance.hasLateTimers()
+        ? instance.findElement(requireNonNull(instance.getLateTimers().findFirst()).getKey())
+        : null;
   }
 
   /** Handles a due {@code entry} that the caller has deleted. */

@@ -295,7 +295,7 @@ public final class Element {
     editDetails().setStartTimeMillis(instance.getState().getTransaction().getCalendarMillis());
   }
 
-  public void loadDescendants() {
+  void loadDescendants() {
     for (Element child = findFirstChild();
         child != null;
         child = findLinked(child.stored.nextKey)) {

@@ -1,5 +1,6 @@
 package io.tierflow.engine.state.instance;
 
+import io.tierflow.engine.schema.TreeNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
@@ -70,6 +71,11 @@ public final class Instance {
 
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
+
+/** Both are null until this transaction uses them. */
+private @Nullable MinimumTree lateTimers;
+
+private @Nullable BufferedBounds bufferedBounds;
 
   /** A key of the previous block may belong to a removal that no client may see yet. */
   private boolean mayHideRemoval;
@@ -158,6 +164,35 @@ public final class Instance {
 
   public InstanceClock getClock() {
     return new InstanceClock(attributes, state.getTransaction().getTimeMillis());
+  }
+
+  /**
+   * Returns the elements with a timer whose index entry is not at its position in the order of
+   * timers, because it was due when its wait began. Each has its first such timer's event time, and
+   * that timer's date as rank.
+   */
+  public MinimumTree getLateTimers() {
+    if (lateTimers == null) {
+      lateTimers = createTree(attributes.getLateTimers(), InstanceAttributes.LATE_TIMERS_FIELD_NUMBER);
+    }
+    return lateTimers;
+  }
+
+  public boolean hasLateTimers() {
+    return lateTimers == null ? attributes.hasLateTimers() : lateTimers.getSize() > 0;
+  }
+
+  public BufferedBounds getBufferedBounds() {
+    if (bufferedBounds == null) {
+      MinimumTree tree =
+          createTree(attributes.getBufferedBounds(), InstanceAttributes.BUFFERED_BOUNDS_FIELD_NUMBER);
+      bufferedBounds = new BufferedBounds(attributes, tree);
+    }
+    return bufferedBounds;
+  }
+
+  public boolean mayHaveBufferedBounds() {
+    return bufferedBounds != null || attributes.hasBufferedBounds();
   }
 
   public InstanceRef getRef() {
@@ -285,6 +320,17 @@ public final class Instance {
     return subscriptions.getLoadedEntries();
   }
 
+  /** Loads all subscriptions of elements, unless the instance has too many to search them. */
+  public void loadSubscriptionsIfFew() {
+    if (subscriptions.getSize() > getLoadedSubscriptions().size()
+        && subscriptions.getSize() <= MAX_SEARCHED_ELEMENTS
+        && getElementCount() <= MAX_SEARCHED_ELEMENTS) {
+      getRoot().loadDescendants();
+      getLoadedElements()
+          .forEach(element -> element.listSubscriptionKeys().forEach(this::findSubscription));
+    }
+  }
+
   /** Notes the end of an incident, whose key has no key record. */
   public void retireIncidentKey(long incidentKey) {
     retiredIncidentKeys.add(incidentKey);
@@ -362,8 +408,7 @@ public final class Instance {
 
   void removeElement(long elementKey) {
     elements.removeEntry(elementKey);
-    if (elementKey != key) {
-      mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
+    if (elementKey != key) { mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
       return;
     }
     hasEnded = true;
@@ -390,7 +435,8 @@ public final class Instance {
     // Saving the elements invalidates their count.
     boolean hadEnded = getElementCount() == 0;
     updateTimerBound();
-    RecordWriter writer =
+saveTrees();
+RecordWriter writer =
         new RecordWriter(
             state.getTransaction().getFeatureLevel(), stored.length + SPARE_BYTES, key);
     writer.writeLong(usedBlockKeyCount);
@@ -425,9 +471,31 @@ public final class Instance {
     attributes.setTimerBoundMillis(boundMillis);
   }
 
+  private MinimumTree createTree(TreeNode root, int treeId) {
+    return new MinimumTree(
+        state,
+        root,
+        nodeId -> state.startKey(RecordKind.TREE_NODE).addLong(key).addLong(treeId).addLong(nodeId).build());
+  }
+
+  private void saveTrees() {
+    if (lateTimers != null) {
+      attributes.setLateTimers(lateTimers.saveNodes());
+      if (lateTimers.getSize() == 0) {
+        attributes.clearLateTimers();
+      }
+    }
+    if (bufferedBounds != null) {
+      bufferedBounds.saveBounds();
+    }
+  }
+
   private void countUndrained(Subscription subscription, int delta) {
     if (!subscription.isDrained) {
       attributes.setUndrainedSubscriptionCount(attributes.getUndrainedSubscriptionCount() + delta);
+if (delta < 0 && mayHaveBufferedBounds()) {
+getBufferedBounds().removeBound(subscription);
+}
     }
   }
 

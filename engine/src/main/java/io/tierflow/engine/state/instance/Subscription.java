@@ -12,7 +12,6 @@ public final class Subscription {
   private static final int OWN_KEY_FLAG = 1;
   private static final int UNDRAINED_FLAG = 2;
   private static final int RETURNED_FLAG = 4;
-  private static final int BUFFERED_FROM_FLAG = 8;
 
   private final long key;
   private final String name;
@@ -21,7 +20,6 @@ public final class Subscription {
   private int eventIndex;
   private long lastAppliedMessageKey;
   private long minSelectionKey;
-  private long bufferedFromMillis;
   boolean isDrained;
 
   public Subscription(long key, String name, String correlationKey) {
@@ -83,15 +81,6 @@ public final class Subscription {
     minSelectionKey = Math.max(minSelectionKey, selectionKey + 1);
   }
 
-  /** Returns a lower bound of the publication times of the remaining buffered messages, or 0. */
-  public long getBufferedFromMillis() {
-    return bufferedFromMillis;
-  }
-
-  public void raiseBufferedFromMillis(long publishMillis) {
-    bufferedFromMillis = Math.max(bufferedFromMillis, publishMillis);
-  }
-
   static Subscription decode(RecordReader reader, String mailboxKey) {
     long key = reader.readKey();
     String name = reader.readString();
@@ -102,7 +91,6 @@ public final class Subscription {
     subscription.setOwner(reader.readKey(), reader.readInt());
     subscription.lastAppliedMessageKey = reader.readKey();
     subscription.minSelectionKey = (flags & RETURNED_FLAG) == 0 ? 0 : reader.readKey();
-    subscription.bufferedFromMillis = (flags & BUFFERED_FROM_FLAG) == 0 ? 0 : reader.readLong();
     return subscription;
   }
 
@@ -111,11 +99,9 @@ public final class Subscription {
     writer.writeKey(key);
     writer.writeString(name);
     boolean hasOwnKey = !correlationKey.equals(mailboxKey);
-    boolean hasBound = !isDrained && bufferedFromMillis != 0;
     writer.writeLong(
         (hasOwnKey ? OWN_KEY_FLAG : 0)
             | (isDrained ? 0 : UNDRAINED_FLAG)
-            | (hasBound ? BUFFERED_FROM_FLAG : 0)
             | (minSelectionKey == 0 ? 0 : RETURNED_FLAG));
     if (hasOwnKey) {
       writer.writeString(correlationKey);
@@ -125,9 +111,6 @@ public final class Subscription {
     writer.writeKey(lastAppliedMessageKey);
     if (minSelectionKey != 0) {
       writer.writeKey(minSelectionKey);
-    }
-    if (hasBound) {
-      writer.writeLong(bufferedFromMillis);
     }
   }
 }
