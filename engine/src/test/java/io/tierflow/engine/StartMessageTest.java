@@ -68,7 +68,6 @@ class StartMessageTest extends EngineFixture {
   }
 
   @Test
-  @ExpectedFailure(message = "instances that took a message")
   void eachOfManyUnansweredMessagesReachesALaterWait() {
     deployBlockedStart();
     submitPublications(65);

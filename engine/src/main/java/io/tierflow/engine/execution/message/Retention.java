@@ -7,7 +7,6 @@ import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
 import io.tierflow.engine.state.message.MessageLog;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -169,12 +168,7 @@ public final class Retention {
     BufferedMessage firstLive = LiveMessages.findFirstLive(channel);
     long heldMillis =
         firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis();
-    if (channel.getAttributes().getUnansweredStartsCount() > 0) {
-      heldMillis =
-          Math.min(
-              heldMillis,
-              Collections.min(channel.getAttributes().getUnansweredStartsMap().values()));
-    }
+    heldMillis = Math.min(heldMillis, channel.getUnansweredStarts().getFirstPublishMillis());
     return Math.min(heldMillis, execution.toSlotTime(boundMillis));
   }
 }

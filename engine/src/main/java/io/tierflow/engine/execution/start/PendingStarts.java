@@ -1,12 +1,12 @@
 package io.tierflow.engine.execution.start;
 
+import io.tierflow.engine.state.message.UnansweredStarts;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.message.LiveMessages;
 import io.tierflow.engine.hold.HeldAnswers;
-import io.tierflow.engine.schema.ChannelAttributes;
 import io.tierflow.engine.schema.ChannelRef;
 import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.state.instance.Instance;
@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * answer waits for them. An instance that settles in the starting transaction costs no record.
  */
 public final class PendingStarts {
-  /** Bounds a channel's record. Only the empty key, which has no start lock, can have more. */
-  private static final int MAX_UNANSWERED_COUNT = 64;
+  
 
   private final Execution execution;
   private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
@@ -63,14 +62,9 @@ public final class PendingStarts {
     PendingStartRecord.Builder record =
         stored == null ? PendingStartRecord.newBuilder().setChannel(channel) : stored.toBuilder();
     BufferedMessage message = unansweredMessagesByKey.get(messageKey);
-    if (message != null) {
-      record.setUnansweredPosition(message.getPosition());
-      ChannelAttributes.Builder attributes =
-          execution.getState().getChannel(channel).getAttributes();
-      if (!channel.getName().equals(Channel.SIGNAL_NAME)
-          && attributes.getUnansweredStartsCount() < MAX_UNANSWERED_COUNT) {
-        attributes.putUnansweredStarts(message.getPosition(), message.getPublishTimeMillis());
-      }
+    if (message != null && !record.hasUnansweredPosition()) {
+      UnansweredStarts unanswered = execution.getState().getChannel(channel).getUnansweredStarts();
+      record.setUnansweredPosition(message.getPosition()).setGenerationId(unanswered.addMessage(message));
     }
     putRecord(messageKey, record.setInstanceCount(record.getInstanceCount() + 1));
   }
@@ -87,7 +81,7 @@ public final class PendingStarts {
     if (stored.hasUnansweredPosition()) {
       long position = stored.getUnansweredPosition();
       LiveMessages.startTimeToLive(execution, channel.getLog(), position, position + 1);
-      channel.getAttributes().removeUnansweredStarts(position);
+      channel.getUnansweredStarts().removeMessage(stored);
     }
     HeldAnswers answers = execution.getServices().holds().getAnswers();
     execution

@@ -61,8 +61,10 @@ public final class Channel {
         attributeBytes.isEmpty()
             ? ChannelAttributes.newBuilder()
             : Records.mergeRecord(ChannelAttributes.newBuilder(), attributeBytes);
-    this.groups =
-        new SubscriberGroups(
+    if (attributes.getLegacyUnansweredStartsCount() > 0) {
+getUnansweredStarts().migrateVersion3();
+}
+this.groups = new SubscriberGroups(
             state,
             this,
             page -> mailbox.startKey(RecordKind.GROUP_PAGE).addString(name).addLong(page).build(),
@@ -106,6 +108,10 @@ public final class Channel {
 
   public HiddenPages getHiddenPages() {
     return new HiddenPages(state, this);
+  }
+
+  public UnansweredStarts getUnansweredStarts() {
+    return new UnansweredStarts(state, attributes);
   }
 
   /** Does the part of an upgrade that reads other records. Must precede any change. */
@@ -182,7 +188,7 @@ public final class Channel {
    */
   public boolean isMatch(Subscriber subscriber, BufferedMessage message) {
     return message.getPosition() >= subscriber.getOpenPosition()
-        || log.getExpiryMillis(message) > subscriber.getWaitStartMillis();
+        || log.expiresAfter(message, subscriber.getWaitStartMillis());
   }
 
   /** Removes the skipped ranges that are not needed from {@code limitMillis} on. */
@@ -270,11 +276,6 @@ public final class Channel {
         && attributes.getRequestRecordsUntilMillis() == 0
         && attributes.getPendingCorrelationsCount() == 0
         && attributes.getPendingSignalsCount() == 0;
-  }
-
-  boolean hasUnansweredStartBefore(long position) {
-    return attributes.getUnansweredStartsCount() > 0
-        && attributes.getUnansweredStartsMap().keySet().stream().anyMatch(key -> key < position);
   }
 
   /** Starts the key of a record that belongs to this channel. */

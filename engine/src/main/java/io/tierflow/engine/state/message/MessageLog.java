@@ -131,20 +131,22 @@ public final class MessageLog {
   /** Returns whether {@code message} is unanswered because it is live or starts instances. */
   public boolean isHeld(BufferedMessage message) {
     return hasHeldMessageBefore(message.getPosition() + 1)
-        || channel.getAttributes().containsUnansweredStarts(message.getPosition());
+        || channel.getUnansweredStarts().containsMessage(message);
   }
 
   /** Returns the earliest possible expiry. The TTL of a held message has not started. */
   public long getExpiryMillis(BufferedMessage message) {
-    return message.getTimeToLiveMillis() > 0 && isHeld(message)
-        ? state.getTransaction().getTimeMillis() + message.getTimeToLiveMillis()
-        : message.getExpiryMillis();
-  }
+    return message.getTimeToLiveMillis() > 0 && isHeld(message) ? getHeldExpiryMillis(message) : message.getExpiryMillis(); }
+
+/** Returns whether the TTL of {@code message} lasts beyond {@code millis}. */
+public boolean expiresAfter(BufferedMessage message, long millis) {
+// Telling whether it is held can take a read.
+return message.getExpiryMillis() > millis || getExpiryMillis(message) > millis;
+}
 
   /** Returns a time at which the messages before {@code position} have expired, if held or not. */
   public long getExpiryBoundMillis(long position) {
-    boolean isHeld = hasHeldMessageBefore(position) || channel.hasUnansweredStartBefore(position);
-    return isHeld ? Long.MAX_VALUE : getMaxExpiryMillis();
+    return mayHaveHeldMessageBefore(position) ? Long.MAX_VALUE : getMaxExpiryMillis();
   }
 
   /** Returns a time at which every retained message that is not held has expired. */
@@ -207,8 +209,7 @@ public final class MessageLog {
         }
         // A cursor must remember a held message without a TTL, which a list still shows.
         long expiryMillis =
-            isHeld(message)
-                ? Math.max(getExpiryMillis(message), message.getPublishTimeMillis())
+            mayHaveHeldMessageBefore(message.getPosition() + 1) ? Math.max(getHeldExpiryMillis(message), message.getPublishTimeMillis())
                 : message.getExpiryMillis();
         skippedExpiryMillis = Math.max(skippedExpiryMillis, expiryMillis);
       }
@@ -522,6 +523,15 @@ public final class MessageLog {
   private boolean hasHeldMessageBefore(long position) {
     long heldPosition = channel.getAttributes().getFirstHeldPosition();
     return heldPosition != 0 && heldPosition < position;
+  }
+
+  private boolean mayHaveHeldMessageBefore(long position) {
+    return hasHeldMessageBefore(position) || channel.getUnansweredStarts().mayContainMessageBefore(position);
+  }
+
+  private long getHeldExpiryMillis(BufferedMessage message) {
+    long ttlMillis = message.getTimeToLiveMillis();
+    return ttlMillis == 0 ? 0 : state.getTransaction().getTimeMillis() + ttlMillis;
   }
 
   /** Returns whether an expiry has changed. */

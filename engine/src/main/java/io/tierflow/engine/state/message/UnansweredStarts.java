@@ -1,0 +1,104 @@
+package io.tierflow.engine.state.message;
+
+import io.tierflow.engine.codec.RecordKind;
+import io.tierflow.engine.schema.ChannelAttributes;
+import io.tierflow.engine.schema.PendingStartRecord;
+import io.tierflow.engine.schema.StartGeneration;
+import io.tierflow.engine.state.WorkflowState;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+/**
+ * The messages of a channel whose answers wait for the instances that they started. Their TTLs have
+ * not begun. Each has a {@link PendingStartRecord}, and the channel stores only lower bounds for
+ * them. It counts them in two generations, of which only the newer grows, so the bounds advance even
+ * if some message is always unanswered.
+ */
+public final class UnansweredStarts {
+  private static final int MAX_GENERATION_COUNT = 2;
+
+  private final WorkflowState state;
+  private final ChannelAttributes.Builder attributes;
+
+  UnansweredStarts(WorkflowState state, ChannelAttributes.Builder attributes) {
+    this.state = state;
+    this.attributes = attributes;
+  }
+
+  /** Counts {@code message}, and returns the id of its generation. */
+  public long addMessage(BufferedMessage message) {
+    long position = message.getPosition();
+long publishMillis = message.getPublishTimeMillis();
+    int count = attributes.getUnansweredStartsCount();
+    int index = count >= MAX_GENERATION_COUNT ? count - 1 : findIndex(position);
+    StartGeneration.Builder generation =
+        index < 0 ? addGeneration(position, publishMillis) : attributes.getUnansweredStartsBuilder(index);
+    return generation
+        .setMessageCount(generation.getMessageCount() + 1)
+        .setFirstPosition(Math.min(generation.getFirstPosition(), position))
+        .setFirstPublishMillis(Math.min(generation.getFirstPublishMillis(), publishMillis))
+        .getId();
+  }
+
+  public void removeMessage(PendingStartRecord record) {
+    int index =
+        findIndex(record.hasGenerationId() ? record.getGenerationId() : record.getUnansweredPosition());
+    if (index < 0) {
+      // Record version 3 counted at most 64 messages.
+      return;
+    }
+    StartGeneration.Builder generation = attributes.getUnansweredStartsBuilder(index);
+    if (generation.setMessageCount(generation.getMessageCount() - 1).getMessageCount() == 0) {
+      attributes.removeUnansweredStarts(index);
+    }
+  }
+
+  /** Returns a time at or before each publication, or the maximum value if there is none. */
+  public long getFirstPublishMillis() {
+    return findMinimum(StartGeneration::getFirstPublishMillis);
+  }
+
+  boolean mayContainMessageBefore(long position) {
+    return findMinimum(StartGeneration::getFirstPosition) < position;
+  }
+
+  boolean containsMessage(BufferedMessage message) {
+    if (message.getTimeToLiveMillis() == 0 || !mayContainMessageBefore(message.getPosition() + 1)) {
+      return false;
+    }
+    state.getBudget().chargeRead();
+    PendingStartRecord record =
+        state.readRecord(RecordKind.PENDING_START.createKey(message.getKey()), PendingStartRecord.parser());
+    return record != null && record.hasUnansweredPosition();
+  }
+
+  /** Gives each message that a record of version 3 names a generation of its own. */
+  void migrateVersion3() {
+    new TreeMap<>(attributes.getLegacyUnansweredStartsMap())
+        .forEach((position, publishMillis) -> addGeneration(position, publishMillis).setMessageCount(1));
+    attributes.clearLegacyUnansweredStarts();
+  }
+
+  private StartGeneration.Builder addGeneration(long position, long publishMillis) {
+    return attributes
+        .addUnansweredStartsBuilder()
+        .setId(position)
+        .setFirstPosition(position)
+        .setFirstPublishMillis(publishMillis);
+  }
+
+  private int findIndex(long generationId) {
+    int index = attributes.getUnansweredStartsCount() - 1;
+    while (index >= 0 && attributes.getUnansweredStartsOrBuilder(index).getId() != generationId) {
+      index--;
+    }
+    return index;
+  }
+
+  private long findMinimum(ToLongFunction<StartGeneration> getValue) {
+    long minimum = Long.MAX_VALUE;
+    for (int index = 0; index < attributes.getUnansweredStartsCount(); index++) {
+      minimum = Math.min(minimum, getValue.applyAsLong(attributes.getUnansweredStarts(index)));
+    }
+    return minimum;
+  }
+}
