@@ -17,7 +17,6 @@ import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,21 +167,37 @@ class MessageAfterTimerTest extends EngineFixture {
     assertThat(client.getActiveElementIds(key)).containsExactly("received");
   }
 
-  @Test
-  @ExpectedFailure(message = "elements of the last instance")
-  void publicationWithoutTtlAwaitsTheLastOfManyInstancesOfItsKey() {
+  /** The first instance is in the key's mailbox, and a page of the gate has 32 others. */
+  @ParameterizedTest
+  @ValueSource(ints = {32, 33, 40, 500})
+  void publicationWithoutTtlAwaitsTheLastOfManyInstancesOfItsKey(int idleCount) {
     client.deployResource(createProcess("idle", connectItems(START, RECEIVED)));
-    for (int index = 0; index < 40; index++) {
+    for (int index = 0; index < idleCount; index++) {
       client.createInstance("idle", "k", "{}");
     }
     long key = startZeroDurations(0);
     cluster.nowMillis += 20_000;
+
     client.publishMessage("scan", "k", 0, "{}");
     cluster.runFor(1_000);
 
     assertThat(client.getActiveElementIds(key))
         .as("elements of the last instance")
         .containsExactly("received");
+  }
+
+  @Test
+  void publicationWithoutTtlAwaitsTheMailboxInstanceBehindManyOthers() {
+    long key = startZeroDurations(0);
+    client.deployResource(createProcess("idle", connectItems(START, RECEIVED)));
+    for (int index = 0; index < 64; index++) {
+      client.createInstance("idle", "k", "{}");
+    }
+    cluster.nowMillis += 20_000;
+
+    client.publishMessage("scan", "k", 0, "{}");
+
+    assertThat(client.getActiveElementIds(key)).containsExactly("received");
   }
 
   @Test

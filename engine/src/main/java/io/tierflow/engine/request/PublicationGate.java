@@ -1,5 +1,6 @@
 package io.tierflow.engine.request;
 
+import io.tierflow.runtime.KeyValue;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
@@ -22,20 +23,23 @@ import org.jspecify.annotations.Nullable;
  * instance of another key, and for none whose process cannot catch its name.
  */
 final class PublicationGate {
-  /** Bounds the reads of one publication. The instance in the key's mailbox does not count. */
-  private static final int MAX_PLACED_INSTANCE_COUNT = 32;
+  /** Bounds the reads of one transaction. */
+  private static final int PAGE_SIZE = 32;
 
   private final Execution execution;
   private final SearchCall call;
   private final PublishMessage command;
 
   /**
-   * An instance for which a publication waits.
+   * A publication's position among the instances that are stored outside its key's mailbox. It passes
+   * each once, or two instances with overdue timers could pass it back and forth without end.
    *
-   * @param remainingKeys the placed instances that the publication has not passed. It passes each
-   *     once, or two instances with overdue timers could pass it back and forth without end.
+   * @param remainingKeys the instances of the current page that it has not passed
+   * @param nextRange the range of the further pages, or null if there are none
    */
-  record AwaitedInstance(Instance instance, List<Long> remainingKeys) {}
+  record Cursor(List<Long> remainingKeys, @Nullable KeyRange nextRange) {}
+
+  record AwaitedInstance(Instance instance, Cursor cursor) {}
 
   PublicationGate(Execution execution, SearchCall call) {
     this.execution = execution;
@@ -54,45 +58,54 @@ final class PublicationGate {
             .mayHaveUnfinishedTimers(request.getSlot(), execution.getTimeMillis());
   }
 
-  /** Scans for the key's instances that are stored outside its mailbox, and submits a task. */
-  void scanPlacedInstances(Function<List<Long>, EngineHost.Task> createTask) {
+  /** Returns the position before the first page. */
+  Cursor createCursor() {
     Mailbox mailbox = execution.getState().getMailbox(command.getCorrelationKey());
-    KeyRange range = mailbox.startKey(RecordKind.PLACED_INSTANCE).buildRange();
+    return new Cursor(List.of(), mailbox.startKey(RecordKind.PLACED_INSTANCE).buildRange());
+  }
+
+  /** Scans the first page of {@code range}, and submits a task for it. */
+  void scanNextPage(KeyRange range, Function<Cursor, EngineHost.Task> createTask) {
+    
     execution.getTransaction().runAfterSuccess(() -> startScan(call, range, createTask));
   }
 
-  @Nullable AwaitedInstance findAwaitedInstance(List<Long> placedKeys, GatewayCall source) {
+  /** Searches the cursor's page, and after the last page the instance in the key's mailbox. */
+  @Nullable AwaitedInstance findAwaitedInstance(Cursor cursor, GatewayCall source) {
+    List<Long> placedKeys = cursor.remainingKeys();
     placedKeys.forEach(
         key -> execution.getTransaction().prefetchKey(RecordKind.PUBLIC_KEY.createKey(key)));
     long embeddedKey =
-        execution.getState().getMailbox(command.getCorrelationKey()).getInstanceKey();
+        cursor.nextRange() == null
+            ? execution.getState().getMailbox(command.getCorrelationKey()).getInstanceKey()
+            : 0;
     for (int index = 0; index <= placedKeys.size(); index++) {
       long key = index < placedKeys.size() ? placedKeys.get(index) : embeddedKey;
       InstanceRef ref = InstanceRef.newBuilder().setInstanceKey(key).build();
       Instance instance = key == 0 ? null : execution.getState().findInstance(ref);
       if (instance != null
-          && execution
-              .getSubscriptionBarrier()
-              .hasUnfinishedTimer(instance, command.getName(), source)) {
-        return new AwaitedInstance(instance, placedKeys.subList(index, placedKeys.size()));
+          && execution.getSubscriptionBarrier().hasUnfinishedTimer(instance, command.getName(), source)) {
+        return new AwaitedInstance(
+            instance, new Cursor(placedKeys.subList(index, placedKeys.size()), cursor.nextRange()));
       }
     }
     return null;
   }
 
   private static void startScan(
-      SearchCall call, KeyRange range, Function<List<Long>, EngineHost.Task> createTask) {
+      SearchCall call, KeyRange range, Function<Cursor, EngineHost.Task> createTask) {
     call.host()
         .scanRanges(
             List.of(range),
-            MAX_PLACED_INSTANCE_COUNT,
+            PAGE_SIZE,
             pages -> {
               if (!call.tryRefuseMovedSlot()) {
-                List<Long> keys =
-                    pages.getFirst().stream()
-                        .map(entry -> KeyBuilder.readLastLong(entry.key()))
-                        .toList();
-                call.host().submitTask(call.request().getSlot(), createTask.apply(keys));
+                List<KeyValue> page = pages.getFirst();
+                Cursor cursor =
+                    new Cursor(
+                        page.stream().map(entry -> KeyBuilder.readLastLong(entry.key())).toList(),
+                        page.size() < PAGE_SIZE ? null : range.getRangeAfter(page.getLast().key()));
+                call.host().submitTask(call.request().getSlot(), createTask.apply(cursor));
               }
             });
   }
