@@ -1,5 +1,6 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.execution.start.SuspendedStarts;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.api.Engine;
@@ -145,12 +146,12 @@ public final class WorkflowEngine implements Engine {
             new ResultWaiters(host),
             new LinkedHashSet<>(),
             holds,
-            new RequestRecords(host));
+            new RequestRecords(host), new SuspendedStarts(host, this::executeAction));
     this.startTimerTasks = new StartTimerTasks(services);
     this.dateTimerRescheduler = new DateTimerRescheduler(services);
     this.cleanupRescheduler = new CleanupRescheduler(services);
     this.outboxes = List.of(outbox, services.signalOutbox());
-    this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex());
+    this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex(), services.suspendedStarts().getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
     probedIndexes.addAll(outboxes);
     probedIndexes.add(jobDispatcher);
@@ -228,6 +229,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
+services.suspendedStarts().acquireSlots(slots);
     cleanupRescheduler.acquireSlots(slots);
     dateTimerRescheduler.restartReview();
     startTimerSlots.set(slots.getStart(), slots.getEnd());
@@ -247,6 +249,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
+services.suspendedStarts().releaseSlots(slots);
     cleanupRescheduler.releaseSlots(slots);
     dateTimerRescheduler.restartReview();
   }
@@ -271,6 +274,7 @@ public final class WorkflowEngine implements Engine {
     services.resultWaiters().onTick();
     services.holds().onTick();
     startTimerTasks.onTick();
+services.suspendedStarts().onTick();
     dateTimerRescheduler.onTick();
     cleanupRescheduler.onTick();
   }
@@ -325,6 +329,7 @@ public final class WorkflowEngine implements Engine {
 
   private void onLatestVersionsChanged(List<String> timerProcessIds) {
     services.definitions().onDeploymentInstalled();
+services.suspendedStarts().onLatestVersionsChanged();
     timerProcessIds.forEach(startTimerTasks::reconcileTimers);
   }
 

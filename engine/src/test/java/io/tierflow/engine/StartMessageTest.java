@@ -1,5 +1,8 @@
 package io.tierflow.engine;
 
+import io.tierflow.engine.codec.RecordKind;
+import java.util.List;
+import java.util.stream.IntStream;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createCatch;
@@ -12,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,14 +81,90 @@ class StartMessageTest extends EngineFixture {
     assertThat(client.activateJobs("received")).as("instances that took a message").hasSize(65);
   }
 
-  /** See journal/bugs/restored-start-event.md. */
-  @Test
-  @ExpectedFailure(message = "instances after the return")
-  void bufferedMessageStartsAnInstanceWhenItsStartEventReturns() {
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "restart", "move"})
+  void bufferedMessageStartsAnInstanceWhenItsStartEventReturns(String fault) {
     restoreStartEventBehindBufferedMessage();
-    cluster.runFor(10_000);
+    injectFault(fault);
+
+    cluster.runFor(100);
 
     assertThat(client.findInstances("k")).as("instances after the return").hasSize(1);
+    assertThat(client.completeJob("work", "{}")).containsEntry("number", "2");
+    assertThat(client.findInstances("k")).isEmpty();
+    cluster.assertNoRecordRemains();
+  }
+
+  /** Each publication repeats the matching of its channel. */
+  @ParameterizedTest
+  @CsvSource({"0, 2", "10000, 3", "30000, 0"})
+  void suspendedMessagesKeepTheirOrderAndTheirTtl(long absenceMillis, int expectedNumber) {
+    deployStartEvent("order");
+    client.publishMessage("order", "k", 0, "{'number':1}");
+    client.publishMessage("order", "k", 5_000, "{'number':2}");
+    client.publishMessage("order", "k", 20_000, "{'number':3}");
+    deployStartEvent("stop");
+    client.completeJob("work", "{}");
+    client.publishMessage("order", "k", MessageClient.HOUR_MILLIS, "{'number':4}");
+    assertThat(cluster.countRecords()).containsEntry(RecordKind.SUSPENDED_START, 1);
+    cluster.runFor(absenceMillis);
+
+    deployStartEvent("order");
+    cluster.runFor(100);
+
+    for (int number = expectedNumber; number == 2 || number == 3; number++) {
+      assertThat(client.completeJob("work", "{}")).containsEntry("number", Integer.toString(number));
+    }
+    assertThat(client.findInstances("k")).as("instances of a message that had no start event").isEmpty();
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void oldestMessageOfSeveralReturnedStartEventsStartsFirst() {
+    String bothEvents =
+        createProcess(
+            PROCESS,
+            connectItems(createNode("startEvent", "start", createMessage("order")), createTask("work")),
+            connectItems(createNode("startEvent", "otherStart", createMessage("scan")), "work"));
+    client.deployResource(bothEvents);
+    client.publishMessage("order", "k", 0, "{'number':1}");
+    client.publishMessage("scan", "k", MessageClient.HOUR_MILLIS, "{'number':2}");
+    client.publishMessage("order", "k", 60_000, "{'number':3}");
+    deployStartEvent("stop");
+    // The lock passes to an instance of this version, and is then released.
+    client.publishMessage("stop", "k", 60_000, "{}");
+    client.completeJob("work", "{}");
+    client.completeJob("work", "{}");
+
+    client.deployResource(bothEvents);
+    cluster.runFor(100);
+
+    assertThat(client.completeJob("work", "{}")).containsEntry("number", "2");
+    assertThat(client.completeJob("work", "{}")).containsEntry("number", "3");
+    cluster.assertNoRecordRemains();
+  }
+
+  @Test
+  void returnedStartEventStartsTheMessagesOfManyKeysInOneSlot() {
+    List<String> keys =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(Integer::toString)
+            .filter(key -> Slots.getSlotOfCorrelationKey(key) == 0)
+            .limit(70)
+            .toList();
+    deployStartEvent("order");
+    for (String key : keys) {
+      client.publishMessage("order", key, 0, "{}");
+      client.publishMessage("order", key, MessageClient.HOUR_MILLIS, "{}");
+    }
+    deployStartEvent("stop");
+    client.activateJobs("work").forEach(job -> client.completeJob(job, "{}"));
+
+    deployStartEvent("order");
+    cluster.runFor(200);
+
+    assertThat(client.activateJobs("work")).hasSameSizeAs(keys);
+    assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.SUSPENDED_START);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tierflow.engine.execution;
 
+import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
@@ -37,4 +38,4 @@ public record EngineServices(
     ResultWaiters resultWaiters,
     Set<String> failedStartProcessIds,
     Holds holds,
-    RequestRecords requestRecords) {}
+    RequestRecords requestRecords, SuspendedStarts suspendedStarts) {}

@@ -381,8 +381,15 @@ public final class Correlator {
   private boolean matchStartEvent(Channel channel, SubscriberGroup group) {
     String processId = group.getProcessId();
     Mailbox mailbox = channel.getMailbox();
-    if (group.getStartPosition() == 0 || mailbox.isStartLocked(processId)) {
+    if (group.getStartPosition() == 0) {
       return true;
+    }
+    StartLock lock = mailbox.findStartLock(processId);
+    if (lock != null) {
+      lock.addQueuedChannel(channel.getName());
+      if (lock.isHeld()) {
+        return true;
+      }
     }
     MessageLog log = channel.getLog();
     BufferedMessage message = findStartMessage(channel, group);
@@ -391,6 +398,12 @@ public final class Correlator {
     }
     if (message.getKey() != publishedKey && !execution.getState().getBudget().allowsDelivery()) {
       return false;
+    }
+    StartSubscription start =
+        message.getKey() == publishedKey ? publishedStarts.get(processId) : findStart(channel, processId);
+    if (start == null) {
+      execution.getServices().suspendedStarts().addEntry(execution, channel, processId, message);
+      return true;
     }
     Channel older =
         execution.getStartLockTransitions().findOlderStart(channel, processId, message.getKey());
@@ -404,15 +417,9 @@ public final class Correlator {
     }
 
     group.setStartPosition(message.getPosition() + 1);
-    StartSubscription start =
-        message.getKey() == publishedKey
-            ? publishedStarts.get(processId)
-            : findStart(channel, processId);
-    if (start != null) {
-      consumeStartMessage(channel, group, message);
+    consumeStartMessage(channel, group, message);
       new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
       startByMessage(start, channel, message);
-    }
     if (group.getStartPosition() == log.getEndPosition()) {
       group.setStartPosition(0);
     } else {

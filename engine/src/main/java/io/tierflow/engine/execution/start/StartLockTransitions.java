@@ -1,5 +1,7 @@
 package io.tierflow.engine.execution.start;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.execution.Execution;
@@ -41,6 +43,7 @@ public final class StartLockTransitions {
     Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
     StartLock lock = requireNonNull(mailbox.findStartLock(processId));
     lock.release(instance.getKey());
+lock.retainQueuedChannels(name -> mailbox.getChannel(name).getGroup(processId).getStartPosition() != 0);
     List<Channel> channels = listStartChannels(mailbox, processId);
     requestStarts(channels, processId);
     if (lock.getPredecessorKey() != 0) {
@@ -105,6 +108,18 @@ public final class StartLockTransitions {
     if (lock != null && !lock.isHeld()) {
       loadPredecessor(lock);
     }
+  }
+
+  /** Lets the buffered messages of a key start the process, the oldest first. */
+  void resumeStarts(Mailbox mailbox, String processId) {
+    NavigableMap<Long, Channel> channelsByMessageKey = new TreeMap<>();
+    for (Channel channel : listStartChannels(mailbox, processId)) {
+      BufferedMessage message = execution.getCorrelator().findStartMessage(channel, channel.getGroup(processId));
+      if (message != null) {
+        channelsByMessageKey.put(message.getKey(), channel);
+      }
+    }
+    requestStarts(List.copyOf(channelsByMessageKey.values()), processId);
   }
 
   /** Returns whether {@code instance} holds a lock, but is not yet its visible holder. */
@@ -188,6 +203,8 @@ public final class StartLockTransitions {
     lock.finishTransition(holderKey);
     if (holderKey == 0) {
       mailbox.removeStartLock(lock);
+// The latest version may lack the start events of these channels, whose matching suspends them.
+requestStarts(lock.getQueuedChannelNames().stream().map(mailbox::getChannel).toList(), lock.getProcessId());
     }
   }
 

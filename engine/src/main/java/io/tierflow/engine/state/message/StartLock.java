@@ -1,8 +1,9 @@
 package io.tierflow.engine.state.message;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -26,8 +27,10 @@ public final class StartLock {
           lock.transitionKey = reader.readKey();
           if (lock.isInTransition()) {
             lock.predecessorKey = reader.readKey();
-            lock.waitingChannelNames = reader.readStrings();
-          }
+            lock.waitingChannelNames = reader.readStrings(); }
+if (reader.getVersion() >= 4) {
+lock.queuedChannelNames = reader.readStrings();
+}
           return lock;
         }
 
@@ -39,8 +42,8 @@ public final class StartLock {
           writer.writeKey(lock.transitionKey);
           if (lock.isInTransition()) {
             writer.writeKey(lock.predecessorKey);
-            writer.writeStrings(lock.waitingChannelNames);
-          }
+            writer.writeStrings(lock.waitingChannelNames); }
+writer.writeStrings(lock.queuedChannelNames);
         }
       };
 
@@ -50,6 +53,7 @@ public final class StartLock {
   private long transitionKey;
   private long predecessorKey;
   private List<String> waitingChannelNames = List.of();
+private List<String> queuedChannelNames = List.of();
 
   StartLock(String processId) {
     this.processId = processId;
@@ -96,10 +100,20 @@ public final class StartLock {
   }
 
   public void addWaitingChannel(String name) {
-    if (!waitingChannelNames.contains(name)) {
-      waitingChannelNames = new ArrayList<>(waitingChannelNames);
-      waitingChannelNames.add(name);
-    }
+    waitingChannelNames = addName(waitingChannelNames, name);
+  }
+
+  /** Returns the channels in which a start message may wait for this lock. */
+  public List<String> getQueuedChannelNames() {
+    return queuedChannelNames;
+  }
+
+  public void addQueuedChannel(String name) {
+    queuedChannelNames = addName(queuedChannelNames, name);
+  }
+
+  public void retainQueuedChannels(Predicate<String> filter) {
+    queuedChannelNames = queuedChannelNames.stream().filter(filter).toList();
   }
 
   public void release(long instanceKey) {
@@ -122,5 +136,9 @@ public final class StartLock {
     if (!isInTransition()) {
       transitionKey = messageKey;
     }
+  }
+
+  private static List<String> addName(List<String> names, String name) {
+    return names.contains(name) ? names : Stream.concat(names.stream(), Stream.of(name)).toList();
   }
 }
