@@ -1,6 +1,5 @@
 package io.tierflow.engine;
 
-import io.tierflow.engine.execution.start.SuspendedStarts;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.engine.api.Engine;
@@ -27,6 +26,7 @@ import io.tierflow.engine.execution.message.CleanupRescheduler;
 import io.tierflow.engine.execution.message.Signals;
 import io.tierflow.engine.execution.start.StartTimerTasks;
 import io.tierflow.engine.execution.start.StartTimers;
+import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.engine.execution.timer.DateTimerRescheduler;
 import io.tierflow.engine.hold.GatewayCall;
 import io.tierflow.engine.hold.Holds;
@@ -146,12 +146,18 @@ public final class WorkflowEngine implements Engine {
             new ResultWaiters(host),
             new LinkedHashSet<>(),
             holds,
-            new RequestRecords(host), new SuspendedStarts(host, this::executeAction));
+            new RequestRecords(host),
+            new SuspendedStarts(host, this::executeAction));
     this.startTimerTasks = new StartTimerTasks(services);
     this.dateTimerRescheduler = new DateTimerRescheduler(services);
     this.cleanupRescheduler = new CleanupRescheduler(services);
     this.outboxes = List.of(outbox, services.signalOutbox());
-    this.dueIndexes = List.of(leases, dueTasks, services.requestRecords().getIndex(), services.suspendedStarts().getIndex());
+    this.dueIndexes =
+        List.of(
+            leases,
+            dueTasks,
+            services.requestRecords().getIndex(),
+            services.suspendedStarts().getIndex());
     List<SlotProbe.ProbedIndex> probedIndexes = new ArrayList<>(dueIndexes);
     probedIndexes.addAll(outboxes);
     probedIndexes.add(jobDispatcher);
@@ -229,7 +235,7 @@ public final class WorkflowEngine implements Engine {
     services.jobDispatcher().acquireSlots(slots);
     failedGatewayLeases.acquireSlots(slots);
     slotProbe.acquireSlots(slots);
-services.suspendedStarts().acquireSlots(slots);
+    services.suspendedStarts().acquireSlots(slots);
     cleanupRescheduler.acquireSlots(slots);
     dateTimerRescheduler.restartReview();
     startTimerSlots.set(slots.getStart(), slots.getEnd());
@@ -249,7 +255,7 @@ services.suspendedStarts().acquireSlots(slots);
     services.resultWaiters().releaseSlots(slots);
     services.holds().releaseSlots(slots);
     slotProbe.releaseSlots(slots);
-services.suspendedStarts().releaseSlots(slots);
+    services.suspendedStarts().releaseSlots(slots);
     cleanupRescheduler.releaseSlots(slots);
     dateTimerRescheduler.restartReview();
   }
@@ -274,7 +280,7 @@ services.suspendedStarts().releaseSlots(slots);
     services.resultWaiters().onTick();
     services.holds().onTick();
     startTimerTasks.onTick();
-services.suspendedStarts().onTick();
+    services.suspendedStarts().onTick();
     dateTimerRescheduler.onTick();
     cleanupRescheduler.onTick();
   }
@@ -329,7 +335,7 @@ services.suspendedStarts().onTick();
 
   private void onLatestVersionsChanged(List<String> timerProcessIds) {
     services.definitions().onDeploymentInstalled();
-services.suspendedStarts().onLatestVersionsChanged();
+    services.suspendedStarts().onLatestVersionsChanged();
     timerProcessIds.forEach(startTimerTasks::reconcileTimers);
   }
 

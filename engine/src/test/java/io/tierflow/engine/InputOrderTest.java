@@ -1,5 +1,19 @@
 package io.tierflow.engine;
 
+import static io.tierflow.engine.Models.START;
+import static io.tierflow.engine.Models.connectItems;
+import static io.tierflow.engine.Models.createBoundary;
+import static io.tierflow.engine.Models.createCatch;
+import static io.tierflow.engine.Models.createExtensions;
+import static io.tierflow.engine.Models.createJobType;
+import static io.tierflow.engine.Models.createLoop;
+import static io.tierflow.engine.Models.createMappings;
+import static io.tierflow.engine.Models.createNode;
+import static io.tierflow.engine.Models.createScript;
+import static io.tierflow.engine.Models.createTask;
+import static io.tierflow.engine.Models.createTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
@@ -14,19 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static io.tierflow.engine.Models.START;
-import static io.tierflow.engine.Models.connectItems;
-import static io.tierflow.engine.Models.createBoundary;
-import static io.tierflow.engine.Models.createCatch;
-import static io.tierflow.engine.Models.createExtensions;
-import static io.tierflow.engine.Models.createJobType;
-import static io.tierflow.engine.Models.createLoop;
-import static io.tierflow.engine.Models.createMappings;
-import static io.tierflow.engine.Models.createNode;
-import static io.tierflow.engine.Models.createScript;
-import static io.tierflow.engine.Models.createTask;
-import static io.tierflow.engine.Models.createTimer;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** An instance that waits for another slot applies its held and buffered inputs by event time. */
 class InputOrderTest extends EngineFixture {
   private static final long HOUR_MILLIS = MessageClient.HOUR_MILLIS;
@@ -36,7 +38,11 @@ class InputOrderTest extends EngineFixture {
   private static final String PADDING =
       connectItems(
           "start",
-          createNode("serviceTask", "idle", createExtensions(createJobType("idle")), createLoop(false, "", "")));
+          createNode(
+              "serviceTask",
+              "idle",
+              createExtensions(createJobType("idle")),
+              createLoop(false, "", "")));
 
   private final long startMillis = cluster.nowMillis;
 
@@ -49,9 +55,12 @@ class InputOrderTest extends EngineFixture {
         deployAndStart(
             formatItems(idleCount),
             connectItems(START, DELAY, REMOTE_WAIT, createNote("message")),
-            connectItems(createBoundary("deadline", "remoteWait", true, createDate(12_000)), createNote("deadline")),
+            connectItems(
+                createBoundary("deadline", "remoteWait", true, createDate(12_000)),
+                createNote("deadline")),
             connectItems("start", firstInput, createNote("input"), createTask("last")),
-            connectItems(createBoundary("timeout", "work", true, createDate(12_000)), createNote("timeout")),
+            connectItems(
+                createBoundary("timeout", "work", true, createDate(12_000)), createNote("timeout")),
             PADDING);
     Request.Builder request =
         input.equals("job")
@@ -80,7 +89,8 @@ class InputOrderTest extends EngineFixture {
         deployAndStart(
             "{}",
             connectItems(START, DELAY, REMOTE_WAIT),
-            connectItems("start", createTask("work"), createWait("wait", "k"), createTask("received")));
+            connectItems(
+                "start", createTask("work"), createWait("wait", "k"), createTask("received")));
     long jobKey = client.activateJob("work").getLease().getJobKey();
     client.publishMessage("scan", "k", ttlMillis, "{}");
     cluster.blockedSlots.add(REMOTE_SLOT);
@@ -91,7 +101,8 @@ class InputOrderTest extends EngineFixture {
     cluster.blockedSlots.clear();
     client.waitForResponse(callId);
 
-    assertThat(client.getActiveElementIds(instanceKey)).containsExactlyInAnyOrder("remoteWait", expectedId);
+    assertThat(client.getActiveElementIds(instanceKey))
+        .containsExactlyInAnyOrder("remoteWait", expectedId);
   }
 
   @Test
@@ -99,18 +110,21 @@ class InputOrderTest extends EngineFixture {
     long instanceKey =
         deployAndStart(
             formatItems(20_000),
-            connectItems(START, createTask("work"), createScript("each", "last", "=item", createLoop(true, "", ""))),
+            connectItems(
+                START,
+                createTask("work"),
+                createScript("each", "last", "=item", createLoop(true, "", ""))),
             connectItems("start", createTask("other")));
     long jobKey = client.activateJob("work").getLease().getJobKey();
     long otherKey = client.activateJob("other").getLease().getJobKey();
     cluster.pauseTasks();
     client.submitHeldRequest(client.createCompleteRequest(jobKey, "{}"));
     runTasksSlowlyUntil(() -> cluster.nowMillis >= startMillis + 100);
-client.submitHeldRequest(client.createCompleteRequest(otherKey, "{}"));
+    client.submitHeldRequest(client.createCompleteRequest(otherKey, "{}"));
 
-runTasksSlowlyUntil(() -> cluster.nowMillis >= startMillis + 400);
+    runTasksSlowlyUntil(() -> cluster.nowMillis >= startMillis + 400);
 
-assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
+    assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
     cluster.resumeTasks();
     assertThat(client.isRunning(instanceKey)).isFalse();
   }
@@ -123,9 +137,12 @@ assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
         deployAndStart(
             formatItems(idleCount),
             connectItems(START, createCatch("first", createDate(5_000)), REMOTE_WAIT),
-            connectItems("start", DELAY, createCatch("second", createDate(11_000)), createNote("second")),
+            connectItems(
+                "start", DELAY, createCatch("second", createDate(11_000)), createNote("second")),
             connectItems("start", createTask("work"), createNote("job")),
-            connectItems(createBoundary("deadline", "work", true, createDate(13_000)), createNote("deadline")),
+            connectItems(
+                createBoundary("deadline", "work", true, createDate(13_000)),
+                createNote("deadline")),
             PADDING);
     long jobKey = client.activateJob("work").getLease().getJobKey();
     cluster.blockedSlots.add(REMOTE_SLOT);
@@ -156,7 +173,8 @@ assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
                     createLoop(false, "", ""),
                     connectItems(
                         createNode("startEvent", "eachStart"),
-                        createNode("receiveTask", "wait messageRef='scan'", createExtensions(mappings)),
+                        createNode(
+                            "receiveTask", "wait messageRef='scan'", createExtensions(mappings)),
                         createScript("note", "notes", "=append(notes, item)"))),
                 createTask("last")));
     List<Integer> order = new ArrayList<>(IntStream.range(0, keyCount).boxed().toList());
@@ -178,10 +196,14 @@ assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
   @ParameterizedTest
   @ValueSource(ints = {3, 40, 300})
   void earliestPastDateOfManyElementsFiresFirst(int itemCount) {
-    long instanceKey = deployAndStart(formatItems(itemCount), connectItems(START, createPastDates("each", ""), createTask("last")));
+    long instanceKey =
+        deployAndStart(
+            formatItems(itemCount),
+            connectItems(START, createPastDates("each", ""), createTask("last")));
 
     assertThat(client.getVariables(instanceKey).get("notes"))
-        .isEqualTo(IntStream.range(0, itemCount).boxed().toList().reversed().toString().replace(" ", ""));
+        .isEqualTo(
+            IntStream.range(0, itemCount).boxed().toList().reversed().toString().replace(" ", ""));
     assertThat(cluster.countRecords()).doesNotContainKey(RecordKind.TREE_NODE);
   }
 
@@ -196,7 +218,14 @@ assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
             connectItems("start", createPastDates("each", ""), createTask("last")));
 
     assertThat(client.getVariables(instanceKey).get("notes"))
-        .isEqualTo(IntStream.range(0, 300).boxed().toList().reversed().toString().replace(" ", "").replace("[", "[299,"));
+        .isEqualTo(
+            IntStream.range(0, 300)
+                .boxed()
+                .toList()
+                .reversed()
+                .toString()
+                .replace(" ", "")
+                .replace("[", "[299,"));
     client.cancelInstance(instanceKey);
     cluster.assertNoRecordRemains();
   }
@@ -229,7 +258,10 @@ assertThat(cluster.watermarkMillis).isEqualTo(startMillis + 100);
   }
 
   private static String createWait(String id, String key) {
-    return createNode("receiveTask", id + " messageRef='scan'", createExtensions(createMappings("input key=\"" + key + "\"")));
+    return createNode(
+        "receiveTask",
+        id + " messageRef='scan'",
+        createExtensions(createMappings("input key=\"" + key + "\"")));
   }
 
   private static String createNote(String text) {

@@ -1,8 +1,5 @@
 package io.tierflow.engine;
 
-import io.tierflow.engine.codec.RecordKind;
-import java.util.List;
-import java.util.stream.IntStream;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createCatch;
@@ -12,9 +9,12 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.protocol.schema.Response;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -113,9 +113,12 @@ class StartMessageTest extends EngineFixture {
     cluster.runFor(100);
 
     for (int number = expectedNumber; number == 2 || number == 3; number++) {
-      assertThat(client.completeJob("work", "{}")).containsEntry("number", Integer.toString(number));
+      assertThat(client.completeJob("work", "{}"))
+          .containsEntry("number", Integer.toString(number));
     }
-    assertThat(client.findInstances("k")).as("instances of a message that had no start event").isEmpty();
+    assertThat(client.findInstances("k"))
+        .as("instances of a message that had no start event")
+        .isEmpty();
     cluster.assertNoRecordRemains();
   }
 
@@ -124,7 +127,8 @@ class StartMessageTest extends EngineFixture {
     String bothEvents =
         createProcess(
             PROCESS,
-            connectItems(createNode("startEvent", "start", createMessage("order")), createTask("work")),
+            connectItems(
+                createNode("startEvent", "start", createMessage("order")), createTask("work")),
             connectItems(createNode("startEvent", "otherStart", createMessage("scan")), "work"));
     client.deployResource(bothEvents);
     client.publishMessage("order", "k", 0, "{'number':1}");

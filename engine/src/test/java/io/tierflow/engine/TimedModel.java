@@ -1,13 +1,5 @@
 package io.tierflow.engine;
 
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.stream.IntStream;
 import static io.tierflow.engine.Models.START;
 import static io.tierflow.engine.Models.connectItems;
 import static io.tierflow.engine.Models.createBoundary;
@@ -22,11 +14,21 @@ import static io.tierflow.engine.Models.createProcess;
 import static io.tierflow.engine.Models.createScript;
 import static io.tierflow.engine.Models.createTask;
 import static io.tierflow.engine.Models.createTimer;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+
 /**
  * A random process of waits, dates, joins and deadlines, with the messages for its waits. Dates,
  * publications and expiries are at least 2 s apart, which exceeds the tolerance between two clocks.
- * Each element that a token passes sets a variable. A separate branch has one idle job per item, until
- * the message "stop".
+ * Each element that a token passes sets a variable. A separate branch has one idle job per item,
+ * until the message "stop".
  */
 final class TimedModel {
   static final long END_MILLIS = 200_000;
@@ -54,7 +56,11 @@ final class TimedModel {
     String lastId = addBlock(body, "delay", 3);
     body.append(connectItems(lastId, createTask("last")));
     String idleJobs =
-        createNode("serviceTask", "idle", createExtensions(createJobType("idle")), createLoop(false, "", ""));
+        createNode(
+            "serviceTask",
+            "idle",
+            createExtensions(createJobType("idle")),
+            createLoop(false, "", ""));
     body.append(connectItems("start", idleJobs));
     body.append(createBoundary("stopIdle", "idle", true, createMessage("stop")));
     xml = createProcess("process", body.toString());
@@ -73,7 +79,12 @@ final class TimedModel {
     String id = "e" + elementCount++;
     int kind = depth == 0 || unusedMillis.size() < 30 ? random.nextInt(10) : 7 + random.nextInt(16);
     switch (kind) {
-      case 0, 1 -> body.append(connectItems(previousId, createCatch(id + "Timer", createRandomTimer()), createScript(id, id, "=true")));
+      case 0, 1 ->
+          body.append(
+              connectItems(
+                  previousId,
+                  createCatch(id + "Timer", createRandomTimer()),
+                  createScript(id, id, "=true")));
       case 2 -> addRace(body, previousId, id);
       case 3 -> body.append(connectItems(previousId, createParallelWaits(id)));
       case 4, 5, 6, 7, 8, 9 -> body.append(connectItems(previousId, createReceiveTask(id)));
@@ -116,7 +127,11 @@ final class TimedModel {
     body.append(connectItems(previousId, createTask(id + "Race")));
     body.append(createNode("exclusiveGateway", id));
     for (String eventId : List.of(id + "First", id + "Second")) {
-      body.append(connectItems(createBoundary(eventId, id + "Race", true, createDate(takeMillis())), createScript(eventId + "Won", eventId, "=true"), id));
+      body.append(
+          connectItems(
+              createBoundary(eventId, id + "Race", true, createDate(takeMillis())),
+              createScript(eventId + "Won", eventId, "=true"),
+              id));
     }
   }
 
@@ -126,8 +141,10 @@ final class TimedModel {
     for (int item = 1; item <= LOOP_SIZE; item++) {
       addPublication(times.get(random.nextInt(3)), id + "k" + item, MessageClient.HOUR_MILLIS);
     }
-    String mappings = createMappings("input key=\"" + id + "k\" + string(item)", "output last=value");
-    String loop = createLoop(false, "", "").replace("=items", "=for i in 1.." + LOOP_SIZE + " return i");
+    String mappings =
+        createMappings("input key=\"" + id + "k\" + string(item)", "output last=value");
+    String loop =
+        createLoop(false, "", "").replace("=items", "=for i in 1.." + LOOP_SIZE + " return i");
     String collect = createMappings("output " + id + "=true");
     return createNode(
         "subProcess",
@@ -136,10 +153,7 @@ final class TimedModel {
         connectItems(
             createNode("startEvent", id + "Start"),
             createNode(
-                "receiveTask",
-                id + "Wait messageRef='scan'",
-                createExtensions(mappings),
-                loop)));
+                "receiveTask", id + "Wait messageRef='scan'", createExtensions(mappings), loop)));
   }
 
   private String createReceiveTask(String id) {
@@ -147,7 +161,8 @@ final class TimedModel {
     for (int count = 0; count < 2; count++) {
       long firstMillis = takeMillis();
       long secondMillis = takeMillis();
-      addPublication(Math.min(firstMillis, secondMillis), key, Math.abs(firstMillis - secondMillis));
+      addPublication(
+          Math.min(firstMillis, secondMillis), key, Math.abs(firstMillis - secondMillis));
     }
     String mappings = createMappings("input key=\"" + key + "\"", "output " + id + "=value");
     return createNode("receiveTask", id + " messageRef='scan'", createExtensions(mappings));

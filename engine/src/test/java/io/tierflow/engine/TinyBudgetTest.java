@@ -47,10 +47,10 @@ class TinyBudgetTest {
   class LateTimer extends LateTimerTest {}
 
   @Nested
-class InputOrder extends InputOrderTest {}
+  class InputOrder extends InputOrderTest {}
 
-@Nested
-class DelayedDelivery extends DelayedDeliveryTest {}
+  @Nested
+  class DelayedDelivery extends DelayedDeliveryTest {}
 
   @Nested
   class LoopResult extends LoopResultTest {}

@@ -107,7 +107,10 @@ public final class TimerProgress {
     lateTimersBySignalNames.values().forEach(timers -> timers.resetTimers(host.getTimeMillis()));
   }
 
-  /** Returns a calendar time before which no timer or held call will begin a wait for a message, or 0. */
+  /**
+   * Returns a calendar time before which no timer or held call will begin a wait for a message, or
+   * 0.
+   */
   public long getPurgeBoundMillis() {
     // Without signals, nothing else removes them.
     removeFinishedSignalTimers();
@@ -272,9 +275,10 @@ public final class TimerProgress {
       dueMillis = Math.min(dueMillis, DueIndex.getDueMillis(droppedKey));
     }
     return toCalendarMillis(instanceKey, dueMillis);
-}
+  }
 
-private long toCalendarMillis(long instanceKey, long slotMillis) {
-return SlotCommandTimes.shiftTime(slotMillis, -host.getTimeOffsetMillis(Keys.getSlot(instanceKey)));
+  private long toCalendarMillis(long instanceKey, long slotMillis) {
+    return SlotCommandTimes.shiftTime(
+        slotMillis, -host.getTimeOffsetMillis(Keys.getSlot(instanceKey)));
   }
 }

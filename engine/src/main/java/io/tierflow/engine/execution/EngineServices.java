@@ -1,6 +1,5 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.api.EngineSettings;
@@ -8,6 +7,7 @@ import io.tierflow.engine.barrier.SignalBarrier;
 import io.tierflow.engine.barrier.TimerProgress;
 import io.tierflow.engine.definition.DefinitionCache;
 import io.tierflow.engine.execution.flow.Behavior;
+import io.tierflow.engine.execution.start.SuspendedStarts;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.hold.ResultWaiters;
 import io.tierflow.engine.index.DueIndex;
@@ -38,4 +38,5 @@ public record EngineServices(
     ResultWaiters resultWaiters,
     Set<String> failedStartProcessIds,
     Holds holds,
-    RequestRecords requestRecords, SuspendedStarts suspendedStarts) {}
+    RequestRecords requestRecords,
+    SuspendedStarts suspendedStarts) {}

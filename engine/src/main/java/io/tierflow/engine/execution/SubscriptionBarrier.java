@@ -1,22 +1,22 @@
 package io.tierflow.engine.execution;
 
-import io.tierflow.engine.execution.message.DeliveryDelayEstimator;
-import io.tierflow.engine.execution.message.SiblingOrder;
-import io.tierflow.engine.execution.timer.TimerEntries;
-import io.tierflow.engine.schema.TimerId;
-import io.tierflow.engine.state.instance.BufferedBounds;
-import io.tierflow.engine.state.instance.Subscription;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.engine.execution.message.DeliveryDelayEstimator;
+import io.tierflow.engine.execution.message.SiblingOrder;
 import io.tierflow.engine.execution.start.StartLockTransitions;
+import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.execution.timer.TimerSteps;
 import io.tierflow.engine.hold.HeldAnswers;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.hold.Holds;
 import io.tierflow.engine.index.DueIndex;
 import io.tierflow.engine.schema.HeldClose;
+import io.tierflow.engine.schema.TimerId;
 import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.state.instance.BufferedBounds;
 import io.tierflow.engine.state.instance.Instance;
+import io.tierflow.engine.state.instance.Subscription;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,34 +30,34 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain StartLockTransitions successor}. Until then it applies only buffered messages, and
  * nothing that shows its state leaves. See journal/held-effects.md.
  *
- * <p>An instance applies its inputs in the order of their event times. A buffered message waits only
- * for earlier inputs, and for the answers of other channels, which never wait for an instance to
- * settle. So draining has no deadlock. {@link Execution} lists what waits for what.
+ * <p>An instance applies its inputs in the order of their event times. A buffered message waits
+ * only for earlier inputs, and for the answers of other channels, which never wait for an instance
+ * to settle. So draining has no deadlock. {@link Execution} lists what waits for what.
  */
 public final class SubscriptionBarrier {
   /** Times of two partitions that differ by less than this have no order. */
-private static final long TOLERANCE_MILLIS = DeliveryDelayEstimator.MIN_DELAY_MILLIS;
+  private static final long TOLERANCE_MILLIS = DeliveryDelayEstimator.MIN_DELAY_MILLIS;
 
-/** The result of {@link #runEarlierInput}. */
-public enum Precedence {
-/** No input precedes the message. */
-MESSAGE_IS_NEXT,
-/** The transaction has run an earlier input, which may have changed the subscription. */
-INPUT_HAS_RUN,
-/** The message stays in its channel, which repeats the delivery. */
-DEFERRED
-}
+  /** The result of {@link #runEarlierInput}. */
+  public enum Precedence {
+    /** No input precedes the message. */
+    MESSAGE_IS_NEXT,
+    /** The transaction has run an earlier input, which may have changed the subscription. */
+    INPUT_HAS_RUN,
+    /** The message stays in its channel, which repeats the delivery. */
+    DEFERRED
+  }
 
-private final Execution execution;
+  private final Execution execution;
   private final List<LocalAnswer> localAnswers = new ArrayList<>(0);
 
   /** The longest start delay of the late timers that this transaction has started. */
   private final Map<Instance, Long> timerDelayMillisByInstance = new LinkedHashMap<>(0);
 
   /** This transaction has deferred a message of these for a scan or a held input. */
-private final List<Instance> blockedInstances = new ArrayList<>(0);
+  private final List<Instance> blockedInstances = new ArrayList<>(0);
 
-/** The due time of the timer that this transaction fires, or 0. */
+  /** The due time of the timer that this transaction fires, or 0. */
   private long timerDueMillis;
 
   /**
@@ -105,10 +105,11 @@ private final List<Instance> blockedInstances = new ArrayList<>(0);
   }
 
   /**
-   * Runs the first step or timer that precedes a buffered message of {@code subscription}, or defers
-   * that message until no unknown or held input can precede it.
+   * Runs the first step or timer that precedes a buffered message of {@code subscription}, or
+   * defers that message until no unknown or held input can precede it.
    *
-   * @param publishMillis the publication by the channel's clock, or 0 in a delivery of release 0.2.0
+   * @param publishMillis the publication by the channel's clock, or 0 in a delivery of release
+   *     0.2.0
    * @param earliestMillis a time of this slot that is not after the publication
    */
   public Precedence runEarlierInput(
@@ -119,7 +120,8 @@ private final List<Instance> blockedInstances = new ArrayList<>(0);
       return Precedence.INPUT_HAS_RUN;
     }
     long leadMillis = getLeadMillis(publishMillis, earliestMillis);
-    boolean isLate = publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getMillis();
+    boolean isLate =
+        publishMillis - leadMillis - TOLERANCE_MILLIS > instance.getClock().getMillis();
     List<Subscription> siblings = SiblingOrder.listUndrained(instance, subscription, isLate);
     long timerBoundMillis = earliestMillis;
     if (siblings.size() < instance.getAttributes().getUndrainedSubscriptionCount()) {
@@ -163,11 +165,13 @@ private final List<Instance> blockedInstances = new ArrayList<>(0);
   }
 
   /** A held change runs first if it arrived before that timer was due. */
-  private Precedence runEarlierTimer(Instance instance, Subscription subscription, long boundMillis) {
+  private Precedence runEarlierTimer(
+      Instance instance, Subscription subscription, long boundMillis) {
     DueTasks dueTasks = execution.getDueTasks();
     TimerEntries entries = new TimerEntries(execution, instance);
     if (!instance.tryLoadDueElements()) {
-      TimerId entry = dueTasks.findScannedTimer(instance, boundMillis, subscription.getElementKey());
+      TimerId entry =
+          dueTasks.findScannedTimer(instance, boundMillis, subscription.getElementKey());
       if (entry == null && dueTasks.awaitsScan(instance, null, boundMillis)) {
         return Precedence.DEFERRED;
       }
@@ -343,7 +347,7 @@ private final List<Instance> blockedInstances = new ArrayList<>(0);
       instance.saveRetiredKeys(isSettled);
       if (!isSettled) {
         resumeDeferredMessages(instance);
-execution.getListedRecords().limitHeldChanges(instance);
+        execution.getListedRecords().limitHeldChanges(instance);
         TimerSteps.reportUnsettled(execution, instance, timerDueMillis);
         continue;
       }

@@ -1,6 +1,5 @@
 package io.tierflow.engine.request;
 
-import io.tierflow.runtime.KeyValue;
 import io.tierflow.engine.api.EngineHost;
 import io.tierflow.engine.codec.KeyBuilder;
 import io.tierflow.engine.codec.RecordKind;
@@ -13,6 +12,7 @@ import io.tierflow.engine.state.message.Mailbox;
 import io.tierflow.protocol.schema.PublishMessage;
 import io.tierflow.protocol.schema.Request;
 import io.tierflow.runtime.KeyRange;
+import io.tierflow.runtime.KeyValue;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,9 @@ final class PublicationGate {
   private final PublishMessage command;
 
   /**
-   * A publication's position among the instances that are stored outside its key's mailbox. It passes
-   * each once, or two instances with overdue timers could pass it back and forth without end.
+   * A publication's position among the instances that are stored outside its key's mailbox. It
+   * passes each once, or two instances with overdue timers could pass it back and forth without
+   * end.
    *
    * @param remainingKeys the instances of the current page that it has not passed
    * @param nextRange the range of the further pages, or null if there are none
@@ -66,7 +67,7 @@ final class PublicationGate {
 
   /** Scans the first page of {@code range}, and submits a task for it. */
   void scanNextPage(KeyRange range, Function<Cursor, EngineHost.Task> createTask) {
-    
+
     execution.getTransaction().runAfterSuccess(() -> startScan(call, range, createTask));
   }
 
@@ -84,7 +85,9 @@ final class PublicationGate {
       InstanceRef ref = InstanceRef.newBuilder().setInstanceKey(key).build();
       Instance instance = key == 0 ? null : execution.getState().findInstance(ref);
       if (instance != null
-          && execution.getSubscriptionBarrier().hasUnfinishedTimer(instance, command.getName(), source)) {
+          && execution
+              .getSubscriptionBarrier()
+              .hasUnfinishedTimer(instance, command.getName(), source)) {
         return new AwaitedInstance(
             instance, new Cursor(placedKeys.subList(index, placedKeys.size()), cursor.nextRange()));
       }

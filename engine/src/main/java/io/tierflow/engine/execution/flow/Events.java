@@ -133,8 +133,10 @@ public final class Events {
         if (filter.test(owner.getDefinition().getNode(timer.getEventIndex()))) {
           new TimerEntries(execution, owner.getInstance()).cancelTimer(owner, timer);
         } else {
-          record.addTimers(timer); } }
-new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
+          record.addTimers(timer);
+        }
+      }
+      new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
     }
     execution.getSubscriptions().detachSubscriptions(owner, filter);
   }
@@ -190,7 +192,7 @@ new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
       TimerRecord timer = timers.get(index);
       if (timer.getEventIndex() == eventIndex && timer.getDueMillis() == dueMillis) {
         owner.editDetails().removeTimers(index);
-new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
+        new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
         runTimerStep(owner, timer);
         return;
       }
@@ -285,8 +287,8 @@ new TimerEntries(execution, owner.getInstance()).updateLateTimers(owner);
       TimerRecord started = new Timers(execution.getTransaction()).recordStartDelay(owner, timer);
       owner.editDetails().addTimers(started);
       TimerEntries entries = new TimerEntries(execution, owner.getInstance());
-entries.addTimer(owner, started);
-entries.updateLateTimers(owner);
+      entries.addTimer(owner, started);
+      entries.updateLateTimers(owner);
       execution.getSubscriptionBarrier().onTimerStarted(owner.getInstance(), started);
     }
   }

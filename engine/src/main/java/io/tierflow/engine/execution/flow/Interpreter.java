@@ -1,6 +1,5 @@
 package io.tierflow.engine.execution.flow;
 
-import io.tierflow.engine.execution.timer.TimerEntries;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.expression.EvaluationException;
 import io.tierflow.bpmn.expression.LimitExceededException;
@@ -14,6 +13,7 @@ import io.tierflow.engine.codec.Records;
 import io.tierflow.engine.execution.ErrorType;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.StepFailure;
+import io.tierflow.engine.execution.timer.TimerEntries;
 import io.tierflow.engine.state.WorkBudget;
 import io.tierflow.engine.state.instance.Element;
 import io.tierflow.engine.state.instance.ElementState;
@@ -242,11 +242,14 @@ public final class Interpreter {
         removals.runRemovals();
       }
       Instance instance = stepQueue.getInstance();
-      if (stepQueue.isEmpty() && instance.hasLateTimers() && !new TimerEntries(execution, instance).tryPruneLateTimers()) {
+      if (stepQueue.isEmpty()
+          && instance.hasLateTimers()
+          && !new TimerEntries(execution, instance).tryPruneLateTimers()) {
         // This step has no effect, but keeps the instance unsettled until the pruning has ended.
         stepQueue.addElement(instance.getRoot());
       }
-      if (stepQueue.isEmpty()) { stepQueue.isRunnable = false;
+      if (stepQueue.isEmpty()) {
+        stepQueue.isRunnable = false;
         stepQueue.endRun();
         runnableStepQueues.remove(stepQueue);
       }

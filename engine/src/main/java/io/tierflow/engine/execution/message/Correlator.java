@@ -1,6 +1,5 @@
 package io.tierflow.engine.execution.message;
 
-import java.util.function.BiConsumer;
 import io.tierflow.engine.codec.RecordKind;
 import io.tierflow.engine.definition.Definitions;
 import io.tierflow.engine.execution.Execution;
@@ -25,6 +24,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,11 +213,13 @@ public final class Correlator {
     updateDelivery(address, Deliveries::repeatDelivery);
   }
 
-  private void updateDelivery(SubscriptionAddress address, BiConsumer<Deliveries, Subscriber> update) {
+  private void updateDelivery(
+      SubscriptionAddress address, BiConsumer<Deliveries, Subscriber> update) {
     Channel channel = getChannel(address);
     Subscriber subscriber = channel.findSubscriber(address.getKey());
     if (subscriber != null) {
-      update.accept(new Deliveries(execution, channel, channel.getGroup(address.getProcessId())), subscriber);
+      update.accept(
+          new Deliveries(execution, channel, channel.getGroup(address.getProcessId())), subscriber);
       requestMatch(channel, address);
     }
   }
@@ -400,7 +402,9 @@ public final class Correlator {
       return false;
     }
     StartSubscription start =
-        message.getKey() == publishedKey ? publishedStarts.get(processId) : findStart(channel, processId);
+        message.getKey() == publishedKey
+            ? publishedStarts.get(processId)
+            : findStart(channel, processId);
     if (start == null) {
       execution.getServices().suspendedStarts().addEntry(execution, channel, processId, message);
       return true;
@@ -418,8 +422,8 @@ public final class Correlator {
 
     group.setStartPosition(message.getPosition() + 1);
     consumeStartMessage(channel, group, message);
-      new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
-      startByMessage(start, channel, message);
+    new ExpiredMessages(execution, channel).onConsumed(message.getPosition());
+    startByMessage(start, channel, message);
     if (group.getStartPosition() == log.getEndPosition()) {
       group.setStartPosition(0);
     } else {

@@ -1,10 +1,10 @@
 package io.tierflow.engine.execution.message;
 
-import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.SubscriptionBarrier;
+import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
 import io.tierflow.engine.schema.Delivery;
@@ -179,7 +179,8 @@ final class Deliveries {
           Keys.getSlot(subscriber.getKey()),
           SlotCommand.newBuilder()
               .setSubscription(createAddress(subscriber))
-              .setSentAtMillis(execution.getTimeMillis()).setBufferedFromMillis(publishMillis));
+              .setSentAtMillis(execution.getTimeMillis())
+              .setBufferedFromMillis(publishMillis));
     }
   }
 
@@ -264,7 +265,8 @@ final class Deliveries {
       }
     } else {
       long publishMillis = message.getPublishTimeMillis();
-      Precedence precedence = subscriptionBarrier.runEarlierInput(instance, subscription, publishMillis, publishMillis);
+      Precedence precedence =
+          subscriptionBarrier.runEarlierInput(instance, subscription, publishMillis, publishMillis);
       if (precedence != Precedence.MESSAGE_IS_NEXT) {
         // The subscription's open is in the outbox, and its resend repeats a deferred matching.
         return precedence == Precedence.DEFERRED ? Outcome.WAITING : Outcome.DELIVERED;

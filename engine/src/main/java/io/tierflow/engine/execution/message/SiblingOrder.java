@@ -88,7 +88,8 @@ public final class SiblingOrder {
     if (loadsOthers) {
       instance.loadSubscriptionsIfFew();
     }
-    Element process = requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
+    Element process =
+        requireNonNull(instance.findElement(subscription.getElementKey())).getProcess();
     return instance.getLoadedSubscriptions().stream()
         .filter(other -> !other.isDrained() && !other.getName().equals(MainKeys.CHANNEL_NAME))
         .filter(other -> other.getCorrelationKey().equals(subscription.getCorrelationKey()))
@@ -96,7 +97,8 @@ public final class SiblingOrder {
         .toList();
   }
 
-  private static boolean isOwnedByProcess(Instance instance, Subscription subscription, long processKey) {
+  private static boolean isOwnedByProcess(
+      Instance instance, Subscription subscription, long processKey) {
     Element owner = instance.findElement(subscription.getElementKey());
     return owner != null && owner.getProcess().getKey() == processKey;
   }

@@ -191,7 +191,8 @@ public final class Signals {
     EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
     execution
         .getSubscriptionBarrier()
-        .tryHoldInput(instance, new HeldInputs.Input(outboxId, 0, task, HeldInputs.Effect.CHANGE, 0));
+        .tryHoldInput(
+            instance, new HeldInputs.Input(outboxId, 0, task, HeldInputs.Effect.CHANGE, 0));
     return true;
   }
 

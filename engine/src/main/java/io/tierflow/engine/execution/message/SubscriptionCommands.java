@@ -1,13 +1,11 @@
 package io.tierflow.engine.execution.message;
 
 import io.tierflow.engine.api.EngineHost;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import io.tierflow.engine.execution.EngineServices;
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.execution.SlotCommands;
 import io.tierflow.engine.execution.SubscriptionBarrier;
+import io.tierflow.engine.execution.SubscriptionBarrier.Precedence;
 import io.tierflow.engine.hold.HeldInputs;
 import io.tierflow.engine.outbox.Outbox;
 import io.tierflow.engine.schema.DeliveredMessage;
@@ -19,6 +17,8 @@ import io.tierflow.engine.schema.SlotCommand;
 import io.tierflow.engine.schema.SubscriptionAddress;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.instance.Subscription;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +98,8 @@ public final class SubscriptionCommands {
       long publishMillis = command.getBufferedFromMillis();
       execution
           .getSubscriptionBarrier()
-          .recordBufferedBound(instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
+          .recordBufferedBound(
+              instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
     }
   }
 
@@ -115,8 +116,9 @@ public final class SubscriptionCommands {
   }
 
   /**
-   * Applies and answers buffered messages although the instance is unsettled, because settling waits
-   * for that answer. They wait only for earlier inputs, and for the registration of a new sibling.
+   * Applies and answers buffered messages although the instance is unsettled, because settling
+   * waits for that answer. They wait only for earlier inputs, and for the registration of a new
+   * sibling.
    */
   private void applyBuffered(Instance instance, Subscription subscription) {
     long selectionKey = command.getDelivery().getSelectionKey();
@@ -124,7 +126,10 @@ public final class SubscriptionCommands {
     while (!messages.isEmpty() && !isOutdated(instance, subscription)) {
       long publishMillis = messages.getFirst().getPublishTimeMillis();
       Precedence precedence =
-          execution.getSubscriptionBarrier().runEarlierInput(instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
+          execution
+              .getSubscriptionBarrier()
+              .runEarlierInput(
+                  instance, subscription, publishMillis, estimateEarliestMillis(publishMillis));
       if (precedence == Precedence.DEFERRED) {
         if (hasAppliedAny(subscription)) {
           answerAccepted(subscription);
@@ -132,8 +137,9 @@ public final class SubscriptionCommands {
         return;
       }
       SiblingOrder.getDrainingKey(instance, address.getCorrelationKey());
-if ((precedence == Precedence.MESSAGE_IS_NEXT
-              && !applyMessage(instance, subscription, messages.removeFirst(), execution.getTimeMillis()))
+      if ((precedence == Precedence.MESSAGE_IS_NEXT
+              && !applyMessage(
+                  instance, subscription, messages.removeFirst(), execution.getTimeMillis()))
           || findSubscription(instance) == null
           || !execution.getState().getBudget().allowsDelivery()) {
         break;
@@ -218,13 +224,17 @@ if ((precedence == Precedence.MESSAGE_IS_NEXT
       holdDelivery(instance, subscription);
       return;
     }
-    if (hasAppliedAny(subscription) &&  !unapplied.isEmpty()) {
+    if (hasAppliedAny(subscription) && !unapplied.isEmpty()) {
       // The next message may leave the instance unsettled, which must not delay this answer.
       answerAccepted(subscription);
     }
     for (DeliveredMessage message : unapplied) {
-      applyMessage(instance, subscription, message, subscriptionBarrier.getArrivalMillis(instance, getSource()));
-execution.runUntilIdle();
+      applyMessage(
+          instance,
+          subscription,
+          message,
+          subscriptionBarrier.getArrivalMillis(instance, getSource()));
+      execution.runUntilIdle();
       if (findSubscription(instance) == null) {
         answerDeferred();
         return;
@@ -254,7 +264,7 @@ execution.runUntilIdle();
             ? message.getMatchTimeMillis()
             : DeliveryDelayEstimator.estimateStartMillis(
                 message.getMatchTimeMillis(), command.getSentAtMillis(), arrivalMillis);
-return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
+    return execution.getSubscriptions().applyMessage(instance, subscription, message, startMillis)
         && findSubscription(instance) != null;
   }
 
@@ -262,11 +272,14 @@ return execution.getSubscriptions().applyMessage(instance, subscription, message
   private void holdDelivery(Instance instance, Subscription subscription) {
     answerDeferred();
     // The answer for an applied message needs a settled instance.
-    HeldInputs.Effect effect = hasAppliedAny(subscription) ? HeldInputs.Effect.NONE : HeldInputs.Effect.CHANGE;
+    HeldInputs.Effect effect =
+        hasAppliedAny(subscription) ? HeldInputs.Effect.NONE : HeldInputs.Effect.CHANGE;
     EngineHost.Task task = SlotCommands.createTask(execution.getServices(), command);
     execution
         .getSubscriptionBarrier()
-        .tryHoldInput(instance, new HeldInputs.Input(getSource(), command.getSerializedSize(), task, effect, 0));
+        .tryHoldInput(
+            instance,
+            new HeldInputs.Input(getSource(), command.getSerializedSize(), task, effect, 0));
   }
 
   private boolean hasAppliedAny(Subscription subscription) {

@@ -209,13 +209,14 @@ public final class Subscriptions {
 
   /**
    * Triggers the subscription's event and runs the resulting steps. If its element is terminated
-   * but not yet removed, closes the subscription instead and returns false. No input may precede the message.
+   * but not yet removed, closes the subscription instead and returns false. No input may precede
+   * the message.
    *
    * @param startMillis when the waits that the message causes begin, in this slot's time
    */
   boolean applyMessage(
       Instance instance, Subscription subscription, DeliveredMessage message, long startMillis) {
-    
+
     Element owner = requireNonNull(instance.findElement(subscription.getElementKey()));
     boolean isLive = owner.isLive();
     if (isLive) {
@@ -235,13 +236,22 @@ public final class Subscriptions {
     return isLive;
   }
 
-  /** Asks the channel of an undrained subscription to repeat its delivery. Must follow {@link #storeOpens}. */
+  /**
+   * Asks the channel of an undrained subscription to repeat its delivery. Must follow {@link
+   * #storeOpens}.
+   */
   public void resumeDelivery(long subscriptionKey) {
     OutboxRecord open =
-        requireNonNull(execution.getServices().outbox().findEntry(execution.getTransaction(), subscriptionKey));
+        requireNonNull(
+            execution
+                .getServices()
+                .outbox()
+                .findEntry(execution.getTransaction(), subscriptionKey));
     execution.sendSlotCommand(
         open.getTargetSlot(),
-        SlotCommand.newBuilder().setSubscription(open.getCommand().getSubscription()).setResumeDelivery(true));
+        SlotCommand.newBuilder()
+            .setSubscription(open.getCommand().getSubscription())
+            .setResumeDelivery(true));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.tierflow.engine.execution.start;
 
-import io.tierflow.engine.state.message.UnansweredStarts;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.codec.RecordKind;
@@ -12,6 +11,7 @@ import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
+import io.tierflow.engine.state.message.UnansweredStarts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * answer waits for them. An instance that settles in the starting transaction costs no record.
  */
 public final class PendingStarts {
-  
 
   private final Execution execution;
   private final List<LocalStart> uncountedStarts = new ArrayList<>(0);
@@ -64,7 +63,9 @@ public final class PendingStarts {
     BufferedMessage message = unansweredMessagesByKey.get(messageKey);
     if (message != null && !record.hasUnansweredPosition()) {
       UnansweredStarts unanswered = execution.getState().getChannel(channel).getUnansweredStarts();
-      record.setUnansweredPosition(message.getPosition()).setGenerationId(unanswered.addMessage(message));
+      record
+          .setUnansweredPosition(message.getPosition())
+          .setGenerationId(unanswered.addMessage(message));
     }
     putRecord(messageKey, record.setInstanceCount(record.getInstanceCount() + 1));
   }

@@ -1,7 +1,5 @@
 package io.tierflow.engine.execution.start;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.engine.execution.Execution;
@@ -19,6 +17,8 @@ import io.tierflow.engine.state.message.StartLock;
 import io.tierflow.engine.state.message.SubscriberGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,8 @@ public final class StartLockTransitions {
     Mailbox mailbox = execution.getState().getMailbox(instance.getPlacementKey());
     StartLock lock = requireNonNull(mailbox.findStartLock(processId));
     lock.release(instance.getKey());
-lock.retainQueuedChannels(name -> mailbox.getChannel(name).getGroup(processId).getStartPosition() != 0);
+    lock.retainQueuedChannels(
+        name -> mailbox.getChannel(name).getGroup(processId).getStartPosition() != 0);
     List<Channel> channels = listStartChannels(mailbox, processId);
     requestStarts(channels, processId);
     if (lock.getPredecessorKey() != 0) {
@@ -114,7 +115,8 @@ lock.retainQueuedChannels(name -> mailbox.getChannel(name).getGroup(processId).g
   void resumeStarts(Mailbox mailbox, String processId) {
     NavigableMap<Long, Channel> channelsByMessageKey = new TreeMap<>();
     for (Channel channel : listStartChannels(mailbox, processId)) {
-      BufferedMessage message = execution.getCorrelator().findStartMessage(channel, channel.getGroup(processId));
+      BufferedMessage message =
+          execution.getCorrelator().findStartMessage(channel, channel.getGroup(processId));
       if (message != null) {
         channelsByMessageKey.put(message.getKey(), channel);
       }
@@ -203,8 +205,11 @@ lock.retainQueuedChannels(name -> mailbox.getChannel(name).getGroup(processId).g
     lock.finishTransition(holderKey);
     if (holderKey == 0) {
       mailbox.removeStartLock(lock);
-// The latest version may lack the start events of these channels, whose matching suspends them.
-requestStarts(lock.getQueuedChannelNames().stream().map(mailbox::getChannel).toList(), lock.getProcessId());
+      // The latest version may lack the start events of these channels, whose matching suspends
+      // them.
+      requestStarts(
+          lock.getQueuedChannelNames().stream().map(mailbox::getChannel).toList(),
+          lock.getProcessId());
     }
   }
 

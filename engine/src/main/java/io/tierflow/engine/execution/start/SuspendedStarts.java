@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+
 /**
  * The index of the channels whose next start message waits for no lock, but for its start event,
  * which the latest version of the process lacks. Each installation and each acquired slot makes it
@@ -68,7 +69,8 @@ public final class SuspendedStarts {
   }
 
   /** Repeating this for the same {@code message} adds no entry. */
-  public void addEntry(Execution execution, Channel channel, String processId, BufferedMessage message) {
+  public void addEntry(
+      Execution execution, Channel channel, String processId, BufferedMessage message) {
     Transaction transaction = execution.getTransaction();
     // The TTL of a message that is still held may begin at any time.
     long dueMillis =
@@ -77,7 +79,11 @@ public final class SuspendedStarts {
             : execution.getTimeMillis() + Math.max(1, message.getTimeToLiveMillis());
     index.putEntry(
         transaction,
-        index.startKey(transaction.getSlot(), dueMillis).addLong(message.getKey()).addString(processId).build(),
+        index
+            .startKey(transaction.getSlot(), dueMillis)
+            .addLong(message.getKey())
+            .addString(processId)
+            .build(),
         SuspendedStart.newBuilder().setChannel(channel.getRef()).setProcessId(processId).build());
   }
 
@@ -101,11 +107,16 @@ public final class SuspendedStarts {
     if (remainingRanges.isEmpty() && !unscannedSlots.isEmpty()) {
       unscannedSlots.stream()
           .filter(index::mayHaveEntries)
-          .forEach(slot -> remainingRanges.add(RecordKind.SUSPENDED_START.startKey(slot).buildRange()));
+          .forEach(
+              slot -> remainingRanges.add(RecordKind.SUSPENDED_START.startKey(slot).buildRange()));
       unscannedSlots.clear();
     }
     if (!remainingRanges.isEmpty()) {
-      scanPages(Stream.generate(remainingRanges::poll).limit(SLOTS_PER_SCAN).filter(Objects::nonNull).toList());
+      scanPages(
+          Stream.generate(remainingRanges::poll)
+              .limit(SLOTS_PER_SCAN)
+              .filter(Objects::nonNull)
+              .toList());
     }
   }
 
@@ -145,7 +156,11 @@ public final class SuspendedStarts {
     }
     String processId = entry.getProcessId();
     boolean hasStartEvent =
-        state.getDefinitions().readLatest(processId).getStartMessageNamesList().contains(entry.getChannel().getName());
+        state
+            .getDefinitions()
+            .readLatest(processId)
+            .getStartMessageNamesList()
+            .contains(entry.getChannel().getName());
     if (hasStartEvent || DueIndex.getDueMillis(key) <= execution.getTimeMillis()) {
       execution.getTransaction().delete(key);
       Channel channel = state.getChannel(entry.getChannel());

@@ -101,7 +101,7 @@ public final class DateTimerRescheduler {
         entries.cancelTimer(owner, timer);
         owner.editDetails().setTimers(index, moved);
         entries.addTimer(owner, moved);
-entries.updateLateTimers(owner);
+        entries.updateLateTimers(owner);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.tierflow.engine.execution.timer;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tierflow.engine.execution.Execution;
 import io.tierflow.engine.schema.DueTask;
 import io.tierflow.engine.schema.ElementRef;

@@ -5,6 +5,7 @@ import io.tierflow.engine.schema.TreeEntry;
 import io.tierflow.engine.schema.TreeNode;
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * For an instance's undrained subscriptions, lower bounds of the publication times of their
  * remaining buffered messages. A subscription without a bound may have any message.

@@ -1,6 +1,5 @@
 package io.tierflow.engine.state.instance;
 
-import io.tierflow.engine.schema.TreeNode;
 import com.google.protobuf.ByteString;
 import io.tierflow.bpmn.model.FlowNode;
 import io.tierflow.bpmn.model.JobTask;
@@ -15,6 +14,7 @@ import io.tierflow.engine.schema.InstanceAttributes;
 import io.tierflow.engine.schema.InstanceRef;
 import io.tierflow.engine.schema.KeyRecord;
 import io.tierflow.engine.schema.TimerRecord;
+import io.tierflow.engine.schema.TreeNode;
 import io.tierflow.engine.state.WorkflowState;
 import io.tierflow.engine.state.message.Mailbox;
 import java.util.ArrayList;
@@ -72,10 +72,10 @@ public final class Instance {
   private final List<Long> retiredIncidentKeys = new ArrayList<>(0);
   private boolean hasEnded;
 
-/** Both are null until this transaction uses them. */
-private @Nullable MinimumTree lateTimers;
+  /** Both are null until this transaction uses them. */
+  private @Nullable MinimumTree lateTimers;
 
-private @Nullable BufferedBounds bufferedBounds;
+  private @Nullable BufferedBounds bufferedBounds;
 
   /** A key of the previous block may belong to a removal that no client may see yet. */
   private boolean mayHideRemoval;
@@ -173,7 +173,8 @@ private @Nullable BufferedBounds bufferedBounds;
    */
   public MinimumTree getLateTimers() {
     if (lateTimers == null) {
-      lateTimers = createTree(attributes.getLateTimers(), InstanceAttributes.LATE_TIMERS_FIELD_NUMBER);
+      lateTimers =
+          createTree(attributes.getLateTimers(), InstanceAttributes.LATE_TIMERS_FIELD_NUMBER);
     }
     return lateTimers;
   }
@@ -185,7 +186,8 @@ private @Nullable BufferedBounds bufferedBounds;
   public BufferedBounds getBufferedBounds() {
     if (bufferedBounds == null) {
       MinimumTree tree =
-          createTree(attributes.getBufferedBounds(), InstanceAttributes.BUFFERED_BOUNDS_FIELD_NUMBER);
+          createTree(
+              attributes.getBufferedBounds(), InstanceAttributes.BUFFERED_BOUNDS_FIELD_NUMBER);
       bufferedBounds = new BufferedBounds(attributes, tree);
     }
     return bufferedBounds;
@@ -408,7 +410,8 @@ private @Nullable BufferedBounds bufferedBounds;
 
   void removeElement(long elementKey) {
     elements.removeEntry(elementKey);
-    if (elementKey != key) { mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
+    if (elementKey != key) {
+      mayHideRemoval |= getBlockStart(elementKey) == attributes.getPreviousJobKeyBlock();
       return;
     }
     hasEnded = true;
@@ -435,8 +438,8 @@ private @Nullable BufferedBounds bufferedBounds;
     // Saving the elements invalidates their count.
     boolean hadEnded = getElementCount() == 0;
     updateTimerBound();
-saveTrees();
-RecordWriter writer =
+    saveTrees();
+    RecordWriter writer =
         new RecordWriter(
             state.getTransaction().getFeatureLevel(), stored.length + SPARE_BYTES, key);
     writer.writeLong(usedBlockKeyCount);
@@ -475,7 +478,13 @@ RecordWriter writer =
     return new MinimumTree(
         state,
         root,
-        nodeId -> state.startKey(RecordKind.TREE_NODE).addLong(key).addLong(treeId).addLong(nodeId).build());
+        nodeId ->
+            state
+                .startKey(RecordKind.TREE_NODE)
+                .addLong(key)
+                .addLong(treeId)
+                .addLong(nodeId)
+                .build());
   }
 
   private void saveTrees() {
@@ -493,9 +502,9 @@ RecordWriter writer =
   private void countUndrained(Subscription subscription, int delta) {
     if (!subscription.isDrained) {
       attributes.setUndrainedSubscriptionCount(attributes.getUndrainedSubscriptionCount() + delta);
-if (delta < 0 && mayHaveBufferedBounds()) {
-getBufferedBounds().removeBound(subscription);
-}
+      if (delta < 0 && mayHaveBufferedBounds()) {
+        getBufferedBounds().removeBound(subscription);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tierflow.engine.state.instance;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.tierflow.engine.schema.TreeEntry;
 import io.tierflow.engine.schema.TreeNode;
@@ -13,11 +15,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * An instance's map from keys to times, whose earliest entry is known without a read. It is a trie
  * over the low bits of the keys, in which an inner node has the first entry of each child. The root
- * is a field of the instance, so a small map has no record, and a change costs one record per level.
+ * is a field of the instance, so a small map has no record, and a change costs one record per
+ * level.
  */
 public final class MinimumTree {
   private static final Comparator<TreeEntry> ORDER =

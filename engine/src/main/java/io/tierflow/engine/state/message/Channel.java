@@ -62,9 +62,10 @@ public final class Channel {
             ? ChannelAttributes.newBuilder()
             : Records.mergeRecord(ChannelAttributes.newBuilder(), attributeBytes);
     if (attributes.getLegacyUnansweredStartsCount() > 0) {
-getUnansweredStarts().migrateVersion3();
-}
-this.groups = new SubscriberGroups(
+      getUnansweredStarts().migrateVersion3();
+    }
+    this.groups =
+        new SubscriberGroups(
             state,
             this,
             page -> mailbox.startKey(RecordKind.GROUP_PAGE).addString(name).addLong(page).build(),

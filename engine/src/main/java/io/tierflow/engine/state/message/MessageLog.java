@@ -136,13 +136,16 @@ public final class MessageLog {
 
   /** Returns the earliest possible expiry. The TTL of a held message has not started. */
   public long getExpiryMillis(BufferedMessage message) {
-    return message.getTimeToLiveMillis() > 0 && isHeld(message) ? getHeldExpiryMillis(message) : message.getExpiryMillis(); }
+    return message.getTimeToLiveMillis() > 0 && isHeld(message)
+        ? getHeldExpiryMillis(message)
+        : message.getExpiryMillis();
+  }
 
-/** Returns whether the TTL of {@code message} lasts beyond {@code millis}. */
-public boolean expiresAfter(BufferedMessage message, long millis) {
-// Telling whether it is held can take a read.
-return message.getExpiryMillis() > millis || getExpiryMillis(message) > millis;
-}
+  /** Returns whether the TTL of {@code message} lasts beyond {@code millis}. */
+  public boolean expiresAfter(BufferedMessage message, long millis) {
+    // Telling whether it is held can take a read.
+    return message.getExpiryMillis() > millis || getExpiryMillis(message) > millis;
+  }
 
   /** Returns a time at which the messages before {@code position} have expired, if held or not. */
   public long getExpiryBoundMillis(long position) {
@@ -209,7 +212,8 @@ return message.getExpiryMillis() > millis || getExpiryMillis(message) > millis;
         }
         // A cursor must remember a held message without a TTL, which a list still shows.
         long expiryMillis =
-            mayHaveHeldMessageBefore(message.getPosition() + 1) ? Math.max(getHeldExpiryMillis(message), message.getPublishTimeMillis())
+            mayHaveHeldMessageBefore(message.getPosition() + 1)
+                ? Math.max(getHeldExpiryMillis(message), message.getPublishTimeMillis())
                 : message.getExpiryMillis();
         skippedExpiryMillis = Math.max(skippedExpiryMillis, expiryMillis);
       }
@@ -526,7 +530,8 @@ return message.getExpiryMillis() > millis || getExpiryMillis(message) > millis;
   }
 
   private boolean mayHaveHeldMessageBefore(long position) {
-    return hasHeldMessageBefore(position) || channel.getUnansweredStarts().mayContainMessageBefore(position);
+    return hasHeldMessageBefore(position)
+        || channel.getUnansweredStarts().mayContainMessageBefore(position);
   }
 
   private long getHeldExpiryMillis(BufferedMessage message) {

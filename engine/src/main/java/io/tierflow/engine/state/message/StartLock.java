@@ -1,10 +1,10 @@
 package io.tierflow.engine.state.message;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import io.tierflow.engine.codec.RecordReader;
 import io.tierflow.engine.codec.RecordWriter;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Lets the messages of one correlation key start one instance of a process at a time. The lock is
@@ -27,10 +27,11 @@ public final class StartLock {
           lock.transitionKey = reader.readKey();
           if (lock.isInTransition()) {
             lock.predecessorKey = reader.readKey();
-            lock.waitingChannelNames = reader.readStrings(); }
-if (reader.getVersion() >= 4) {
-lock.queuedChannelNames = reader.readStrings();
-}
+            lock.waitingChannelNames = reader.readStrings();
+          }
+          if (reader.getVersion() >= 4) {
+            lock.queuedChannelNames = reader.readStrings();
+          }
           return lock;
         }
 
@@ -42,8 +43,9 @@ lock.queuedChannelNames = reader.readStrings();
           writer.writeKey(lock.transitionKey);
           if (lock.isInTransition()) {
             writer.writeKey(lock.predecessorKey);
-            writer.writeStrings(lock.waitingChannelNames); }
-writer.writeStrings(lock.queuedChannelNames);
+            writer.writeStrings(lock.waitingChannelNames);
+          }
+          writer.writeStrings(lock.queuedChannelNames);
         }
       };
 
@@ -53,7 +55,7 @@ writer.writeStrings(lock.queuedChannelNames);
   private long transitionKey;
   private long predecessorKey;
   private List<String> waitingChannelNames = List.of();
-private List<String> queuedChannelNames = List.of();
+  private List<String> queuedChannelNames = List.of();
 
   StartLock(String processId) {
     this.processId = processId;

@@ -7,11 +7,12 @@ import io.tierflow.engine.schema.StartGeneration;
 import io.tierflow.engine.state.WorkflowState;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+
 /**
  * The messages of a channel whose answers wait for the instances that they started. Their TTLs have
  * not begun. Each has a {@link PendingStartRecord}, and the channel stores only lower bounds for
- * them. It counts them in two generations, of which only the newer grows, so the bounds advance even
- * if some message is always unanswered.
+ * them. It counts them in two generations, of which only the newer grows, so the bounds advance
+ * even if some message is always unanswered.
  */
 public final class UnansweredStarts {
   private static final int MAX_GENERATION_COUNT = 2;
@@ -27,11 +28,13 @@ public final class UnansweredStarts {
   /** Counts {@code message}, and returns the id of its generation. */
   public long addMessage(BufferedMessage message) {
     long position = message.getPosition();
-long publishMillis = message.getPublishTimeMillis();
+    long publishMillis = message.getPublishTimeMillis();
     int count = attributes.getUnansweredStartsCount();
     int index = count >= MAX_GENERATION_COUNT ? count - 1 : findIndex(position);
     StartGeneration.Builder generation =
-        index < 0 ? addGeneration(position, publishMillis) : attributes.getUnansweredStartsBuilder(index);
+        index < 0
+            ? addGeneration(position, publishMillis)
+            : attributes.getUnansweredStartsBuilder(index);
     return generation
         .setMessageCount(generation.getMessageCount() + 1)
         .setFirstPosition(Math.min(generation.getFirstPosition(), position))
@@ -41,7 +44,8 @@ long publishMillis = message.getPublishTimeMillis();
 
   public void removeMessage(PendingStartRecord record) {
     int index =
-        findIndex(record.hasGenerationId() ? record.getGenerationId() : record.getUnansweredPosition());
+        findIndex(
+            record.hasGenerationId() ? record.getGenerationId() : record.getUnansweredPosition());
     if (index < 0) {
       // Record version 3 counted at most 64 messages.
       return;
@@ -67,14 +71,16 @@ long publishMillis = message.getPublishTimeMillis();
     }
     state.getBudget().chargeRead();
     PendingStartRecord record =
-        state.readRecord(RecordKind.PENDING_START.createKey(message.getKey()), PendingStartRecord.parser());
+        state.readRecord(
+            RecordKind.PENDING_START.createKey(message.getKey()), PendingStartRecord.parser());
     return record != null && record.hasUnansweredPosition();
   }
 
   /** Gives each message that a record of version 3 names a generation of its own. */
   void migrateVersion3() {
     new TreeMap<>(attributes.getLegacyUnansweredStartsMap())
-        .forEach((position, publishMillis) -> addGeneration(position, publishMillis).setMessageCount(1));
+        .forEach(
+            (position, publishMillis) -> addGeneration(position, publishMillis).setMessageCount(1));
     attributes.clearLegacyUnansweredStarts();
   }
 
