@@ -122,7 +122,10 @@ public final class MessageListing {
     while (position < log.getEndPosition()) {
       MessageLog.SearchResult result =
           log.searchMessages(
-              position, next -> next.getExpiryMillis() > nowMillis || log.isHeld(next));
+              position,
+              next ->
+                  next.getExpiryMillis() > nowMillis
+                      || channel.getUnansweredMessages().isHeld(next));
       BufferedMessage message = result.message();
       if (message == null || !hasCapacity(message)) {
         position = result.position();
@@ -155,7 +158,7 @@ public final class MessageListing {
             .setExpiryTimeMillis(
                 Math.max(message.getExpiryMillis(), message.getPublishTimeMillis()) - offsetMillis)
             .setVariables(message.getVariables());
-    view.setIsLive(channel.getLog().isHeld(message));
+    view.setIsLive(channel.getUnansweredMessages().isHeld(message));
     addConsumers(view, channel, message);
     UnconfirmedConsumers.findInstanceKeys(channel, message.getPosition())
         .forEach(unconfirmedKeys::add);
@@ -170,7 +173,7 @@ public final class MessageListing {
       if (!cursor.hasConsumed(message.getPosition())) {
         view.setIsLive(view.getIsLive() || cursor.getPendingSubscriberKey() != 0);
       } else if ((isStarting && message.getStartProcessIds().contains(group.getProcessId()))
-          || (group.isAwaitingStart() && channel.getLog().isHeld(message))) {
+          || (group.isAwaitingStart() && channel.getUnansweredMessages().isHeld(message))) {
         view.setIsLive(true);
       } else {
         view.addConsumerProcessIds(group.getProcessId());

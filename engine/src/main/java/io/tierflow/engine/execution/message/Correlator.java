@@ -448,7 +448,7 @@ public final class Correlator {
             message ->
                 message.getKey() == publishedKey
                     ? publishedStarts.containsKey(processId)
-                    : (log.expiresAfter(message, startMillis)
+                    : (channel.getUnansweredMessages().expiresAfter(message, startMillis)
                             || (livePosition != 0 && message.getPosition() >= livePosition))
                         && message.getStartProcessIds().contains(processId));
     group.setStartPosition(result.position() < log.getEndPosition() ? result.position() : 0);

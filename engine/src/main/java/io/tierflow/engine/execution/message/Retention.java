@@ -168,7 +168,7 @@ public final class Retention {
     BufferedMessage firstLive = LiveMessages.findFirstLive(channel);
     long heldMillis =
         firstLive == null ? execution.getTimeMillis() : firstLive.getPublishTimeMillis();
-    heldMillis = Math.min(heldMillis, channel.getUnansweredStarts().getFirstPublishMillis());
+    heldMillis = Math.min(heldMillis, channel.getUnansweredMessages().getFirstStartMillis());
     return Math.min(heldMillis, execution.toSlotTime(boundMillis));
   }
 }

@@ -66,7 +66,7 @@ public final class EventStarts {
   public void startOrDefer(
       StartSubscription start, Channel channel, BufferedMessage message, boolean isDistributed) {
     boolean isNew = message.getKey() == execution.getCorrelator().getPublishedKey();
-    if (isNew || channel.getLog().isHeld(message)) {
+    if (isNew || channel.getUnansweredMessages().isHeld(message)) {
       execution.getPendingStarts().recordUnanswered(message);
     }
     if (isNew) {

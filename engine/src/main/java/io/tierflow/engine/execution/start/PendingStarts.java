@@ -11,7 +11,7 @@ import io.tierflow.engine.schema.PendingStartRecord;
 import io.tierflow.engine.state.instance.Instance;
 import io.tierflow.engine.state.message.BufferedMessage;
 import io.tierflow.engine.state.message.Channel;
-import io.tierflow.engine.state.message.UnansweredStarts;
+import io.tierflow.engine.state.message.UnansweredMessages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,10 +62,11 @@ public final class PendingStarts {
         stored == null ? PendingStartRecord.newBuilder().setChannel(channel) : stored.toBuilder();
     BufferedMessage message = unansweredMessagesByKey.get(messageKey);
     if (message != null && !record.hasUnansweredPosition()) {
-      UnansweredStarts unanswered = execution.getState().getChannel(channel).getUnansweredStarts();
+      UnansweredMessages unanswered =
+          execution.getState().getChannel(channel).getUnansweredMessages();
       record
           .setUnansweredPosition(message.getPosition())
-          .setGenerationId(unanswered.addMessage(message));
+          .setGenerationId(unanswered.addStart(message));
     }
     putRecord(messageKey, record.setInstanceCount(record.getInstanceCount() + 1));
   }
@@ -82,7 +83,7 @@ public final class PendingStarts {
     if (stored.hasUnansweredPosition()) {
       long position = stored.getUnansweredPosition();
       LiveMessages.startTimeToLive(execution, channel.getLog(), position, position + 1);
-      channel.getUnansweredStarts().removeMessage(stored);
+      channel.getUnansweredMessages().removeStart(stored);
     }
     HeldAnswers answers = execution.getServices().holds().getAnswers();
     execution

@@ -62,7 +62,7 @@ public final class Channel {
             ? ChannelAttributes.newBuilder()
             : Records.mergeRecord(ChannelAttributes.newBuilder(), attributeBytes);
     if (attributes.getLegacyUnansweredStartsCount() > 0) {
-      getUnansweredStarts().migrateVersion3();
+      getUnansweredMessages().migrateVersion3();
     }
     this.groups =
         new SubscriberGroups(
@@ -111,8 +111,8 @@ public final class Channel {
     return new HiddenPages(state, this);
   }
 
-  public UnansweredStarts getUnansweredStarts() {
-    return new UnansweredStarts(state, attributes);
+  public UnansweredMessages getUnansweredMessages() {
+    return new UnansweredMessages(state, attributes);
   }
 
   /** Does the part of an upgrade that reads other records. Must precede any change. */
@@ -189,7 +189,7 @@ public final class Channel {
    */
   public boolean isMatch(Subscriber subscriber, BufferedMessage message) {
     return message.getPosition() >= subscriber.getOpenPosition()
-        || log.expiresAfter(message, subscriber.getWaitStartMillis());
+        || getUnansweredMessages().expiresAfter(message, subscriber.getWaitStartMillis());
   }
 
   /** Removes the skipped ranges that are not needed from {@code limitMillis} on. */

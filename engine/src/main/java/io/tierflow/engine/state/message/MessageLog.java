@@ -128,28 +128,11 @@ public final class MessageLog {
     return endPosition;
   }
 
-  /** Returns whether {@code message} is unanswered because it is live or starts instances. */
-  public boolean isHeld(BufferedMessage message) {
-    return hasHeldMessageBefore(message.getPosition() + 1)
-        || channel.getUnansweredStarts().containsMessage(message);
-  }
-
-  /** Returns the earliest possible expiry. The TTL of a held message has not started. */
-  public long getExpiryMillis(BufferedMessage message) {
-    return message.getTimeToLiveMillis() > 0 && isHeld(message)
-        ? getHeldExpiryMillis(message)
-        : message.getExpiryMillis();
-  }
-
-  /** Returns whether the TTL of {@code message} lasts beyond {@code millis}. */
-  public boolean expiresAfter(BufferedMessage message, long millis) {
-    // Telling whether it is held can take a read.
-    return message.getExpiryMillis() > millis || getExpiryMillis(message) > millis;
-  }
-
   /** Returns a time at which the messages before {@code position} have expired, if held or not. */
   public long getExpiryBoundMillis(long position) {
-    return mayHaveHeldMessageBefore(position) ? Long.MAX_VALUE : getMaxExpiryMillis();
+    return channel.getUnansweredMessages().mayContainMessageBefore(position)
+        ? Long.MAX_VALUE
+        : getMaxExpiryMillis();
   }
 
   /** Returns a time at which every retained message that is not held has expired. */
@@ -186,7 +169,7 @@ public final class MessageLog {
   public void appendMessage(long key, BufferedMessage message) {
     message.key = key;
     message.position = endPosition++;
-    if (!channel.isSignal() && !hasHeldMessageBefore(endPosition)) {
+    if (!channel.isSignal() && channel.getAttributes().getFirstHeldPosition() == 0) {
       channel.getAttributes().setFirstHeldPosition(message.position);
     }
     tail.add(message);
@@ -210,11 +193,7 @@ public final class MessageLog {
         if (filter.test(message)) {
           return new SearchResult(message, message.getPosition(), skippedExpiryMillis);
         }
-        // A cursor must remember a held message without a TTL, which a list still shows.
-        long expiryMillis =
-            mayHaveHeldMessageBefore(message.getPosition() + 1)
-                ? Math.max(getHeldExpiryMillis(message), message.getPublishTimeMillis())
-                : message.getExpiryMillis();
+        long expiryMillis = channel.getUnansweredMessages().getSkippedExpiryMillis(message);
         skippedExpiryMillis = Math.max(skippedExpiryMillis, expiryMillis);
       }
       position = Math.min(getEndPosition(), (page + 1) << PAGE_BITS);
@@ -522,21 +501,6 @@ public final class MessageLog {
     }
     indexedPageCount++;
     return new ExpiryTask(false, page, BufferedMessage.computePurgeTimeMillis(messages));
-  }
-
-  private boolean hasHeldMessageBefore(long position) {
-    long heldPosition = channel.getAttributes().getFirstHeldPosition();
-    return heldPosition != 0 && heldPosition < position;
-  }
-
-  private boolean mayHaveHeldMessageBefore(long position) {
-    return hasHeldMessageBefore(position)
-        || channel.getUnansweredStarts().mayContainMessageBefore(position);
-  }
-
-  private long getHeldExpiryMillis(BufferedMessage message) {
-    long ttlMillis = message.getTimeToLiveMillis();
-    return ttlMillis == 0 ? 0 : state.getTransaction().getTimeMillis() + ttlMillis;
   }
 
   /** Returns whether an expiry has changed. */

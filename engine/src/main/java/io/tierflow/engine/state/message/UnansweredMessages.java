@@ -9,24 +9,46 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /**
- * The messages of a channel whose answers wait for the instances that they started. Their TTLs have
- * not begun. Each has a {@link PendingStartRecord}, and the channel stores only lower bounds for
- * them. It counts them in two generations, of which only the newer grows, so the bounds advance
+ * The <em>held</em> messages of a channel, whose publications are unanswered and whose TTLs have
+ * therefore not begun. They are live, or wait for the instances that they started.
+ *
+ * <p>Each of the latter has a {@link PendingStartRecord}, and the channel stores only lower bounds
+ * for them. It counts them in two generations, of which only the newer grows, so the bounds advance
  * even if some message is always unanswered.
  */
-public final class UnansweredStarts {
+public final class UnansweredMessages {
   private static final int MAX_GENERATION_COUNT = 2;
 
   private final WorkflowState state;
   private final ChannelAttributes.Builder attributes;
 
-  UnansweredStarts(WorkflowState state, ChannelAttributes.Builder attributes) {
+  UnansweredMessages(WorkflowState state, ChannelAttributes.Builder attributes) {
     this.state = state;
     this.attributes = attributes;
   }
 
-  /** Counts {@code message}, and returns the id of its generation. */
-  public long addMessage(BufferedMessage message) {
+  public boolean isHeld(BufferedMessage message) {
+    if (isHeldAsLive(message.getPosition())) {
+      return true;
+    }
+    if (message.getTimeToLiveMillis() == 0 || !mayContainMessageBefore(message.getPosition() + 1)) {
+      return false;
+    }
+    state.getBudget().chargeRead();
+    PendingStartRecord record =
+        state.readRecord(
+            RecordKind.PENDING_START.createKey(message.getKey()), PendingStartRecord.parser());
+    return record != null && record.hasUnansweredPosition();
+  }
+
+  /** Returns whether the TTL of {@code message}, held or not, lasts beyond {@code millis}. */
+  public boolean expiresAfter(BufferedMessage message, long millis) {
+    return message.getExpiryMillis() > millis
+        || (getHeldExpiryMillis(message) > millis && isHeld(message));
+  }
+
+  /** Counts the start message {@code message}, and returns the id of its generation. */
+  public long addStart(BufferedMessage message) {
     long position = message.getPosition();
     long publishMillis = message.getPublishTimeMillis();
     int count = attributes.getUnansweredStartsCount();
@@ -42,7 +64,7 @@ public final class UnansweredStarts {
         .getId();
   }
 
-  public void removeMessage(PendingStartRecord record) {
+  public void removeStart(PendingStartRecord record) {
     int index =
         findIndex(
             record.hasGenerationId() ? record.getGenerationId() : record.getUnansweredPosition());
@@ -56,24 +78,26 @@ public final class UnansweredStarts {
     }
   }
 
-  /** Returns a time at or before each publication, or the maximum value if there is none. */
-  public long getFirstPublishMillis() {
+  /**
+   * Returns a time at or before the publication of each start message, or the maximum value if
+   * there is none.
+   */
+  public long getFirstStartMillis() {
     return findMinimum(StartGeneration::getFirstPublishMillis);
   }
 
   boolean mayContainMessageBefore(long position) {
-    return findMinimum(StartGeneration::getFirstPosition) < position;
+    return isHeldAsLive(position - 1) || findMinimum(StartGeneration::getFirstPosition) < position;
   }
 
-  boolean containsMessage(BufferedMessage message) {
-    if (message.getTimeToLiveMillis() == 0 || !mayContainMessageBefore(message.getPosition() + 1)) {
-      return false;
-    }
-    state.getBudget().chargeRead();
-    PendingStartRecord record =
-        state.readRecord(
-            RecordKind.PENDING_START.createKey(message.getKey()), PendingStartRecord.parser());
-    return record != null && record.hasUnansweredPosition();
+  /**
+   * Returns until when a cursor must remember that it has skipped {@code message}. That includes a
+   * held message without a TTL, which a list still shows.
+   */
+  long getSkippedExpiryMillis(BufferedMessage message) {
+    return mayContainMessageBefore(message.getPosition() + 1)
+        ? Math.max(getHeldExpiryMillis(message), message.getPublishTimeMillis())
+        : message.getExpiryMillis();
   }
 
   /** Gives each message that a record of version 3 names a generation of its own. */
@@ -82,6 +106,16 @@ public final class UnansweredStarts {
         .forEach(
             (position, publishMillis) -> addGeneration(position, publishMillis).setMessageCount(1));
     attributes.clearLegacyUnansweredStarts();
+  }
+
+  private boolean isHeldAsLive(long position) {
+    return attributes.getFirstHeldPosition() != 0 && attributes.getFirstHeldPosition() <= position;
+  }
+
+  /** Returns the earliest expiry that {@code message} has if it is held. */
+  private long getHeldExpiryMillis(BufferedMessage message) {
+    long ttlMillis = message.getTimeToLiveMillis();
+    return ttlMillis == 0 ? 0 : state.getTransaction().getTimeMillis() + ttlMillis;
   }
 
   private StartGeneration.Builder addGeneration(long position, long publishMillis) {
