@@ -3,6 +3,8 @@ package io.tierflow.export;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.history.store.Database;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
 import io.tierflow.history.stream.PermanentFailureException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -73,6 +75,10 @@ public final class PostgresDatabase implements Database {
     }
   }
 
+  /** The server does that itself. */
+  @Override
+  public void limitLog(Session writer) {}
+
   @Override
   public boolean isTimeout(SQLException failure) {
     return PSQLState.QUERY_CANCELED.getState().equals(failure.getSQLState());
@@ -94,7 +100,7 @@ public final class PostgresDatabase implements Database {
   }
 
   @Override
-  public String disableIndexes(String condition) {
-    return condition;
+  public Sql disableIndexes(Sql expression) {
+    return expression;
   }
 }

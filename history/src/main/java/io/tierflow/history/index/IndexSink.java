@@ -27,6 +27,7 @@ import java.util.List;
 
 /** Writes each batch of events to the index in one transaction with its cursor. */
 public final class IndexSink implements EventSink {
+  private final Database database;
   private final Session session;
   private final RetentionLimits limits;
   private final Tables tables;
@@ -35,8 +36,9 @@ public final class IndexSink implements EventSink {
   private long writerEpoch;
   private Cursor cursor = Cursor.getDefaultInstance();
 
-  private IndexSink(Session session, RetentionLimits limits) {
-    this.session = session;
+  private IndexSink(Database database, RetentionLimits limits) throws SQLException {
+    this.database = database;
+    this.session = new Session(database.openWriter());
     this.limits = limits;
     this.tables = new Tables(new RowCache(session));
     this.gaps = new Gaps(tables);
@@ -48,9 +50,9 @@ public final class IndexSink implements EventSink {
    */
   public static IndexSink openSink(Database database, RetentionLimits limits) throws IOException {
     try {
-      IndexSink sink = new IndexSink(new Session(database.openWriter()), limits);
+      IndexSink sink = new IndexSink(database, limits);
       try {
-        sink.acquireDatabase(database);
+        sink.acquireDatabase();
         sink.applyRetention();
         return sink;
       } catch (SQLException | IOException | RuntimeException e) {
@@ -62,7 +64,7 @@ public final class IndexSink implements EventSink {
     }
   }
 
-  private void acquireDatabase(Database database) throws SQLException {
+  private void acquireDatabase() throws SQLException {
     Schema.createTable(database, session, Table.STATUS);
     // The update comes first, because it waits for a transaction of the previous writer.
     session.executeUpdate(
@@ -180,6 +182,7 @@ public final class IndexSink implements EventSink {
     tables.flushChanges();
     positions.writeChanges(session);
     session.commitTransaction();
+    database.limitLog(session);
   }
 
   @Override

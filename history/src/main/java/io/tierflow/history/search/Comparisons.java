@@ -74,7 +74,7 @@ final class Comparisons {
     if (field.type() == Field.Type.BOOLEAN) {
       requireCondition(condition.isBoolean(), path + " must be a boolean");
       countOperator();
-      return formatSql(condition.asBoolean() ? "%s" : "NOT (%s)", field.expression());
+      return field.testFlag(condition.asBoolean());
     }
     requireCondition(field.type() != Field.Type.MAP, "The field " + path + " is not supported");
     RequestObject operators = parseOperators(path, condition);

@@ -1,6 +1,7 @@
 package io.tierflow.history.search;
 
 import static io.tierflow.history.store.Sql.formatSql;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -53,7 +54,7 @@ final class Coverage {
     ObjectNode view =
         JsonNodeFactory.instance
             .objectNode()
-            .put("completeUntil", Field.formatTime(status.getValue(Column.RESOLVED_TIME)))
+            .put("completeUntil", getCompleteUntil())
             .put("truncatedUntil", Field.formatTime(status.getValue(Column.TRUNCATION_TIME)))
             .put("hasGap", status.getNumber(Column.GAP_CHECKPOINT) > 0);
     ArrayNode omittedIds = view.putArray("omittedProcessDefinitionIds");
@@ -70,6 +71,10 @@ final class Coverage {
         "This search needs the history level `%s`, but the instances have a lower one"
             .formatted(level.name().toLowerCase(Locale.ROOT)));
     return view;
+  }
+
+  String getCompleteUntil() {
+    return requireNonNull(Field.formatTime(status.getValue(Column.RESOLVED_TIME)));
   }
 
   /** Returns each process id with the lowest and the highest level of its instances. */

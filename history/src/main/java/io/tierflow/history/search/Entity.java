@@ -193,9 +193,14 @@ public enum Entity {
   }
 
   @Nullable Field findField(String name) {
-    // The Node.js SDK still uses the name from before Camunda 8.8.
     String currentName =
-        name.equals("parentFlowNodeInstanceKey") ? "parentElementInstanceKey" : name;
+        switch (name) {
+          // The Node.js SDK still uses the name from before Camunda 8.8.
+          case "parentFlowNodeInstanceKey" -> "parentElementInstanceKey";
+          // A filter names these lists in the singular.
+          case "candidateGroup", "candidateUser" -> name + "s";
+          default -> name;
+        };
     return fields.stream()
         .filter(field -> field.name().equals(currentName))
         .findFirst()

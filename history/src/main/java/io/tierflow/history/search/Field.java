@@ -2,6 +2,7 @@ package io.tierflow.history.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.history.store.Column;
+import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.StoredText;
 import io.tierflow.history.store.Table;
 import java.time.Instant;
@@ -97,6 +98,10 @@ record Field(
           .formatted(expression, Table.DEFINITION);
     }
     return type == Type.BOOLEAN ? "CASE WHEN " + expression + " THEN 1 ELSE 0 END" : expression;
+  }
+
+  Sql testFlag(boolean expected) {
+    return Sql.formatSql(expected ? "%s" : "NOT (%s)", expression);
   }
 
   void putValue(ObjectNode item, @Nullable Object value) {

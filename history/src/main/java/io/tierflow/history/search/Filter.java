@@ -15,14 +15,28 @@ import org.jspecify.annotations.Nullable;
  */
 record Filter(List<Condition> conditions, Level level) {
   /**
-   * One condition.
+   * One condition in two equivalent forms.
    *
+   * @param test the form that checks a given item
+   * @param lookup the form that finds the items
+   * @param candidates "TABLE WHERE ...": the rows that the lookup reads, or null if no index helps
    * @param columns all columns that it reads, or null if it reads other rows
    * @param activeElementId set if the whole condition is that this element of the item is active
    */
-  record Condition(Sql sql, @Nullable Set<Column> columns, @Nullable String activeElementId) {
+  record Condition(
+      Sql test,
+      Sql lookup,
+      @Nullable Sql candidates,
+      @Nullable Set<Column> columns,
+      @Nullable String activeElementId) {
+
     boolean readsOnly(Set<Column> allowedColumns) {
       return columns != null && allowedColumns.containsAll(columns);
+    }
+
+    Condition negateCondition() {
+      return new Condition(
+          Sql.formatSql("NOT (%s)", test), Sql.formatSql("NOT (%s)", lookup), null, columns, null);
     }
   }
 
@@ -31,7 +45,7 @@ record Filter(List<Condition> conditions, Level level) {
   }
 
   Sql selectConditions(Predicate<Condition> predicate) {
-    return Sql.joinWithAnd(conditions.stream().filter(predicate).map(Condition::sql).toList());
+    return Sql.joinWithAnd(conditions.stream().filter(predicate).map(Condition::test).toList());
   }
 
   boolean readsOnly(Set<Column> allowedColumns) {

@@ -1,6 +1,5 @@
 package io.tierflow.history.search;
 
-import static io.tierflow.history.search.SearchException.requireCondition;
 import static io.tierflow.history.store.Sql.createSql;
 import static io.tierflow.history.store.Sql.formatSql;
 import static java.util.Objects.requireNonNull;
@@ -9,11 +8,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tierflow.history.search.Filter.Condition;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
-import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Index;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
 import io.tierflow.protocol.event.Level;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,53 +22,56 @@ final class FilterParser {
   private static final Sql IS_ACTIVE = createSql("state = 'ACTIVE'");
 
   private final Entity entity;
-  private final Session session;
+  private final Database database;
   private final Comparisons comparisons;
-  private final int fewRowCount;
   private Level level;
 
-  FilterParser(Entity entity, Database database, Session session, int fewRowCount) {
+  private FilterParser(Entity entity, Database database) {
     this.entity = entity;
-    this.session = session;
+    this.database = database;
     this.comparisons = new Comparisons(database);
-    this.fewRowCount = fewRowCount;
     this.level = entity.getLevel();
   }
 
-  Filter parseFilter(RequestObject filter) throws SQLException {
-    List<Sql> alternatives = new ArrayList<>();
+  static Filter parseFilter(Entity entity, Database database, RequestObject filter) {
+    FilterParser parser = new FilterParser(entity, database);
+    List<Sql> tests = new ArrayList<>();
+    List<Sql> lookups = new ArrayList<>();
     for (RequestObject alternative : filter.takeObjects("$or")) {
-      comparisons.countOperator();
-      alternatives.add(new Filter(parseConditions(alternative), level).toSql());
+      parser.comparisons.countOperator();
+      List<Condition> conditions = parser.parseConditions(alternative);
+      tests.add(Sql.joinWithAnd(conditions.stream().map(Condition::test).toList()));
+      lookups.add(Sql.joinWithAnd(conditions.stream().map(Condition::lookup).toList()));
     }
-    List<Condition> conditions = parseConditions(filter);
-    if (!alternatives.isEmpty()) {
-      conditions.add(new Condition(Sql.joinWithOr(alternatives), null, null));
+    List<Condition> conditions = parser.parseConditions(filter);
+    if (!tests.isEmpty()) {
+      conditions.add(
+          new Condition(Sql.joinWithOr(tests), Sql.joinWithOr(lookups), null, null, null));
     }
-    return new Filter(conditions, level);
+    return new Filter(conditions, parser.level);
   }
 
-  private List<Condition> parseConditions(RequestObject filter) throws SQLException {
+  private List<Condition> parseConditions(RequestObject filter) {
     List<Condition> conditions = new ArrayList<>();
     if (entity == Entity.PROCESS_INSTANCE) {
       addInstanceRelations(filter, conditions);
     } else if (entity == Entity.USER_TASK) {
-      addVariables(
-          filter, "processInstanceVariables", Column.SCOPE_KEY, Column.INSTANCE_KEY, conditions);
-      addVariables(
-          filter, "localVariables", Column.SCOPE_KEY, Column.ELEMENT_INSTANCE_KEY, conditions);
+      for (RequestObject variable : filter.takeObjects("processInstanceVariables")) {
+        conditions.add(requireVariable(variable, Column.SCOPE_KEY, Column.INSTANCE_KEY));
+      }
+      for (RequestObject variable : filter.takeObjects("localVariables")) {
+        conditions.add(requireVariable(variable, Column.SCOPE_KEY, Column.ELEMENT_INSTANCE_KEY));
+      }
     }
     for (String name : filter.getUnreadNames()) {
-      // A filter names a list of candidates in the singular.
-      Field field =
-          entity.findField(name.startsWith("candidate") && !name.endsWith("s") ? name + "s" : name);
+      Field field = entity.findField(name);
       if (field != null) {
         // The item must have all of the tags.
         List<JsonNode> values =
             name.equals("tags") ? filter.takeArray(name) : List.of(filter.takeRequiredValue(name));
         for (JsonNode value : values) {
-          Sql sql = comparisons.compareField(field, filter.getPath(name), value);
-          conditions.add(new Condition(sql, getColumns(field), null));
+          conditions.add(
+              createCondition(field, comparisons.compareField(field, filter.getPath(name), value)));
         }
       }
     }
@@ -78,33 +79,42 @@ final class FilterParser {
     return conditions;
   }
 
-  private static @Nullable Set<Column> getColumns(Field field) {
-    if (field.source() == Field.Source.CONSTANT) {
-      return Set.of();
+  private Condition createCondition(Field field, Sql test) {
+    Table table = entity.getTable();
+    Column column = field.column();
+    if (column == null) {
+      return new Condition(
+          test, test, null, field.source() == Field.Source.CONSTANT ? Set.of() : null, null);
     }
-    return field.column() == null ? null : Set.of(field.column());
+    boolean isIndexed =
+        column == table.getOwnerColumn()
+            || Index.getIndexes(table).stream()
+                .anyMatch(index -> index.columns().getFirst() == column);
+    Sql candidates = isIndexed ? formatSql("%s AS item WHERE %s", table, test) : null;
+    return new Condition(test, test, candidates, Set.of(column), null);
   }
 
-  private void addInstanceRelations(RequestObject filter, List<Condition> conditions)
-      throws SQLException {
+  private void addInstanceRelations(RequestObject filter, List<Condition> conditions) {
     addElement(filter, conditions);
-    addVariables(filter, "variables", Column.INSTANCE_KEY, Column.INSTANCE_KEY, conditions);
+    for (RequestObject variable : filter.takeObjects("variables")) {
+      conditions.add(requireVariable(variable, Column.INSTANCE_KEY, Column.INSTANCE_KEY));
+    }
     Sql message = takeComparison(filter, "errorMessage", Entity.INCIDENT, "errorMessage");
     if (message != null) {
-      conditions.add(requireRow(Entity.INCIDENT, Sql.joinWithAnd(List.of(IS_ACTIVE, message))));
+      conditions.add(requireRow(Entity.INCIDENT, List.of(IS_ACTIVE, message)));
     }
     for (String name : List.of("batchOperationKey", "batchOperationId")) {
       Sql batch = takeComparison(filter, name, Entity.OPERATION, "batchOperationKey");
       if (batch != null) {
-        conditions.add(requireRow(Entity.OPERATION, batch));
+        conditions.add(requireRow(Entity.OPERATION, List.of(batch)));
       }
     }
     Boolean hasRetriesLeft = filter.takeBoolean("hasRetriesLeft");
     if (hasRetriesLeft != null) {
       Condition exists =
-          requireRow(Entity.JOB, createFlagTest(Entity.JOB, "hasFailedWithRetriesLeft"));
-      conditions.add(
-          hasRetriesLeft ? exists : new Condition(formatSql("NOT (%s)", exists.sql()), null, null));
+          requireRow(
+              Entity.JOB, List.of(getField(Entity.JOB, "hasFailedWithRetriesLeft").testFlag(true)));
+      conditions.add(hasRetriesLeft ? exists : exists.negateCondition());
     }
   }
 
@@ -112,32 +122,31 @@ final class FilterParser {
    * One element instance must satisfy all three properties. Tokens and incidents answer the two
    * common cases, which therefore work at every level.
    */
-  private void addElement(RequestObject filter, List<Condition> conditions) throws SQLException {
+  private void addElement(RequestObject filter, List<Condition> conditions) {
     String onlyId = findOnlyValue(filter, "elementId");
     boolean isActive = "ACTIVE".equals(findOnlyValue(filter, "elementInstanceState"));
     Sql id = takeComparison(filter, "elementId", Entity.ELEMENT_INSTANCE, "elementId");
     Sql state = takeComparison(filter, "elementInstanceState", Entity.ELEMENT_INSTANCE, "state");
     Boolean hasIncident = filter.takeBoolean("hasElementInstanceIncident");
-    List<Sql> tests = new ArrayList<>(List.of(id == null ? Sql.TRUE : id));
+    Sql idTest = id == null ? Sql.TRUE : id;
     if (Boolean.TRUE.equals(hasIncident) && (isActive || state == null)) {
-      tests.add(IS_ACTIVE);
-      conditions.add(requireRow(Entity.INCIDENT, Sql.joinWithAnd(tests)));
+      conditions.add(requireRow(Entity.INCIDENT, List.of(idTest, IS_ACTIVE)));
     } else if (isActive && hasIncident == null) {
       Sql test =
           formatSql(
               "element_hash IN (SELECT element_hash FROM %s WHERE %s)",
-              Table.ELEMENT_TOTAL, tests.getFirst());
-      Sql exists = testRelation(Table.TOKEN, Column.INSTANCE_KEY, Column.INSTANCE_KEY, test);
-      conditions.add(new Condition(exists, null, onlyId));
+              Table.ELEMENT_TOTAL, idTest);
+      conditions.add(
+          createRelation(Table.TOKEN, Column.INSTANCE_KEY, Column.INSTANCE_KEY, test, onlyId));
     } else if (id != null || state != null || hasIncident != null) {
-      tests.add(state == null ? Sql.TRUE : state);
-      if (hasIncident != null) {
-        tests.add(
-            formatSql(
-                hasIncident ? "%s" : "NOT (%s)",
-                createFlagTest(Entity.ELEMENT_INSTANCE, "hasIncident")));
-      }
-      conditions.add(requireRow(Entity.ELEMENT_INSTANCE, Sql.joinWithAnd(tests)));
+      Sql incidentTest =
+          hasIncident == null
+              ? Sql.TRUE
+              : getField(Entity.ELEMENT_INSTANCE, "hasIncident").testFlag(hasIncident);
+      conditions.add(
+          requireRow(
+              Entity.ELEMENT_INSTANCE,
+              List.of(idTest, state == null ? Sql.TRUE : state, incidentTest)));
     }
   }
 
@@ -151,31 +160,26 @@ final class FilterParser {
     return operators.getUnreadNames().equals(List.of("$eq")) ? operators.takeString("$eq") : null;
   }
 
-  private void addVariables(
-      RequestObject filter,
-      String name,
-      Column column,
-      Column itemColumn,
-      List<Condition> conditions)
-      throws SQLException {
-    for (RequestObject variable : filter.takeObjects(name)) {
-      Sql nameTest = takeComparison(variable, "name", Entity.VARIABLE, "name");
-      requireCondition(nameTest != null, variable.getPath("name") + " is missing");
-      String path = variable.getPath("value");
-      JsonNode value = variable.takeRequiredValue("value");
-      variable.rejectUnreadValues();
-      Sql valueTest = comparisons.compareField(getField(Entity.VARIABLE, "value"), path, value);
-      RequestObject operators = Comparisons.parseOperators(path, value);
-      // No row has a null value, so this asks for the absence of the variable.
-      boolean isAbsent =
-          operators.getUnreadNames().size() == 1
-              && Boolean.FALSE.equals(operators.takeBoolean("$exists"));
-      Sql test =
-          Sql.joinWithAnd(List.of(requireNonNull(nameTest), isAbsent ? Sql.TRUE : valueTest));
-      raiseLevel(Entity.VARIABLE);
-      Sql exists = testRelation(Table.VARIABLE, column, itemColumn, test);
-      conditions.add(new Condition(isAbsent ? formatSql("NOT (%s)", exists) : exists, null, null));
-    }
+  /** The variable's {@code column} must equal the item's {@code itemColumn}. */
+  private Condition requireVariable(RequestObject variable, Column column, Column itemColumn) {
+    Sql nameTest =
+        comparisons.compareField(
+            getField(Entity.VARIABLE, "name"),
+            variable.getPath("name"),
+            variable.takeRequiredValue("name"));
+    String path = variable.getPath("value");
+    JsonNode value = variable.takeRequiredValue("value");
+    variable.rejectUnreadValues();
+    Sql valueTest = comparisons.compareField(getField(Entity.VARIABLE, "value"), path, value);
+    RequestObject operators = Comparisons.parseOperators(path, value);
+    // No row has a null value, so this asks for the absence of the variable.
+    boolean isAbsent =
+        operators.getUnreadNames().size() == 1
+            && Boolean.FALSE.equals(operators.takeBoolean("$exists"));
+    raiseLevel(Entity.VARIABLE);
+    Sql test = isAbsent ? nameTest : Sql.joinWithAnd(List.of(nameTest, valueTest));
+    Condition exists = createRelation(Table.VARIABLE, column, itemColumn, test, null);
+    return isAbsent ? exists.negateCondition() : exists;
   }
 
   private @Nullable Sql takeComparison(
@@ -186,18 +190,14 @@ final class FilterParser {
         : comparisons.compareField(getField(related, fieldName), filter.getPath(name), value);
   }
 
-  private static Sql createFlagTest(Entity related, String fieldName) {
-    return createSql(getField(related, fieldName).expression());
-  }
-
   private static Field getField(Entity related, String name) {
     return requireNonNull(related.findField(name));
   }
 
-  private Condition requireRow(Entity related, Sql test) throws SQLException {
+  private Condition requireRow(Entity related, List<Sql> tests) {
     raiseLevel(related);
-    Sql exists = testRelation(related.getTable(), Column.INSTANCE_KEY, Column.INSTANCE_KEY, test);
-    return new Condition(exists, null, null);
+    return createRelation(
+        related.getTable(), Column.INSTANCE_KEY, Column.INSTANCE_KEY, Sql.joinWithAnd(tests), null);
   }
 
   private void raiseLevel(Entity related) {
@@ -206,21 +206,17 @@ final class FilterParser {
     }
   }
 
-  /**
-   * Returns the condition that a row of {@code table} belongs to the item and passes {@code test}.
-   * SQLite does not choose between the two forms: the first reads all such rows, the second looks
-   * up each item. A bounded count decides.
-   */
-  private Sql testRelation(Table table, Column column, Column itemColumn, Sql test)
-      throws SQLException {
-    Sql probe =
+  /** Returns the condition that a row of {@code table} belongs to the item and passes the test. */
+  private Condition createRelation(
+      Table table, Column column, Column itemColumn, Sql test, @Nullable String activeElementId) {
+    Sql candidates = formatSql("%s WHERE %s", table, test);
+    return new Condition(
         formatSql(
-            "SELECT count(*) FROM (SELECT 1 FROM %s WHERE %s LIMIT %s) AS probe",
-            table, test, fewRowCount + 1);
-    return session.queryNumber(probe, 0) <= fewRowCount
-        ? formatSql("%s IN (SELECT %s FROM %s WHERE %s)", itemColumn, column, table, test)
-        : formatSql(
             "EXISTS (SELECT 1 FROM %s AS related WHERE related.%s = item.%s AND %s)",
-            table, column, itemColumn, test);
+            table, column, itemColumn, database.disableIndexes(test)),
+        formatSql("%s IN (SELECT %s FROM %s)", itemColumn, column, candidates),
+        candidates,
+        null,
+        activeElementId);
   }
 }

@@ -15,6 +15,7 @@ import io.tierflow.history.store.Sql;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,11 +65,11 @@ final class Ordering {
     return terms.getFirst().field;
   }
 
-  /** Returns the terms of ORDER BY. */
-  String toSql(boolean isReversed) {
+  /** Returns the terms of ORDER BY, each passed through {@code wrapper}. */
+  String toSql(boolean isReversed, UnaryOperator<Sql> wrapper) {
     return terms.stream()
         .map(term ->
-            term.field.selectValue()
+            wrapper.apply(createSql(term.field.selectValue())).text()
                 + (term.isDescending != isReversed ? " DESC" : " ASC")
                 + (!term.field.isNullable() ? "" : isReversed ? " NULLS FIRST" : " NULLS LAST"))
         .collect(joining(", "));

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.history.store.Column;
 import io.tierflow.history.store.Database;
 import io.tierflow.history.store.Index;
-import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -53,27 +52,10 @@ final class Pages {
                 isReversed ? "page.before" : "page.after", cursor, isReversed);
   }
 
-  /**
-   * Returns {@code items} and {@code page} of the answer.
-   *
-   * @param hasManyMatches whether sorting all matches would cost more than a scan in their order
-   */
-  ObjectNode readPage(
-      Database database, Session session, Filter filter, long totalCount, boolean hasManyMatches)
-      throws SQLException {
-    List<List<@Nullable Object>> rows = List.of();
-    if (totalCount > offset) {
-      Sql condition = hasManyMatches ? restrictToOrderIndexes(database, filter) : filter.toSql();
-      rows =
-          session.queryValues(
-              formatSql(
-                  "%s AND %s ORDER BY %s LIMIT %s OFFSET %s",
-                  selectItems(entity, condition),
-                  seekCondition,
-                  ordering.toSql(isReversed),
-                  limit,
-                  offset));
-    }
+  /** Returns {@code items} and {@code page} of the answer. */
+  ObjectNode readPage(Planner planner, Filter filter, long totalCount) throws SQLException {
+    List<List<@Nullable Object>> rows =
+        totalCount > offset ? readRows(planner, filter, totalCount) : List.of();
     rows = isReversed ? rows.reversed() : rows;
     ObjectNode answer = JsonNodeFactory.instance.objectNode();
     ArrayNode items = answer.putArray("items");
@@ -89,31 +71,75 @@ final class Pages {
     return answer;
   }
 
-  /** Leaves the planner only indexes that have the order, if there are any. */
-  private Sql restrictToOrderIndexes(Database database, Filter filter) {
+  /**
+   * A scan in the order of an index can stop at the end of the page, but may first pass millions of
+   * other rows. So it gets as many rows as sorting all matches would read, and that sort follows if
+   * they do not fill the page.
+   */
+  private List<List<@Nullable Object>> readRows(Planner planner, Filter filter, long totalCount)
+      throws SQLException {
+    Database database = planner.database();
+    Set<Column> orderColumns = findOrderColumns();
+    String range = " LIMIT " + limit + " OFFSET " + offset;
+    if (totalCount > planner.fewRowCount() && !orderColumns.isEmpty()) {
+      String order = ordering.toSql(isReversed, expression -> expression);
+      Sql window =
+          formatSql(
+              "(SELECT * FROM %s AS item WHERE %s AND %s ORDER BY %s LIMIT %s)",
+              entity.getTable(),
+              filter.selectConditions(condition -> condition.readsOnly(orderColumns)),
+              seekCondition,
+              order,
+              totalCount);
+      Sql others =
+          database.disableIndexes(
+              filter.selectConditions(condition -> !condition.readsOnly(orderColumns)));
+      List<List<@Nullable Object>> rows =
+          planner
+              .session()
+              .queryValues(
+                  formatSql("%s ORDER BY %s%s", selectItems(entity, window, others), order, range));
+      if (rows.size() == limit || filter.readsOnly(orderColumns)) {
+        return rows;
+      }
+    }
+    return planner
+        .session()
+        .queryValues(
+            formatSql(
+                "%s AND %s ORDER BY %s%s",
+                selectItems(entity, planner.planLookup(filter)),
+                database.disableIndexes(seekCondition),
+                ordering.toSql(isReversed, database::disableIndexes),
+                range));
+  }
+
+  /** Returns the columns of the indexes that have the order of the search. */
+  private Set<Column> findOrderColumns() {
     Field field = ordering.getFirstField();
     Set<Column> columns = new HashSet<>();
     if (field.column() == entity.getTable().getOwnerColumn()) {
       columns.add(entity.getTable().getOwnerColumn());
     }
     for (Index index : Index.getIndexes(entity.getTable())) {
-      if (index.columns().getLast() == field.column() && !field.isNullable()) {
+      if (index.columns().getLast() == field.column() && index.predicate().isEmpty()) {
         columns.addAll(index.columns());
       }
     }
-    if (columns.isEmpty()) {
-      return filter.toSql();
-    }
-    Sql others = filter.selectConditions(condition -> !condition.readsOnly(columns));
-    return Sql.joinWithAnd(
-        List.of(
-            filter.selectConditions(condition -> condition.readsOnly(columns)),
-            new Sql(database.disableIndexes(others.text()), others.parameters())));
+    return columns;
   }
 
   static Sql selectItems(Entity entity, Sql condition) {
-    String values = entity.getFields().stream().map(Field::selectValue).collect(joining(", "));
-    return formatSql("SELECT %s FROM %s AS item WHERE %s", values, entity.getTable(), condition);
+    return selectItems(entity, formatSql("%s", entity.getTable()), condition);
+  }
+
+  private static Sql selectItems(Entity entity, Sql source, Sql condition) {
+    // ORDER BY prefers the names of results to those of columns, so none may be equal.
+    String values =
+        entity.getFields().stream()
+            .map(field -> field.selectValue() + " AS result_" + field.name())
+            .collect(joining(", "));
+    return formatSql("SELECT %s FROM %s AS item WHERE %s", values, source, condition);
   }
 
   static ObjectNode describeItem(Entity entity, List<@Nullable Object> row) {

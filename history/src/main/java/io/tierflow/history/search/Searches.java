@@ -31,7 +31,6 @@ public final class Searches {
   private final Database database;
   private final Duration timeout;
 
-  /** Chooses between query plans, and never changes an answer. */
   private final int fewRowCount;
 
   public Searches(Database database, Duration timeout) {
@@ -47,28 +46,29 @@ public final class Searches {
   /** POST /v2/ENTITIES/search. */
   public ObjectNode searchItems(Entity entity, byte[] body) {
     RequestObject request = RequestObject.parseBody(body);
-    RequestObject filterObject = request.takeObject("filter");
+    Filter filter = FilterParser.parseFilter(entity, database, request.takeObject("filter"));
     Pages pages = new Pages(entity, request);
     request.rejectUnreadValues();
     return runInSnapshot((session, coverage) -> {
-      Filter filter = parseFilter(entity, session, filterObject);
+      Planner planner = new Planner(database, session, fewRowCount);
       ObjectNode index = coverage.describeCoverage(filter, filter.level(), true);
-      long totalCount = new Totals(session).countItems(entity, filter);
-      return pages
-          .readPage(database, session, filter, totalCount, totalCount > fewRowCount)
-          .set("index", index);
+      long totalCount = new Totals(planner).countItems(entity, filter);
+      return pages.readPage(planner, filter, totalCount).set("index", index);
     });
   }
 
   /** GET /v2/ENTITIES/KEY. */
   public ObjectNode getItem(Entity entity, long key) {
     Sql condition = Sql.createSql(entity.getTable().getKeyColumns().getLast() + " = ?", key);
-    return runInSnapshot((session, _) -> {
+    return runInSnapshot((session, coverage) -> {
       List<List<@Nullable Object>> rows = session.queryValues(Pages.selectItems(entity, condition));
       if (rows.isEmpty()) {
         String name = entity.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         throw new SearchException(
-            Reason.NOT_FOUND, "The index has no " + name + " with the key " + key, null);
+            Reason.NOT_FOUND,
+            "The index has no %s with the key %d. It is complete until %s"
+                .formatted(name, key, coverage.getCompleteUntil()),
+            null);
       }
       return Pages.describeItem(entity, rows.getFirst());
     });
@@ -88,11 +88,13 @@ public final class Searches {
   }
 
   private ObjectNode countElements(Column scopeColumn, long key, RequestObject filterObject) {
+    Filter filter = FilterParser.parseFilter(Entity.PROCESS_INSTANCE, database, filterObject);
     Sql scope = Sql.createSql(scopeColumn + " = ?", key);
     Filter scopeFilter =
-        new Filter(List.of(new Condition(scope, Set.of(scopeColumn), null)), Level.INSTANCES);
+        new Filter(
+            List.of(new Condition(scope, scope, null, Set.of(scopeColumn), null)), Level.INSTANCES);
     return runInSnapshot((session, coverage) -> {
-      Filter filter = parseFilter(Entity.PROCESS_INSTANCE, session, filterObject);
+      Totals totals = new Totals(new Planner(database, session, fewRowCount));
       ObjectNode index = coverage.describeCoverage(scopeFilter, filter.level(), true);
       if (filter.level() == Level.INSTANCES) {
         // Below this level, ended elements are not counted.
@@ -100,15 +102,9 @@ public final class Searches {
       }
       ObjectNode answer = JsonNodeFactory.instance.objectNode();
       answer.set(
-          "items",
-          new Totals(session).countByElement(scope, scopeColumn == Column.DEFINITION_KEY, filter));
+          "items", totals.countByElement(scope, scopeColumn == Column.DEFINITION_KEY, filter));
       return answer.set("index", index);
     });
-  }
-
-  private Filter parseFilter(Entity entity, Session session, RequestObject filter)
-      throws SQLException {
-    return new FilterParser(entity, database, session, fewRowCount).parseFilter(filter);
   }
 
   private ObjectNode runInSnapshot(Query query) {

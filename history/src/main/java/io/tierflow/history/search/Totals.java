@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tierflow.history.search.Filter.Condition;
 import io.tierflow.history.store.Column;
-import io.tierflow.history.store.Session;
 import io.tierflow.history.store.Sql;
 import io.tierflow.history.store.Table;
 import java.sql.SQLException;
@@ -32,10 +31,10 @@ final class Totals {
   private static final List<String> COUNT_NAMES =
       List.of("active", "completed", "canceled", "incidents");
 
-  private final Session session;
+  private final Planner planner;
 
-  Totals(Session session) {
-    this.session = session;
+  Totals(Planner planner) {
+    this.planner = planner;
   }
 
   long countItems(Entity entity, Filter filter) throws SQLException {
@@ -59,9 +58,11 @@ final class Totals {
               filter.selectConditions(condition -> condition.readsOnly(ELEMENT_GROUP)));
     } else {
       query =
-          formatSql("SELECT count(*) FROM %s AS item WHERE %s", entity.getTable(), filter.toSql());
+          formatSql(
+              "SELECT count(*) FROM %s AS item WHERE %s",
+              entity.getTable(), planner.planLookup(filter));
     }
-    return session.queryNumber(query, 0);
+    return planner.session().queryNumber(query, 0);
   }
 
   /**
@@ -101,7 +102,7 @@ final class Totals {
             """,
             active, ended, Table.INCIDENT, rowTest);
     ArrayNode items = JsonNodeFactory.instance.arrayNode();
-    for (List<@Nullable Object> row : session.queryValues(query)) {
+    for (List<@Nullable Object> row : planner.session().queryValues(query)) {
       ObjectNode item = items.addObject().put("elementId", (String) row.getFirst());
       for (int index = 0; index < COUNT_NAMES.size(); index++) {
         item.put(COUNT_NAMES.get(index), (Long) row.get(index + 1));

@@ -13,6 +13,9 @@ public interface Database {
   /** The statements of a transaction see one snapshot, and fail once they exceed the timeout. */
   Connection openReader(Duration timeout) throws SQLException;
 
+  /** Bounds the size of the database's log. The writer calls it between transactions. */
+  void limitLog(Session writer) throws SQLException;
+
   boolean isTimeout(SQLException failure);
 
   /** Returns a type of unlimited length that compares UTF-8 bytes. */
@@ -27,8 +30,8 @@ public interface Database {
   String selectListItems(String expression);
 
   /**
-   * Returns an equivalent of {@code condition} for which no index is used, unless the query planner
-   * has the statistics to decide that itself.
+   * Returns an equivalent of {@code expression} for which no index is used, unless the query
+   * planner has the statistics to decide that itself.
    */
-  String disableIndexes(String condition);
+  Sql disableIndexes(Sql expression);
 }

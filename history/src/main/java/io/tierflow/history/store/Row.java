@@ -9,10 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The mutable values of one row. */
 public final class Row {
-  /** Covers a record's header and the unused part of its page. */
+  /** Covers a record's header, and the unused space that its numbers account for. */
   private static final int RECORD_BYTES = 24;
 
   private static final int NUMBER_BYTES = 8;
+
+  /**
+   * In SQLite, a larger record continues on pages of its own, of which the last is partly empty.
+   */
+  private static final int MAX_INLINE_BYTES = 950;
 
   private final Table table;
   private final List<@Nullable Object> values;
@@ -87,14 +92,22 @@ public final class Row {
   }
 
   /**
-   * Returns the space that the row and its index entries take. Unlike the size of a database's
+   * Returns about the most that the row and its index entries take. Unlike the size of a database's
    * files, the sum falls at once with a deletion, and is the same in every database.
    */
   public long estimateBytes() {
     long byteCount = RECORD_BYTES;
+    long textBytes = 0;
     for (Object value : values) {
-      byteCount += estimateBytes(value);
+      long valueBytes = estimateBytes(value);
+      byteCount += valueBytes;
+      textBytes += value instanceof String ? valueBytes : 0;
     }
+    if (byteCount > MAX_INLINE_BYTES) {
+      byteCount += SqliteDatabase.PAGE_BYTES;
+    }
+    // Pages are about two thirds full.
+    byteCount += textBytes / 2;
     for (Index index : Index.getIndexes(table)) {
       if (getValue(index.columns().getFirst()) != null) {
         byteCount += RECORD_BYTES + (long) NUMBER_BYTES * table.getKeyColumns().size();

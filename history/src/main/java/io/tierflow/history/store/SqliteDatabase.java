@@ -1,5 +1,6 @@
 package io.tierflow.history.store;
 
+import java.io.File;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,15 +14,22 @@ import org.sqlite.SQLiteErrorCode;
  * See journal/history-store.md for the settings.
  */
 public final class SqliteDatabase implements Database {
-  private static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = 4096;
   private static final int WRITER_CACHE_KIB = 64 << 10;
   private static final int CHECKPOINT_BYTES = 128 << 20;
+  private static final int LOCK_TIMEOUT_MILLIS = 60_000;
   private static final int INSTRUCTIONS_PER_TIMEOUT_CHECK = 10_000;
 
   private final Path file;
+  private final int checkpointBytes;
 
   public SqliteDatabase(Path file) {
+    this(file, CHECKPOINT_BYTES);
+  }
+
+  SqliteDatabase(Path file, int checkpointBytes) {
     this.file = file;
+    this.checkpointBytes = checkpointBytes;
   }
 
   @Override
@@ -31,8 +39,9 @@ public final class SqliteDatabase implements Database {
     config.setCacheSize(-WRITER_CACHE_KIB);
     // A power loss can undo the last commits, together with their cursor, so they are read again.
     config.setSynchronous(SQLiteConfig.SynchronousMode.NORMAL);
-    config.setWalAutocheckpoint(CHECKPOINT_BYTES / PAGE_BYTES);
-    config.setJournalSizeLimit(2 * CHECKPOINT_BYTES);
+    config.setWalAutocheckpoint(checkpointBytes / PAGE_BYTES);
+    config.setJournalSizeLimit(checkpointBytes);
+    config.setBusyTimeout(LOCK_TIMEOUT_MILLIS);
     config.setGetGeneratedKeys(false);
     Connection connection = openConnection(config);
     // The driver applies its options in no fixed order, and this one would fix the page size.
@@ -71,6 +80,15 @@ public final class SqliteDatabase implements Database {
     return config.createConnection("jdbc:sqlite:" + file.toUri());
   }
 
+  /** The log restarts only while no search reads it, so overlapping searches would let it grow. */
+  @Override
+  public void limitLog(Session writer) throws SQLException {
+    if (new File(file + "-wal").length() > 2L * checkpointBytes) {
+      // It waits for the running searches. New ones start meanwhile.
+      writer.queryValues(Sql.createSql("PRAGMA wal_checkpoint(TRUNCATE)"));
+    }
+  }
+
   @Override
   public boolean isTimeout(SQLException failure) {
     return failure.getErrorCode() == SQLiteErrorCode.SQLITE_INTERRUPT.code;
@@ -92,7 +110,7 @@ public final class SqliteDatabase implements Database {
   }
 
   @Override
-  public String disableIndexes(String condition) {
-    return "+(" + condition + ")";
+  public Sql disableIndexes(Sql expression) {
+    return Sql.formatSql("+(%s)", expression);
   }
 }

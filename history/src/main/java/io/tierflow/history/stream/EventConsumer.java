@@ -89,10 +89,15 @@ public final class EventConsumer {
       batch.add(response);
       byteCount += response.getSerializedSize();
       long remainingNanos = deadlineNanos - System.nanoTime();
-      response =
-          byteCount < MAX_BATCH_BYTES && remainingNanos > 0
-              ? stream.pollResponse(Duration.ofNanos(remainingNanos))
-              : null;
+      if (byteCount >= MAX_BATCH_BYTES || remainingNanos <= 0) {
+        break;
+      }
+      try {
+        response = stream.pollResponse(Duration.ofNanos(remainingNanos));
+      } catch (IOException e) {
+        // The next poll fails again. Writing first lets even short streams advance the cursor.
+        break;
+      }
     }
     return batch;
   }

@@ -16,7 +16,7 @@ public interface EventSource {
 
   /** One call of Read. It buffers a bounded number of responses. */
   interface EventStream extends AutoCloseable {
-    /** Returns null after {@code timeout}. The end of the stream is an IOException. */
+    /** Returns null after {@code timeout}. After the end of the stream, every call throws. */
     @Nullable ReadResponse pollResponse(Duration timeout) throws IOException, InterruptedException;
 
     @Override

@@ -131,6 +131,7 @@ public final class FakeCluster implements EventSource {
     private final long startCheckpoint;
     private final Map<Integer, Deque<Event>> unsentBySlot = new TreeMap<>();
     private int queuedCount;
+    private boolean hasFailed;
     private Gap gap;
 
     private FakeStream(long startCheckpoint, Gap gap) {
@@ -142,7 +143,8 @@ public final class FakeCluster implements EventSource {
     public ReadResponse pollResponse(Duration timeout) throws IOException, InterruptedException {
       ReadResponse response;
       synchronized (FakeCluster.this) {
-        if (random.nextInt(100) < breakPercent) {
+        hasFailed |= random.nextInt(100) < breakPercent;
+        if (hasFailed) {
           throw new IOException("The gateway has failed");
         }
         response = createResponse();

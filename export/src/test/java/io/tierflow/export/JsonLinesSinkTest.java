@@ -1,0 +1,58 @@
+package io.tierflow.export;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.history.stream.EventConsumer;
+import io.tierflow.history.stream.PermanentFailureException;
+import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.history.testing.RunningConsumer;
+import io.tierflow.protocol.event.Cursor;
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Gap;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.event.ReadResponse;
+import io.tierflow.protocol.event.Variable;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JsonLinesSinkTest {
+  @Test
+  void writesAndFlushesOneLinePerGapOrEvent() throws IOException {
+    Gap.Builder gap =
+        Gap.newBuilder()
+            .setCause(Gap.Cause.EXPIRED)
+            .setCursor(Cursor.newBuilder().setClusterId(-1).setCheckpoint(7));
+    Event.Builder event =
+        Event.newBuilder()
+            .setId("a")
+            .setInstanceKey(Long.MAX_VALUE)
+            .setVariable(Variable.newBuilder().setName("größe\n").setValue("[1]"));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    new JsonLinesSink(new BufferedOutputStream(output))
+        .writeResponses(List.of(ReadResponse.newBuilder().setGap(gap).addEvents(event).build()));
+    assertThat(output.toString(UTF_8))
+        .isEqualTo(
+            """
+            {"gap":{"cause":"EXPIRED","cursor":{"clusterId":"18446744073709551615","checkpoint":"7"}}}
+            {"id":"a","instanceKey":"9223372036854775807","variable":{"name":"größe\\n","value":"[1]"}}
+            """);
+  }
+
+  @Test
+  void endsWithoutAnAcknowledgementWhenTheOutputFails() throws IOException {
+    FakeCluster cluster = new FakeCluster(1, Level.INSTANCES);
+    cluster.runCheckpoints(1);
+    OutputStream output = OutputStream.nullOutputStream();
+    output.close();
+    EventConsumer consumer =
+        new EventConsumer("file", cluster, () -> new JsonLinesSink(output), RunningConsumer.TIMING);
+    assertThatThrownBy(consumer::copyEvents).isInstanceOf(PermanentFailureException.class);
+    assertThat(cluster.getAcknowledgedCursor("file")).isEqualTo(Cursor.getDefaultInstance());
+  }
+}

@@ -1,0 +1,155 @@
+package io.tierflow.export;
+
+import static io.tierflow.history.testing.RunningConsumer.NAME;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tierflow.history.stream.EventSink;
+import io.tierflow.history.stream.PermanentFailureException;
+import io.tierflow.history.testing.FakeCluster;
+import io.tierflow.history.testing.RunningConsumer;
+import io.tierflow.protocol.event.Event;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.event.ReadResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("slow")
+@Timeout(300)
+class KafkaSinkTest {
+  private static KafkaServer server;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) throws Exception {
+    server = new KafkaServer(directory);
+  }
+
+  @AfterAll
+  static void stopServer() throws InterruptedException {
+    server.killServer();
+  }
+
+  @Test
+  void deliversEveryEventInOrderAcrossACrashOfTheBroker() throws Exception {
+    FakeCluster cluster = new FakeCluster(1, Level.VARIABLES);
+    cluster.setBreakPercent(1);
+    EventSink.Factory sinks =
+        KafkaSink.createFactory(
+            "events", Map.of("bootstrap.servers", server.getAddress(), "max.block.ms", "300"));
+    try (RunningConsumer consumer = new RunningConsumer(cluster, sinks)) {
+      cluster.runCheckpoints(5);
+      consumer.waitUntilAcknowledged(cluster);
+      cluster.runCheckpoints(20);
+      server.killServer();
+      cluster.runCheckpoints(5);
+    }
+    // A process that starts during the outage fails and retries.
+    AtomicInteger attemptCount = new AtomicInteger();
+    EventSink.Factory countedSinks =
+        () -> {
+          attemptCount.incrementAndGet();
+          return sinks.openSink();
+        };
+    try (RunningConsumer consumer = new RunningConsumer(cluster, countedSinks)) {
+      consumer.waitUntil(() -> attemptCount.get() >= 3);
+      assertThat(cluster.getAcknowledgedCursor(NAME)).isNotEqualTo(cluster.getLastCursor());
+      server.startServer();
+      consumer.waitUntilAcknowledged(cluster);
+
+      // One that is connected waits in its write.
+      cluster.setBreakPercent(0);
+      cluster.runCheckpoints(20);
+      server.killServer();
+      cluster.runCheckpoints(5);
+      server.startServer();
+      consumer.waitUntilAcknowledged(cluster);
+    }
+
+    List<ConsumerRecord<String, String>> records = readRecords("events");
+    RunningConsumer.assertDelivered(
+        ExportedJson.parseEvents(records.stream().map(ConsumerRecord::value).toList()),
+        cluster.getEvents());
+    for (var record : records) {
+      assertThat(record.offset() > 0 || ExportedJson.isGap(record.value()))
+          .as("a partition starts with the gap")
+          .isTrue();
+      if (!ExportedJson.isGap(record.value())) {
+        Event event = ExportedJson.parseEvent(record.value());
+        assertThat(record.key()).isEqualTo(Long.toString(event.getRootInstanceKey()));
+        assertThat(record.headers().lastHeader("id").value())
+            .asString(UTF_8)
+            .isEqualTo(event.getId());
+      }
+    }
+  }
+
+  @Test
+  void sendsNothingAfterARecordThatKafkaRefuses() throws Exception {
+    Event small = Event.newBuilder().setId("before").build();
+    Event large = Event.newBuilder().setProcessId("x".repeat(2 << 20)).build();
+    Event later = Event.newBuilder().setId("after").build();
+    try (EventSink sink =
+        KafkaSink.createFactory("refusal", Map.of("bootstrap.servers", server.getAddress()))
+            .openSink()) {
+      sink.writeResponses(List.of(ReadResponse.newBuilder().addEvents(small).build()));
+      assertThatThrownBy(() ->
+              sink.writeResponses(
+                  List.of(ReadResponse.newBuilder().addEvents(large).addEvents(later).build())))
+          .isInstanceOf(PermanentFailureException.class)
+          .hasMessageContaining("max.request.size");
+    }
+    assertThat(readRecords("refusal"))
+        .extracting(ConsumerRecord::value)
+        .containsExactly("{\"id\":\"before\"}");
+  }
+
+  @Test
+  void refusesSettingsThatAreInvalidOrBreakTheOrder() {
+    assertThatThrownBy(() -> KafkaSink.createFactory("events", Map.of("acks", "1")))
+        .hasMessageContaining("acks cannot be changed");
+    assertThatThrownBy(
+            KafkaSink.createFactory(
+                    "events", Map.of("bootstrap.servers", server.getAddress(), "linger.ms", "soon"))
+                ::openSink)
+        .isInstanceOf(PermanentFailureException.class)
+        .hasMessageContaining("linger.ms");
+  }
+
+  private static List<ConsumerRecord<String, String>> readRecords(String topic) {
+    List<TopicPartition> partitions =
+        IntStream.range(0, KafkaServer.PARTITION_COUNT)
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList();
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (var consumer =
+        new KafkaConsumer<>(
+            Map.<String, Object>of("bootstrap.servers", server.getAddress()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      long recordCount =
+          consumer.endOffsets(partitions).values().stream().mapToLong(Long::longValue).sum();
+      while (records.size() < recordCount) {
+        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+      }
+    }
+    return records;
+  }
+}

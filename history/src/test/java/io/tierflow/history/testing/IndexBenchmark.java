@@ -1,0 +1,142 @@
+package io.tierflow.history.testing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.management.OperatingSystemMXBean;
+import io.tierflow.history.index.IndexSink;
+import io.tierflow.history.index.RetentionLimits;
+import io.tierflow.history.search.Entity;
+import io.tierflow.history.search.Searches;
+import io.tierflow.history.store.Database;
+import io.tierflow.history.store.Session;
+import io.tierflow.history.store.Sql;
+import io.tierflow.history.store.SqliteDatabase;
+import io.tierflow.protocol.event.Level;
+import io.tierflow.protocol.event.ReadResponse;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Measures the index on Linux. Arguments: a new file, the number of running instances, and a level.
+ * See journal/history-store.md.
+ */
+public final class IndexBenchmark {
+  private static final int BATCH_MILLIS = 500;
+  private static final int BATCHES_PER_RUN = 40;
+  private static final double MESSAGES_PER_RUN = 30.0 * BATCH_MILLIS * BATCHES_PER_RUN;
+
+  /** Short, so that instances are deleted as fast as they end. */
+  private static final RetentionLimits LIMITS =
+      new RetentionLimits(Duration.ofSeconds(10), Long.MAX_VALUE);
+
+  private static final String BY_START = ", 'sort': [{'field': 'startDate', 'order': 'DESC'}]";
+  private static final List<String> FILTERS =
+      List.of(
+          "{}",
+          "{'state': 'ACTIVE', 'processDefinitionId': 'shipment'}",
+          "{'state': 'COMPLETED'}",
+          "{'hasIncident': true}",
+          "{'correlationKey': '" + ShipmentEvents.getCorrelationKey(99_999) + "'}",
+          "{'businessId': 'none', 'state': 'ACTIVE', 'processDefinitionId': 'shipment'}",
+          "{'elementId': 'send-invoice', 'elementInstanceState': 'ACTIVE', 'state': 'ACTIVE'}",
+          "{'elementId': 'customs-check', 'elementInstanceState': 'ACTIVE', 'state': 'ACTIVE'}",
+          "{'elementId': 'wait', 'elementInstanceState': 'ACTIVE', 'processDefinitionId': 'shipment'}",
+          "{'elementId': 'customs-check', 'elementInstanceState': 'ACTIVE', 'hasIncident': false}",
+          "{'startDate': {'$lt': '2027-01-15T08:30:00Z'}, 'state': 'ACTIVE'}",
+          "{'startDate': {'$gt': '2027-01-15T08:00:00Z'}}",
+          "{'correlationKey': {'$like': '*abc*'}}");
+
+  private IndexBenchmark() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Path file = Path.of(arguments[0]);
+    runBenchmark(
+        new SqliteDatabase(file), Integer.parseInt(arguments[1]), Level.valueOf(arguments[2]));
+    System.out.printf("File: %,d bytes%n", Files.size(file));
+  }
+
+  public static void runBenchmark(Database database, int population, Level level)
+      throws IOException, SQLException {
+    ShipmentEvents events = new ShipmentEvents(level);
+    try (IndexSink sink = IndexSink.openSink(database, LIMITS)) {
+      long startNanos = System.nanoTime();
+      for (int count = 0; count < population; count += 10_000) {
+        sink.writeResponses(List.of(events.createPopulation(10_000)));
+      }
+      System.out.printf("Population: %.0f s%n", (System.nanoTime() - startNanos) / 1e9);
+      for (int run = 0; run < 5; run++) {
+        measureLoad(sink, events);
+      }
+    }
+    try (Session session = new Session(database.openReader(Duration.ofMinutes(1)))) {
+      System.out.printf(
+          "Estimate: %,d bytes%n",
+          session.queryNumber(Sql.createSql("SELECT used_bytes FROM history_status"), 0));
+    }
+    measureSearches(database);
+  }
+
+  private static void measureLoad(IndexSink sink, ShipmentEvents events) throws IOException {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    long cpuNanos = 0;
+    long wallNanos = 0;
+    long maxWallNanos = 0;
+    long startBytes = readCounter("/proc/self/io", 1, 1);
+    long startStealTicks = readCounter("/proc/stat", 0, 8);
+    for (int index = 0; index < BATCHES_PER_RUN; index++) {
+      byte[] response = events.runLoad(BATCH_MILLIS).toByteArray();
+      long startNanos = System.nanoTime();
+      cpuNanos -= system.getProcessCpuTime();
+      sink.writeResponses(List.of(ReadResponse.parseFrom(response)));
+      cpuNanos += system.getProcessCpuTime();
+      long batchNanos = System.nanoTime() - startNanos;
+      wallNanos += batchNanos;
+      maxWallNanos = Math.max(maxWallNanos, batchNanos);
+    }
+    System.out.printf(
+        "Per message: %.1f us of CPU, %.1f us in all, %.0f bytes written. Worst batch %d ms. Steal of all cores %d ms%n",
+        cpuNanos / 1e3 / MESSAGES_PER_RUN,
+        wallNanos / 1e3 / MESSAGES_PER_RUN,
+        (readCounter("/proc/self/io", 1, 1) - startBytes) / MESSAGES_PER_RUN,
+        maxWallNanos / 1_000_000,
+        10 * (readCounter("/proc/stat", 0, 8) - startStealTicks));
+  }
+
+  public static void measureSearches(Database database) {
+    Searches searches = new Searches(database, Duration.ofMinutes(1));
+    for (String filter : FILTERS) {
+      for (String sort : List.of("", BY_START)) {
+        byte[] body = ("{'filter': " + filter + sort + "}").replace('\'', '"').getBytes(UTF_8);
+        measureSearch(filter + sort, () -> searches.searchItems(Entity.PROCESS_INSTANCE, body));
+      }
+    }
+    long key = ShipmentEvents.getKey(99_999);
+    byte[] active = "{\"filter\": {\"state\": \"ACTIVE\"}}".getBytes(UTF_8);
+    measureSearch("active incidents", () -> searches.searchItems(Entity.INCIDENT, active));
+    measureSearch("counts by element", () -> searches.countDefinitionElements(1, new byte[0]));
+    measureSearch("counts by element, active", () -> searches.countDefinitionElements(1, active));
+    measureSearch("counts of one instance", () -> searches.countInstanceElements(key));
+    measureSearch("one instance", () -> searches.getItem(Entity.PROCESS_INSTANCE, key));
+  }
+
+  private static void measureSearch(String name, Supplier<JsonNode> search) {
+    JsonNode answer = null;
+    for (int run = 0; run < 3; run++) {
+      long startNanos = System.nanoTime();
+      answer = search.get();
+      System.out.printf("%6d", (System.nanoTime() - startNanos) / 1_000_000);
+    }
+    System.out.printf(" ms, total %7s: %s%n", answer.at("/page/totalItems"), name);
+  }
+
+  private static long readCounter(String file, int lineIndex, int wordIndex) throws IOException {
+    return Long.parseLong(Files.readAllLines(Path.of(file)).get(lineIndex).split(" +")[wordIndex]);
+  }
+}
