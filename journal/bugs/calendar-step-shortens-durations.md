@@ -43,6 +43,8 @@ durations by its error at each failover of an idle partition. Each absorbed step
 
 ## Not fixed
 
+This describes release 0.3.0. [The machines' uptimes](../verified-downtime.md) have since separated the two histories.
+
 After a full stop, a majority that is ahead cannot be told from downtime: every node has the same disk and reads the same clocks in both cases. What was due is lost.
 
 A message that outlived such an error ends early by its size, and no rule can give it the right expiry. Take a TTL of 120 s and two histories:

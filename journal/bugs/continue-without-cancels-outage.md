@@ -17,4 +17,6 @@ and that [one pause counted twice](scripts/core/pause-at-survivor-start-counts-t
 **Open.** A pause of the survivor, and the time before its own restart, have no second source, and do not count.
 With an `election-timeout` of 18 s or more, [every tick looks like a pause](scripts/core/long-election-timeout-cancels-outage.py), and nothing counts.
 
-**Test.** `SurvivorTimeTest`; the three open cases are expected failures.
+**Later.** The only voter now trusts its own clock, as a one-node cluster does, and [its machine's uptime](../verified-downtime.md) measures the outage. That closed the open cases, and replaced this fix.
+
+**Test.** `SurvivorTimeTest`.

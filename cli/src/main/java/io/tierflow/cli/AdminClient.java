@@ -16,6 +16,7 @@ import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.ClusterViewRequest;
 import io.tierflow.protocol.schema.ControlRequest;
 import io.tierflow.protocol.schema.ControlResponse;
+import io.tierflow.protocol.schema.NodeStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -59,6 +61,19 @@ public final class AdminClient implements AutoCloseable {
 
   ClusterView getClusterView() {
     return getClusterView(ClusterViewRequest.getDefaultInstance());
+  }
+
+  /** Returns the gRPC address of each node that answers, by node id. */
+  Map<Integer, String> findRunningNodes() {
+    Answer<ClusterView> answer = queryMember(ClusterViewRequest.getDefaultInstance());
+    // The only member has answered itself, possibly through a forwarded port.
+    boolean isOnlyMember = answer.response().getMetadata().getMembersCount() <= 1;
+    Map<Integer, String> addressByNodeId = new TreeMap<>();
+    for (NodeStatus node : answer.response().getNodesList()) {
+      addressByNodeId.put(
+          node.getNodeId(), isOnlyMember ? answer.address() : node.getGrpcAddress());
+    }
+    return addressByNodeId;
   }
 
   /** Returns the view of the node at {@code address}. */

@@ -1,21 +1,39 @@
 package io.tierflow.cli;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
+import io.tierflow.loadtest.load.LoadRun;
 import io.tierflow.node.admin.AdminService;
+import io.tierflow.protocol.schema.ClusterView;
 import io.tierflow.protocol.schema.InitClusterResponse;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "cluster", description = "Creates a cluster.")
+@Command(name = "cluster", description = "Creates a cluster, or ends its waits for an operator.")
 @SuppressWarnings("NullAway.Init") // picocli injects the spec.
 final class ClusterCommand {
   private static final Duration INIT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration PROGRESS_DELAY = Duration.ofSeconds(2);
   private static final long POLL_INTERVAL_MILLIS = 100;
+
+  /** The statements of {@code confirm}, of which it needs at least one. */
+  static final class Statements {
+    @Option(
+        names = "--time",
+        description =
+            "The nodes' system clocks are right. If they are ahead, timers fire and messages expire early.")
+    boolean confirmsTime;
+  }
 
   @Spec CommandSpec command;
 
@@ -27,6 +45,54 @@ final class ClusterCommand {
     try (AdminClient client = connection.openClient()) {
       command.commandLine().getOut().println(ensureCluster(client, command.commandLine().getErr()));
     }
+  }
+
+  @Command(
+      name = "confirm",
+      description = "States for all running nodes what they cannot verify. See 'tierflow status'.")
+  void confirmStatements(
+      @ArgGroup(exclusive = false, multiplicity = "1") Statements statements,
+      @Mixin ConnectionOptions connection)
+      throws InterruptedException {
+    try (AdminClient client = connection.openClient()) {
+      if (statements.confirmsTime) {
+        confirmTime(client)
+            .forEach((nodeId, time) ->
+                command
+                    .commandLine()
+                    .getOut()
+                    .println("Node %d trusts its clock, which shows %s".formatted(nodeId, time)));
+        awaitVerifiedTime(client);
+      }
+    }
+  }
+
+  /** Returns the confirmed time by node id. */
+  static Map<Integer, Instant> confirmTime(AdminClient client) {
+    Map<Integer, Instant> timeByNodeId = new TreeMap<>();
+    client
+        .findRunningNodes()
+        .forEach((nodeId, address) -> {
+          Int64Value millis =
+              client.callNode(
+                  address,
+                  AdminService.CONFIRM_TIME,
+                  Empty.getDefaultInstance(),
+                  CONFIRM_TIMEOUT.toMillis());
+          timeByNodeId.put(nodeId, Instant.ofEpochMilli(millis.getValue()));
+        });
+    return timeByNodeId;
+  }
+
+  private static void awaitVerifiedTime(AdminClient client) throws InterruptedException {
+    if (!LoadRun.waitUntil(() -> !hasUnverifiedTime(client.getClusterView()), CONFIRM_TIMEOUT)) {
+      throw new CommandException(
+          "Some partitions still lack a majority of confirmed clocks. Start their nodes, and repeat the command");
+    }
+  }
+
+  static boolean hasUnverifiedTime(ClusterView view) {
+    return view.getNodesList().stream().anyMatch(node -> node.getUnverifiedTimesCount() > 0);
   }
 
   /** Returns the result for the operator. */

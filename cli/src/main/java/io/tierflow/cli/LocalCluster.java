@@ -221,6 +221,11 @@ public final class LocalCluster {
             ? ClusterCommand.requestCreation(client).getObstacle()
             : "a node has not joined the cluster";
       }
+      if (ClusterCommand.hasUnverifiedTime(view)) {
+        // The nodes share the clock of the user who starts them.
+        ClusterCommand.confirmTime(client);
+        return "the time is not confirmed";
+      }
       return findUnreadyReason(StatusDocument.renderJson(view));
     } catch (CommandException failure) {
       return failure.getMessage();

@@ -204,6 +204,16 @@ final class ServerFixture
   }
 
   @Override
+  public long getBootId() {
+    return 1;
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return false;
+  }
+
+  @Override
   public WallClock getWallClock() {
     return wallClock;
   }

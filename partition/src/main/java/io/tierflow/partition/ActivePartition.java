@@ -93,6 +93,10 @@ final class ActivePartition {
         state.scheduler.getRecentFailure());
   }
 
+  long getUnverifiedMillis() {
+    return state.clock.getUnverifiedMillis();
+  }
+
   private long findLargestTimeOffsetMillis() {
     return state.directory.getServingRanges().stream()
         .flatMapToInt(slots -> IntStream.range(slots.getStart(), slots.getEnd()))

@@ -11,6 +11,7 @@ import io.tierflow.partition.index.IndexTracker;
 import io.tierflow.protocol.schema.Envelope;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.Metadata;
+import io.tierflow.protocol.schema.NodeStatus.UnverifiedTime;
 import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.SlotAssignment;
 import io.tierflow.protocol.schema.VersionRange;
@@ -147,6 +148,26 @@ public final class PartitionHost {
   /** Returns the throttle that follows the congestion of this loop's partitions. */
   public CopyThrottle getCopyThrottle() {
     return environment.copyThrottle;
+  }
+
+  /** Returns the local leaders that do not follow their voters' clocks for lack of evidence. */
+  public List<UnverifiedTime> getUnverifiedTimes() {
+    List<UnverifiedTime.Builder> times = new ArrayList<>();
+    startingLeaders.forEach((partitionId, leader) ->
+        times.add(
+            UnverifiedTime.newBuilder()
+                .setPartitionId(partitionId)
+                .setMillis(leader.getUnverifiedMillis())
+                .setIsDowntime(true)));
+    activePartitions.forEach((partitionId, partition) ->
+        times.add(
+            UnverifiedTime.newBuilder()
+                .setPartitionId(partitionId)
+                .setMillis(partition.getUnverifiedMillis())));
+    return times.stream()
+        .filter(time -> time.getMillis() > 0)
+        .map(UnverifiedTime.Builder::build)
+        .toList();
   }
 
   public List<EngineStatus> getEngineStatuses() {

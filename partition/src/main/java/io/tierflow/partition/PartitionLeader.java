@@ -5,10 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.tierflow.partition.command.PartitionState;
 import io.tierflow.partition.commit.PartitionCounters;
 import io.tierflow.partition.commit.SlotDirectory;
+import io.tierflow.partition.commit.UptimeOffsets;
 import io.tierflow.partition.host.PartitionEnvironment;
 import io.tierflow.protocol.schema.LeaderHint;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
+import io.tierflow.protocol.schema.UptimeOffsetRecord;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.KeyValueReader;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ties an engine's life to one leader session. It reads two small records, starts the engine, and
+ * Ties an engine's life to one leader session. It reads three small records, starts the engine, and
  * stops it in the task that ends the session.
  */
 final class PartitionLeader implements LeaderSession.Listener {
@@ -51,7 +53,12 @@ final class PartitionLeader implements LeaderSession.Listener {
         .context
         .bindExecutor(environment.context.readPool())
         .submit(
-            () -> store.getAll(List.of(PartitionCounters.STORAGE_KEY, SlotDirectory.STORAGE_KEY)),
+            () ->
+                store.getAll(
+                    List.of(
+                        PartitionCounters.STORAGE_KEY,
+                        SlotDirectory.STORAGE_KEY,
+                        UptimeOffsets.STORAGE_KEY)),
             records -> {
               storedRecords = records;
               tryStartEngine();
@@ -64,7 +71,7 @@ final class PartitionLeader implements LeaderSession.Listener {
       return;
     }
     if (state == null) {
-      state = createState(storedRecords.get(0), storedRecords.get(1));
+      state = createState(storedRecords.get(0), storedRecords.get(1), storedRecords.get(2));
     }
     if (state == null
         || !state.clock.tryStart(
@@ -82,6 +89,10 @@ final class PartitionLeader implements LeaderSession.Listener {
     active = new ActivePartition(state);
     active.start();
     listener.onEngineStarted(state.leader, active);
+  }
+
+  long getUnverifiedMillis() {
+    return state == null ? 0 : state.clock.getUnverifiedMillis();
   }
 
   @Override
@@ -112,7 +123,9 @@ final class PartitionLeader implements LeaderSession.Listener {
   }
 
   private @Nullable PartitionState createState(
-      @Nullable ByteString header, @Nullable ByteString directory) {
+      @Nullable ByteString header,
+      @Nullable ByteString directory,
+      @Nullable ByteString uptimeOffsets) {
     try {
       SlotDirectoryRecord slots =
           directory == null ? findInitialSlots() : SlotDirectoryRecord.parseFrom(directory);
@@ -123,7 +136,9 @@ final class PartitionLeader implements LeaderSession.Listener {
           environment,
           session,
           PartitionHeader.parseFrom(Objects.requireNonNullElse(header, ByteString.EMPTY)),
-          slots);
+          slots,
+          UptimeOffsetRecord.parseFrom(
+              Objects.requireNonNullElse(uptimeOffsets, ByteString.EMPTY)));
     } catch (InvalidProtocolBufferException failure) {
       throw new IllegalStateException(
           "Partition " + session.getGroupId() + " has an unreadable header", failure);

@@ -3,9 +3,11 @@ package io.tierflow.partition;
 import io.tierflow.partition.index.IndexBounds;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.EventLoop;
 import io.tierflow.runtime.KeyValueStore;
+import io.tierflow.runtime.WallClock;
 import io.tierflow.runtime.testing.SimulatedKeyValueStore;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -114,23 +116,18 @@ final class FakeSession implements LeaderSession {
   }
 
   @Override
-  public OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm) {
-    return getAgreedWallClockMillis().stream().filter(clock -> clock >= minMillis).findFirst();
-  }
-
-  @Override
-  public long getWallClockLowerBoundMillis() {
-    return loop.getWallClockMillis();
-  }
-
-  @Override
-  public long getRemainingClocksLowerBoundMillis() {
-    return loop.getWallClockMillis();
-  }
-
-  @Override
-  public long getDataAgeMillis() {
-    return 0;
+  public GroupClocks readClocks() {
+    WallClock clock = loop.getWallClock();
+    return new GroupClocks(
+        List.of(0),
+        List.of(
+            new GroupClocks.Reading(
+                0,
+                clock.getMillis(),
+                clock.getTrust(),
+                clock.getBootId(),
+                clock.getUptimeMillis(),
+                0)));
   }
 
   private void commitSteps() {

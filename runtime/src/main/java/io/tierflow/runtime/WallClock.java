@@ -3,6 +3,8 @@ package io.tierflow.runtime;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tierflow.protocol.schema.ClockTrust;
+
 /**
  * A process's wall clock, which follows a step of the system clock only after the step has lasted.
  * Until then it continues by the monotonic clock. Thread-safe. See journal/clock-errors.md.
@@ -30,12 +32,19 @@ public final class WallClock {
 
     /** Returns how long the machine has been suspended in all. It may be slow and approximate. */
     long getSuspendedMillis();
+
+    /** Changes whenever the uptime starts again. */
+    long getBootId();
+
+    /** Whether a time service has recently set the clock that {@link #getSystemMillis} reads. */
+    boolean isSynchronized();
   }
 
   /** A value of the system clock less the uptime, and the uptime at which it first appeared. */
   private static final class ClockSetting {
     long offsetMillis;
     long startMillis;
+    boolean isConfirmed;
 
     boolean tryMatchOffset(long measuredOffsetMillis) {
       boolean matches = Math.abs(measuredOffsetMillis - offsetMillis) <= MIN_STEP_MILLIS;
@@ -70,6 +79,33 @@ public final class WallClock {
     followed = current;
     previouslyFollowed = current;
     followed.startMillis = uptimeMillis;
+    followed.isConfirmed = false;
+  }
+
+  /** An operator states that the system clock is right. Returns its time. */
+  public synchronized long confirmSystemClock() {
+    long uptimeMillis = updateSettings();
+    followed = current;
+    previouslyFollowed = current;
+    followed.isConfirmed = true;
+    return uptimeMillis + followed.offsetMillis;
+  }
+
+  /** Returns the evidence for {@link #getMillis}. */
+  public synchronized ClockTrust getTrust() {
+    long uptimeMillis = updateSettings();
+    boolean isSystemClock = current.equals(followed);
+    if (followed.isConfirmed || (isSystemClock && source.isSynchronized())) {
+      return ClockTrust.CLOCK_VERIFIED;
+    }
+    return isSystemClock && uptimeMillis - followed.startMillis >= STEP_DELAY_MILLIS
+        ? ClockTrust.CLOCK_LASTING
+        : ClockTrust.CLOCK_UNVERIFIED;
+  }
+
+  /** The values of {@link #getUptimeMillis} are comparable among processes with the same id. */
+  public long getBootId() {
+    return source.getBootId();
   }
 
   /** Can still be wrong by any amount: the system clock is trusted when the process starts. */

@@ -3,6 +3,7 @@ package io.tierflow.runtime;
 import static io.tierflow.runtime.WallClock.STEP_DELAY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tierflow.protocol.schema.ClockTrust;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +14,7 @@ class WallClockTest implements WallClock.Source {
   private long trueMillis = 1_900_000_000_000L;
   private long errorMillis;
   private long suspendedMillis;
+  private boolean isSynchronized;
   private final WallClock clock = new WallClock(this);
 
   @ParameterizedTest
@@ -82,6 +84,45 @@ class WallClockTest implements WallClock.Source {
     suspendedMillis += HOUR_MILLIS;
     assertThat(clock.getMillis()).isEqualTo(trueMillis + 900);
     assertThat(clock.getUptimeMillis()).isEqualTo(uptimeMillis + HOUR_MILLIS);
+  }
+
+  @Test
+  void kernelVerifiesOnlyTheSettingThatIsFollowed() {
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+    isSynchronized = true;
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_VERIFIED);
+    errorMillis = HOUR_MILLIS;
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+  }
+
+  @Test
+  void settingDoesNotLastWhileTheSystemClockContradictsIt() {
+    advanceTime(STEP_DELAY_MILLIS);
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_LASTING);
+    errorMillis = -HOUR_MILLIS;
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_UNVERIFIED);
+  }
+
+  @Test
+  void confirmationFollowsAStepAndEndsWithItsSetting() {
+    errorMillis = HOUR_MILLIS;
+    assertThat(clock.confirmSystemClock()).isEqualTo(trueMillis + HOUR_MILLIS);
+    assertThat(clock.getMillis()).isEqualTo(trueMillis + HOUR_MILLIS);
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_VERIFIED);
+
+    errorMillis = 2 * HOUR_MILLIS;
+    advanceTime(STEP_DELAY_MILLIS);
+    assertThat(clock.getTrust()).isEqualTo(ClockTrust.CLOCK_LASTING);
+  }
+
+  @Override
+  public long getBootId() {
+    return 1;
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return isSynchronized;
   }
 
   @Override

@@ -2,26 +2,16 @@ package io.tierflow.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tierflow.gateway.call.CallResult;
-import io.tierflow.protocol.schema.InstanceView;
-import io.tierflow.protocol.schema.Request;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.runtime.WallClock;
-import io.tierflow.runtime.testing.ExpectedFailure;
 import io.tierflow.runtime.testing.SimulatedClock;
 import io.tierflow.runtime.testing.SimulatedNetwork;
 import io.tierflow.runtime.testing.SimulatedProcess.Termination;
 import io.tierflow.simulation.cluster.ClusterSettings;
 import io.tierflow.simulation.cluster.Machine;
 import io.tierflow.simulation.invariant.LeakCheck;
-import io.tierflow.simulation.workload.Commands;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,14 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Errors of a majority of clocks do no harm if they are brief, and none after their correction. */
 @Tag("simulation")
-class ClockErrorTest {
+class ClockErrorTest extends TimeTestBase {
   private static final Duration YEAR = Duration.ofDays(365);
-
-  /** Enough to reach every partition. */
-  private static final int INSTANCE_COUNT = 24;
-
-  private Scenario scenario;
-  private int nextId;
 
   @ParameterizedTest
   @CsvSource({"2,P365D", "3,P365D", "2,PT4S", "2,-PT1H", "3,-P365D"})
@@ -402,7 +386,6 @@ class ClockErrorTest {
   }
 
   @Test
-  @ExpectedFailure(message = "receivers of unexpired messages")
   void messageThatOutlivesAForwardErrorAtAFullRestartKeepsItsTimeToLive() {
     scenario = new Scenario(1, 3, 1);
     scenario.cluster.tolerateClockError(Duration.ofSeconds(60));
@@ -415,7 +398,7 @@ class ClockErrorTest {
         Duration.ofSeconds(120));
   }
 
-  /** The nodes have the same disks and read the same clocks as in the preceding test. */
+  /** Only the machines' uptimes differ from those of the preceding test. */
   @Test
   void backwardErrorAfterAFullOutageDoesNotProlongATimeToLive() {
     scenario = new Scenario(1, 3, 1);
@@ -430,33 +413,6 @@ class ClockErrorTest {
 
     runUntilMillis(endMillis + 57_000);
     assertElement(createReceivers("key-"), "receive");
-  }
-
-  private void publishMessages(String keyPrefix, long timeToLiveMillis) {
-    ObjectNode variables = Commands.createVariables("").put("value", 1).put("last", true);
-    callAll(
-        index -> Commands.publishMessage("event", keyPrefix + index, timeToLiveMillis, variables));
-  }
-
-  /** Timers and TTLs that begin before {@code fault} last for {@code duration}. */
-  private void verifyDurationsAcross(Runnable fault, Duration duration) {
-    long endMillis = getTrueMillis() + duration.toMillis();
-    String prefix = "key-" + nextId++ + "-";
-    List<Long> timers = createTimers(duration, Duration.ofDays(1));
-    publishMessages(prefix, duration.toMillis());
-
-    fault.run();
-
-    runUntilMillis(endMillis - 3_000);
-    List<Long> receivers = createReceivers(prefix);
-    assertThat(readInstances(receivers))
-        .as("receivers of unexpired messages")
-        .extracting(instance -> instance.getActiveElementsList().getLast().getElementId())
-        .containsOnly("report");
-    assertElement(timers, "delay");
-    scenario.runForMillis(15_000);
-    assertElement(timers, "due");
-    List.of(timers, receivers).forEach(this::cancelInstances);
   }
 
   private void restartInTurn(Duration skew) {
@@ -475,31 +431,6 @@ class ClockErrorTest {
     scenario.runForMillis(4_000);
   }
 
-  /** Durations, dates, timestamps and TTLs follow the true time, also across slots. */
-  private void verifyTimersAndMessages() {
-    List<Long> timers = createTimers(Duration.ofSeconds(4), Duration.ofSeconds(9));
-    String prefix = "key-" + nextId++ + "-";
-    publishMessages(prefix + "early", 5_000);
-    publishMessages(prefix + "late", 5_000);
-    long startMillis = getTrueMillis();
-    assertThat(readInstances(timers))
-        .allSatisfy(timer ->
-            assertThat(timer.getStartTimeMillis())
-                .isBetween(startMillis - 3_000, startMillis + 1_500));
-
-    runUntilMillis(startMillis + 2_000);
-    assertElement(timers, "delay");
-    List<Long> early = createReceivers(prefix + "early");
-    runUntilMillis(startMillis + 7_000);
-    assertElement(timers, "due");
-    List<Long> late = createReceivers(prefix + "late");
-    runUntilMillis(startMillis + 11_000);
-    assertElement(timers, "report");
-    assertElement(early, "report");
-    assertElement(late, "receive");
-    List.of(timers, early, late).forEach(this::cancelInstances);
-  }
-
   /** Workers drop jobs, so the load ends only if leases expire. {@code JobHistory} bounds them. */
   @SafeVarargs
   private void verifyLoadAndCleanup(List<Long>... instanceKeys) {
@@ -510,68 +441,5 @@ class ClockErrorTest {
     scenario.finishAndVerify();
     assertThat(scenario.workload.getRedeliveryCount()).isPositive();
     LeakCheck.verifyCleanup(scenario.cluster, Scenario.TIMEOUT);
-  }
-
-  /** Each instance waits for {@code delay}, and then until {@code dateOffset} from now. */
-  private List<Long> createTimers(Duration delay, Duration dateOffset) {
-    String date = Instant.ofEpochMilli(getTrueMillis()).plus(dateOffset).toString();
-    return createInstances(
-        "timers",
-        _ -> Commands.createVariables("").put("delay", delay.toString()).put("due", date));
-  }
-
-  private List<Long> createReceivers(String keyPrefix) {
-    return createInstances(
-        "message-loop",
-        index -> {
-          ObjectNode variables = Commands.createVariables("id-" + nextId++);
-          variables.putArray("received");
-          return variables.put("key", keyPrefix + index);
-        });
-  }
-
-  private List<Long> createInstances(String processId, IntFunction<ObjectNode> variables) {
-    return callAll(index -> Commands.createInstance(processId, variables.apply(index))).stream()
-        .map(result -> result.response().getInstance().getInstanceKey())
-        .toList();
-  }
-
-  private void cancelInstances(List<Long> keys) {
-    callAll(index -> Commands.cancelInstance(keys.get(index)));
-  }
-
-  private List<InstanceView> readInstances(List<Long> keys) {
-    return callAll(index -> Commands.getInstance(keys.get(index))).stream()
-        .map(result -> result.response().getInstance())
-        .toList();
-  }
-
-  private void assertElement(List<Long> keys, String elementId) {
-    assertThat(readInstances(keys))
-        .extracting(instance -> instance.getActiveElementsList().getLast().getElementId())
-        .containsOnly(elementId);
-  }
-
-  private List<CallResult> callAll(IntFunction<Request.Builder> request) {
-    List<CallResult> results = new ArrayList<>();
-    IntStream.range(0, INSTANCE_COUNT)
-        .forEach(index ->
-            scenario
-                .workload
-                .getClient()
-                .sendUntilAnswered(request.apply(index), "call-" + nextId++, results::add));
-    scenario.cluster.waitUntil(
-        "the calls", () -> results.size() == INSTANCE_COUNT, Scenario.TIMEOUT);
-    assertThat(results).allMatch(CallResult::isOk);
-    return results;
-  }
-
-  private long getTrueMillis() {
-    return SimulatedClock.getTrueWallClockMillis(scenario.scheduler);
-  }
-
-  private void runUntilMillis(long trueMillis) {
-    assertThat(trueMillis).isGreaterThan(getTrueMillis());
-    scenario.runForMillis(trueMillis - getTrueMillis());
   }
 }

@@ -104,10 +104,30 @@ class JobClockErrorTest {
   }
 
   @Test
+  void fullStopThatAnUptimeHasMeasuredCountsTowardALease() {
+    leaseNewJob();
+    verifyDurationAcross(() -> {
+      scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+      scenario.runForMillis(DURATION_MILLIS / 2);
+      restartAll(LARGE_ERROR);
+    });
+  }
+
+  /** The kernels wrongly report that they are synchronized. */
+  @Test
+  void leaseKeepsItsDurationAcrossRebootsWithClocksThatAreAhead() {
+    leaseNewJob();
+    verifyDurationAcross(() -> {
+      scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
+      restartAll(LARGE_ERROR);
+    });
+  }
+
+  @Test
   void leaseLastsItsRemainingTimeAfterAFullStop() {
     leaseNewJob();
     scenario.runForMillis(DURATION_MILLIS / 2);
-    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.KILL));
+    scenario.cluster.getMachines().forEach(machine -> machine.stop(Termination.POWER_LOSS));
     scenario.runForMillis(10 * DURATION_MILLIS);
     long endMillis =
         SimulatedClock.getTrueWallClockMillis(scenario.scheduler) + DURATION_MILLIS / 2;

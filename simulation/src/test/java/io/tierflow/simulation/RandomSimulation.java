@@ -61,6 +61,8 @@ final class RandomSimulation {
     if (faultTypes.contains(FaultType.TIME_LEAP)) {
       // A duplicate that arrives after the request retention is beyond every guarantee.
       faultTypes.removeIf(FaultType.DUPLICATION::equals);
+      // A step that lasts through a leap is rightly followed.
+      faultTypes.removeIf(FaultType.START_AHEAD::equals);
     }
     caseTypes = selectSubset(candidateCaseTypes, 0.5);
     cluster =

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The only voter after {@code continue-without} has no majority of its group's clocks. */
+/** The only voter after {@code continue-without} has no clock but its own. */
 @Tag("simulation")
 class SurvivorTimeTest {
   private static final long OUTAGE_MILLIS = 60_000;
@@ -38,6 +38,7 @@ class SurvivorTimeTest {
   void clockThatIsAheadAddsNoTime() {
     Machine survivor = scenario.getFollowers(1).getFirst();
     survivor.getClock().setSkewMillis(3_600_000);
+    survivor.getClock().setSynchronized(false);
     scenario.runForMillis(5_000);
 
     continueAfterOutage(survivor);
@@ -45,11 +46,23 @@ class SurvivorTimeTest {
     verifyCalendarTime(survivor);
   }
 
+  /** Without a second clock, it would look like the pause of {@link #laterPauseCounts}. */
   @Test
+  @ExpectedFailure(message = "to be less than")
   void jumpOfTheClockSourceAddsNoTime() {
     Machine survivor = scenario.getLeader(1);
 
-    continueAfterOutage(survivor, () -> survivor.getClock().stepClockSource(7_200_000));
+    Machine demoted = scenario.cluster.getMachine(survivor.getNodeId() == 0 ? 1 : 0);
+
+    continueAfterOutage(
+        survivor,
+        () -> {
+          survivor.getClock().stepClockSource(7_200_000);
+          demoted.start();
+          scenario.runForMillis(1_000);
+          demoted.getNode().confirmDisk();
+          scenario.runForMillis(1_000);
+        });
     scenario.runForMillis(10_000);
 
     verifyCalendarTime(survivor);
@@ -59,6 +72,7 @@ class SurvivorTimeTest {
   void pauseBeforeTheEngineStartsDoesNotCountTwice() {
     Machine survivor = scenario.getFollowers(1).getFirst();
     survivor.getClock().setSkewMillis(3_600_000);
+    survivor.getClock().setSynchronized(false);
     continueAfterOutage(survivor, () -> {});
     scenario.cluster.waitUntil(
         "the election",
@@ -72,9 +86,7 @@ class SurvivorTimeTest {
     assertThat(startMillis).isLessThan(getTrueMillis() + 1_000);
   }
 
-  /** The survivor cannot tell it from a jump of its clock source. */
   @Test
-  @ExpectedFailure(message = "lag of the calendar time")
   void laterPauseCounts() {
     Machine survivor = scenario.getLeader(1);
     continueAfterOutage(survivor);
@@ -84,9 +96,7 @@ class SurvivorTimeTest {
     verifyCalendarTime(survivor);
   }
 
-  /** See journal/bugs/continue-without-cancels-outage.md. */
   @Test
-  @ExpectedFailure(message = "lag of the calendar time")
   void outageBeforeTheSurvivorsRestartCounts() {
     Machine survivor = scenario.getLeader(1);
     continueAfterOutage(survivor);
@@ -101,9 +111,8 @@ class SurvivorTimeTest {
     verifyCalendarTime(survivor);
   }
 
-  /** Each tick then takes over 2 s, and looks like a pause. */
+  /** Each Raft tick then takes over 2 s. */
   @Test
-  @ExpectedFailure(message = "lag of the calendar time")
   void outageCountsWithALongElectionTimeout() {
     ClusterSettings defaults = ClusterSettings.createDefault(2, 1);
     ClusterSettings.Tuning tuning = defaults.tuning();

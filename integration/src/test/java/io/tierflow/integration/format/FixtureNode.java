@@ -28,6 +28,7 @@ public final class FixtureNode implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final ChildProcess child;
   private final URI restAddress;
+  private final String[] confirmation;
 
   public FixtureNode(Path dataDirectory, Instant startTime) throws IOException {
     this(dataDirectory, startTime, System.getProperty("java.class.path"));
@@ -36,6 +37,7 @@ public final class FixtureNode implements AutoCloseable {
   FixtureNode(Path dataDirectory, Instant startTime, String classPath) throws IOException {
     int grpcPort = TestCluster.findFreeBasePort();
     restAddress = URI.create("http://127.0.0.1:" + (grpcPort + 1));
+    confirmation = new String[] {"cluster", "confirm", "--time", "--address=127.0.0.1:" + grpcPort};
     child =
         ChildProcess.start(
             dataDirectory.getParent(),
@@ -83,6 +85,10 @@ public final class FixtureNode implements AutoCloseable {
         () -> {
           assertThat(child.readOutput()).doesNotContain("is damaged");
           assertThat(child.process().isAlive()).as(child.readOutput()).isTrue();
+          // Any other failure is that of a release that lacks the command and needs none.
+          if (TestCluster.runCommand(confirmation).errorOutput().contains("No node answered")) {
+            return false;
+          }
           try {
             String probe = "{\"name\":\"probe\",\"correlationKey\":\"probe\",\"timeToLive\":0}";
             return sendRequest(createPost("/messages/publication", probe)).statusCode() == 200;
@@ -113,7 +119,7 @@ public final class FixtureNode implements AutoCloseable {
   }
 
   /** Sends SIGTERM, on which the node flushes its state to tables. */
-  void stopGracefully() {
+  public void stopGracefully() {
     child.process().destroy();
     child.process().onExit().join();
   }

@@ -20,7 +20,10 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 
-/** A Java agent that offsets a node's wall clock, so that the product has no setting for it. */
+/**
+ * A Java agent that offsets a node's wall clock, so that the product has no setting for it. Each
+ * start looks like a reboot, so only that clock shows a downtime.
+ */
 public final class ClockOffsetAgent implements ClassFileTransformer {
   private static final String OFFSET_FILE_NAME = "clock-offset";
 
@@ -34,6 +37,11 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
   /** The node calls this for each reading of its system clock. */
   public static long readOffsetMillis() throws IOException {
     return Long.parseLong(Files.readString(offsetFile));
+  }
+
+  /** The node adds this to its boot id. */
+  public static long getProcessId() {
+    return ProcessHandle.current().pid();
   }
 
   /** Steps the clock of the JVM that has the agent of {@code directory}. */
@@ -62,16 +70,21 @@ public final class ClockOffsetAgent implements ClassFileTransformer {
     if (!"io/tierflow/transport/SystemClocks".equals(name)) {
       return null;
     }
+    byte[] offsetBytes = addToResult(bytes, "getSystemMillis", "readOffsetMillis");
+    return addToResult(offsetBytes, "getBootId", "getProcessId");
+  }
+
+  private static byte[] addToResult(byte[] bytes, String methodName, String addendMethodName) {
     return ClassFile.of()
         .transformClass(
             ClassFile.of().parse(bytes),
             ClassTransform.transformingMethodBodies(
-                method -> method.methodName().equalsString("getSystemMillis"),
+                method -> method.methodName().equalsString(methodName),
                 (code, element) -> {
                   if (element instanceof ReturnInstruction) {
                     code.invokestatic(
                             ClassDesc.of(ClockOffsetAgent.class.getName()),
-                            "readOffsetMillis",
+                            addendMethodName,
                             MethodTypeDesc.of(ConstantDescs.CD_long))
                         .ladd();
                   }

@@ -2,6 +2,7 @@ package io.tierflow.node.admin;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
+import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCallHandler;
@@ -35,6 +36,10 @@ public final class AdminService {
           "SubmitOperation",
           ControlRequest.getDefaultInstance(),
           ControlResponse.getDefaultInstance());
+
+  /** The node that receives the call trusts its system clock, and returns that clock's millis. */
+  public static final MethodDescriptor<Empty, Int64Value> CONFIRM_TIME =
+      describeMethod("ConfirmTime", Empty.getDefaultInstance(), Int64Value.getDefaultInstance());
 
   /** Asks for the creation of a cluster. The caller repeats it until the response names one. */
   public static final MethodDescriptor<Empty, InitClusterResponse> INIT_CLUSTER =
@@ -73,6 +78,12 @@ public final class AdminService {
                     core.getControlPlane().submitRequest(request, CONTROL_TIMEOUT_MILLIS, callback);
                   }
                 }))
+        .addMethod(
+            CONFIRM_TIME,
+            createHandler(
+                loop,
+                (Empty _, Consumer<Int64Value> callback) ->
+                    callback.accept(Int64Value.of(loop.getWallClock().confirmSystemClock()))))
         .addMethod(
             INIT_CLUSTER,
             createHandler(

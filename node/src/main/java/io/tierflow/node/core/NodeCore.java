@@ -421,6 +421,7 @@ public final class NodeCore implements Network.Listener {
     if (!warmingUp && !gateway.isJobDeliveryStopped()) {
       status.setWorkers(gateway.getWorkerCounts());
     }
+    status.addAllUnverifiedTimes(local.unverifiedTimes());
     StatusCollector.addStatuses(status, local.replicas(), local.engines());
     context.network().send(fromNodeId, Envelope.newBuilder().setNodeStatus(status).build());
   }

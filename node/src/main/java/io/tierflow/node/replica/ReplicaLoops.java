@@ -7,6 +7,7 @@ import io.tierflow.protocol.DroppedGroups;
 import io.tierflow.protocol.schema.Group;
 import io.tierflow.protocol.schema.Metadata;
 import io.tierflow.protocol.schema.NodeHealth;
+import io.tierflow.protocol.schema.NodeStatus.UnverifiedTime;
 import io.tierflow.raft.api.MetadataConfirmation;
 import io.tierflow.raft.api.ReplicaStatus;
 import io.tierflow.raft.host.ReplicaHost;
@@ -32,7 +33,10 @@ import java.util.stream.IntStream;
 public final class ReplicaLoops implements HealthMonitor.Replicas {
   /** The replicas and engines of all loops, in the order of their group ids. */
   public record Status(
-      List<ReplicaStatus> replicas, List<EngineStatus> engines, boolean hasReplicaInTransition) {}
+      List<ReplicaStatus> replicas,
+      List<EngineStatus> engines,
+      List<UnverifiedTime> unverifiedTimes,
+      boolean hasReplicaInTransition) {}
 
   private final int nodeId;
   private final List<ReplicaLoop> loops;
@@ -138,6 +142,7 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
                 new Status(
                     loop.getReplicas().getStatuses(),
                     loop.getPartitions().getEngineStatuses(),
+                    loop.getPartitions().getUnverifiedTimes(),
                     loop.getReplicas().hasReplicaInTransition())),
         statuses -> callback.accept(mergeStatuses(statuses)));
   }
@@ -198,6 +203,7 @@ public final class ReplicaLoops implements HealthMonitor.Replicas {
             .flatMap(status -> status.engines().stream())
             .sorted(Comparator.comparingInt(EngineStatus::partitionId))
             .toList(),
+        statuses.stream().flatMap(status -> status.unverifiedTimes().stream()).toList(),
         statuses.stream().anyMatch(Status::hasReplicaInTransition));
   }
 

@@ -3,12 +3,16 @@ package io.tierflow.node.status;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tierflow.protocol.schema.NodeStatus;
+import io.tierflow.protocol.schema.NodeStatus.UnverifiedTime;
 import io.tierflow.runtime.WallClock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** Finds the nodes whose clock has stepped, or differs from the other nodes' clocks. */
+/** Finds the clocks that have stepped, differ from the other nodes' clocks, or are unverified. */
 final class ClockProblems {
   /** Allows for the time between the nodes' answers. */
   private static final long MAX_SKEW_MILLIS = 2_000;
@@ -28,7 +32,7 @@ final class ClockProblems {
       long skewMillis = node.getWallClockMillis() - medianMillis;
       if (node.getIgnoredClockStepMillis() != 0) {
         problems.add(
-            "The system clock of node %d stepped by %s. The node follows it within %d minutes, or when it restarts"
+            "The system clock of node %d stepped by %s. The node follows it within %d minutes, or after 'tierflow cluster confirm --time'"
                 .formatted(
                     node.getNodeId(),
                     Duration.ofMillis(node.getIgnoredClockStepMillis()),
@@ -39,6 +43,35 @@ final class ClockProblems {
                 .formatted(node.getNodeId(), Duration.ofMillis(skewMillis)));
       }
     }
+    describeUnverifiedTime(
+            nodes,
+            true,
+            "Partitions %s wait, because nothing has verified a downtime of %s. The clocks show %s. Synchronize them or, if that is right, run 'tierflow cluster confirm --time'")
+        .ifPresent(problems::add);
+    describeUnverifiedTime(
+            nodes,
+            false,
+            "Partitions %s ignore that the clocks are %s ahead of their time. The clocks show %s. Correct them or, if that is right, run 'tierflow cluster confirm --time'. Otherwise dates follow them within "
+                + MILLISECONDS.toMinutes(WallClock.STEP_DELAY_MILLIS)
+                + " minutes")
+        .ifPresent(problems::add);
     return problems;
+  }
+
+  private static Optional<String> describeUnverifiedTime(
+      List<NodeStatus> nodes, boolean isDowntime, String format) {
+    List<UnverifiedTime> times =
+        nodes.stream()
+            .flatMap(node -> node.getUnverifiedTimesList().stream())
+            .filter(time -> time.getIsDowntime() == isDowntime)
+            .toList();
+    return times.stream()
+        .map(UnverifiedTime::getMillis)
+        .max(Long::compare)
+        .map(millis ->
+            format.formatted(
+                times.stream().map(UnverifiedTime::getPartitionId).distinct().sorted().toList(),
+                Duration.ofMillis(millis).truncatedTo(ChronoUnit.SECONDS),
+                Instant.ofEpochMilli(getMedianMillis(nodes)).truncatedTo(ChronoUnit.SECONDS)));
   }
 }

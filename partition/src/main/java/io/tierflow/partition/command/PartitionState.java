@@ -5,12 +5,15 @@ import io.tierflow.partition.commit.PartitionClock;
 import io.tierflow.partition.commit.PartitionCounters;
 import io.tierflow.partition.commit.SlotDirectory;
 import io.tierflow.partition.commit.StateOverlay;
+import io.tierflow.partition.commit.UptimeOffsets;
 import io.tierflow.partition.compression.DecompressingReader;
 import io.tierflow.partition.host.PartitionEnvironment;
 import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.LeaderHint;
+import io.tierflow.protocol.schema.Mutation;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotDirectoryRecord;
+import io.tierflow.protocol.schema.UptimeOffsetRecord;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.LoopContext;
 import java.util.function.Consumer;
@@ -41,7 +44,8 @@ public final class PartitionState {
       PartitionEnvironment environment,
       LeaderSession session,
       PartitionHeader header,
-      SlotDirectoryRecord slots) {
+      SlotDirectoryRecord slots,
+      UptimeOffsetRecord uptimeOffsets) {
     this.environment = environment;
     this.session = session;
     leader =
@@ -60,7 +64,12 @@ public final class PartitionState {
     counters.deploymentPosition = header.getDeploymentPosition();
     counters.referenceScanId = header.getReferenceScanId();
     counters.referencedSealedKeys = header.getReferencedSealedKeysList();
-    clock = new PartitionClock(session, environment.context.loop().getWallClock(), counters);
+    clock =
+        new PartitionClock(
+            session,
+            environment.context.loop().getWallClock(),
+            counters,
+            new UptimeOffsets(leader.getNodeId(), uptimeOffsets, this::addMutation));
     directory = new SlotDirectory(session.getGroupId(), slots);
     reader = new DecompressingReader(session.getStore(), this::reportMissingDictionary);
     overlay = new StateOverlay(reader, environment.recordLoader);
@@ -93,6 +102,10 @@ public final class PartitionState {
 
   public void runAfterCommit(Runnable action) {
     pipeline.openEffects().addAction(action);
+  }
+
+  private void addMutation(Mutation mutation) {
+    pipeline.openEntry().addMutation(mutation);
   }
 
   public void writeDirectory() {

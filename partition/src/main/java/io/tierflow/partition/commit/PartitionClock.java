@@ -2,12 +2,14 @@ package io.tierflow.partition.commit;
 
 import io.tierflow.protocol.Slots;
 import io.tierflow.protocol.TimeOffsets;
+import io.tierflow.protocol.schema.ClockTrust;
 import io.tierflow.protocol.schema.HandoffChunk;
 import io.tierflow.protocol.schema.LeaderUptime;
 import io.tierflow.protocol.schema.PartitionHeader;
 import io.tierflow.protocol.schema.SlotRange;
 import io.tierflow.protocol.schema.TimeOffset;
 import io.tierflow.protocol.schema.UnverifiedDowntime;
+import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.runtime.WallClock;
 import java.util.BitSet;
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * still for long and never jumps under a leader: when the calendar time steps, or a slot comes from
  * a partition with another calendar time, the offset takes the difference. See
  * journal/clock-errors.md.
+ *
+ * <p>Wall clocks alone never advance the time by a step or a downtime. That needs an uptime that
+ * has measured it, or evidence for those clocks. See journal/verified-downtime.md.
  */
 public final class PartitionClock {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionClock.class);
@@ -36,11 +41,6 @@ public final class PartitionClock {
   /** A delayed sample understates a voter's clock, but is no longer used after this time. */
   private static final long SAMPLE_LIFETIME_MILLIS = 2500;
 
-  /** Covers the age of an idle partition's stored time, a demotion and an election. */
-  private static final long MAX_FAILOVER_MILLIS = 30_000;
-
-  private static final long MAX_START_DELAY_MILLIS = 200;
-
   /**
    * A sample lacks its transit time, so one from a longer round trip agrees with no right clock.
    */
@@ -51,6 +51,7 @@ public final class PartitionClock {
   private final LeaderSession session;
   private final WallClock wallClock;
   private final PartitionCounters counters;
+  private final UptimeOffsets uptimeOffsets;
   private Runnable offsetListener = () -> {};
   private long lastAdvanceMillis;
   private long lastUptimeMillis;
@@ -69,12 +70,20 @@ public final class PartitionClock {
   /** False while no duration depends on the time: in a partition that has no slots yet. */
   private boolean hasSlotTimes;
 
+  /** By how much the clocks are ahead of the calendar time, which does not follow them yet. */
+  private long unverifiedMillis;
+
   private boolean warned;
 
-  public PartitionClock(LeaderSession session, WallClock wallClock, PartitionCounters counters) {
+  public PartitionClock(
+      LeaderSession session,
+      WallClock wallClock,
+      PartitionCounters counters,
+      UptimeOffsets uptimeOffsets) {
     this.session = session;
     this.wallClock = wallClock;
     this.counters = counters;
+    this.uptimeOffsets = uptimeOffsets;
     this.lastAdvanceMillis = wallClock.getUptimeMillis();
     this.lastUptimeMillis = lastAdvanceMillis;
   }
@@ -84,10 +93,13 @@ public final class PartitionClock {
     offsetListener = listener;
   }
 
+  public long getUnverifiedMillis() {
+    return unverifiedMillis;
+  }
+
   /**
-   * Returns false while the stored time may be far behind and a sample of the voters' clocks is
-   * imminent. A message accepted before that correction would lose part of its TTL. The first time
-   * of a slot never comes from a single clock.
+   * Returns false until the downtime is known. A duration that began before would later lose that
+   * time. The first time of a slot never comes from a single clock.
    *
    * @param lowerBoundMillis a time that has passed, for a new partition without slots
    */
@@ -97,6 +109,7 @@ public final class PartitionClock {
     long waitedMillis = uptimeMillis - lastAdvanceMillis;
     OptionalLong agreed = session.getAgreedWallClockMillis();
     hasSlotTimes = ownsSlots && counters.timeMillis != 0;
+    GroupClocks clocks = session.readClocks();
     if (agreed.isEmpty()) {
       if (counters.timeMillis == 0) {
         if (ownsSlots) {
@@ -105,20 +118,16 @@ public final class PartitionClock {
         }
         // A lower bound suffices, because every slot that arrives brings its source's time.
         counters.timeMillis = Math.max(1, lowerBoundMillis);
-      } else if (waitedMillis < getAgreementTimeoutMillis()) {
+      } else if (waitedMillis < MAX_ROUND_TRIP_MILLIS
+          && clocks.getMajorityMillis(this::measureMillis) == 0) {
+        // Downtime that the start omits never counts, and a further voter can bring an agreement.
         return false;
       }
-      long reachedMillis = getReachedMillis();
-      if (counters.isTimeUnconfirmed) {
-        moveCalendarForward(reachedMillis, reachedMillis - counters.timeMillis);
-      } else {
-        addDowntime(reachedMillis);
-      }
-    } else if (!counters.isTimeUnconfirmed) {
-      addDowntime(findEndOfDowntime(agreed.getAsLong()));
+    }
+    if (!tryAddDowntime(clocks, agreed, counters.timeMillis + waitedMillis)) {
+      return false;
     }
     advanceTime();
-    counters.timeTerm = session.getTerm();
     hasSlotTimes = ownsSlots;
     return true;
   }
@@ -134,6 +143,11 @@ public final class PartitionClock {
     long expectedMillis = counters.timeMillis + elapsedMillis;
     OptionalLong agreed = session.getAgreedWallClockMillis();
     long agreedMillis = agreed.orElse(expectedMillis);
+    boolean ignoresStep =
+        hasSlotTimes
+            && agreedMillis > expectedMillis + TOLERANCE_MILLIS
+            && !hasLasted(agreedMillis);
+    setUnverifiedMillis(ignoresStep ? agreedMillis - expectedMillis : 0);
     if (agreedMillis < expectedMillis - TOLERANCE_MILLIS) {
       counters.timeMillis = expectedMillis;
       if (agreesWithOwnClock(agreedMillis) || aheadDurationMillis > SAMPLE_LIFETIME_MILLIS) {
@@ -142,11 +156,29 @@ public final class PartitionClock {
       aheadDurationMillis += Math.min(elapsedMillis, AGREEMENT_MILLIS);
     } else {
       aheadDurationMillis = 0;
-      moveCalendarForward(agreedMillis, agreedMillis - expectedMillis);
+      long nextMillis = ignoresStep ? expectedMillis : agreedMillis;
+      moveCalendarForward(nextMillis, nextMillis - expectedMillis);
     }
-    isSynchronized |= agreed.isPresent();
+    isSynchronized = !ignoresStep && (isSynchronized || agreed.isPresent());
     counters.isTimeUnconfirmed = !isSynchronized;
+    uptimeOffsets.updateOffsets(counters.timeMillis, nowMillis, session);
     return true;
+  }
+
+  /** A step forward fires date timers. A process that started after it has not filtered it. */
+  private boolean hasLasted(long agreedMillis) {
+    return session.readClocks().getWallClockBoundMillis(ClockTrust.CLOCK_LASTING)
+        >= agreedMillis - TOLERANCE_MILLIS;
+  }
+
+  private void setUnverifiedMillis(long millis) {
+    if (millis > 0 && unverifiedMillis == 0) {
+      LOG.warn(
+          "Partition {} does not follow its voters' clocks, which are {} ms ahead of its time, until they are verified. See 'tierflow status'",
+          session.getGroupId(),
+          millis);
+    }
+    unverifiedMillis = millis;
   }
 
   /** A process cannot tell a pause from a jump of its clock source, so it sets each gap aside. */
@@ -168,7 +200,7 @@ public final class PartitionClock {
    */
   private boolean tryMeasureGap(long nowMillis) {
     long measuredMillis =
-        session.getWallClockLowerBoundMillis()
+        session.readClocks().getWallClockBoundMillis(ClockTrust.CLOCK_UNVERIFIED)
             - (counters.timeMillis + nowMillis - lastAdvanceMillis);
     boolean isConfirmed = measuredMillis >= gapMillis - AGREEMENT_MILLIS;
     if (!isConfirmed && nowMillis - gapEndMillis <= SAMPLE_LIFETIME_MILLIS) {
@@ -178,17 +210,6 @@ public final class PartitionClock {
     isSynchronized &= isConfirmed;
     gapMillis = 0;
     return true;
-  }
-
-  /**
-   * Returns a time that has passed. After demotions, a quorum can lack a majority of the clocks.
-   * Its own then count as far as this process has run since the stored time.
-   */
-  private long getReachedMillis() {
-    long measuredMillis = counters.timeMillis + session.getDataAgeMillis();
-    return Math.max(
-        session.getWallClockLowerBoundMillis(),
-        Math.min(session.getRemainingClocksLowerBoundMillis(), measuredMillis));
   }
 
   /** Records that the date timers of {@code slots} are scheduled for their current offsets. */
@@ -227,6 +248,11 @@ public final class PartitionClock {
    */
   public void acquireSlots(SlotRange slots, HandoffChunk lastChunk) {
     PartitionHeader source = lastChunk.getSourceHeader();
+    if (!hasSlotTimes && measureLagMillis(lastChunk) > 0 && !hasLasted(counters.timeMillis)) {
+      // Without slots, this partition has followed a step that the source ignores.
+      counters.timeMillis -= measureLagMillis(lastChunk);
+      isSynchronized = false;
+    }
     long sourceLagMillis = measureLagMillis(lastChunk);
     long leadMillis = source.getTimeMillis() - counters.timeMillis;
     boolean isSourceAhead = isSynchronized && leadMillis > TOLERANCE_MILLIS;
@@ -275,52 +301,62 @@ public final class PartitionClock {
   }
 
   /**
-   * A clock that has run since the previous leader and shows an ordinary failover contradicts a
-   * long downtime. The majority may instead have followed a step between the terms, as in a rolling
-   * restart.
+   * Counts the time since {@code expectedMillis} as far as a majority of clocks and a second source
+   * show it: an uptime, or else the evidence for those clocks. Returns false if there is neither.
    */
-  private long findEndOfDowntime(long agreedMillis) {
-    long failoverEndMillis = findEndOfFailover().orElse(agreedMillis);
-    return failoverEndMillis < agreedMillis - TOLERANCE_MILLIS ? failoverEndMillis : agreedMillis;
-  }
-
-  /**
-   * Returns the earliest clock that has run since the stored time and shows an ordinary failover.
-   */
-  private OptionalLong findEndOfFailover() {
-    return findEarliestWitnessMillis().stream()
-        .filter(clockMillis -> clockMillis <= counters.timeMillis + MAX_FAILOVER_MILLIS)
-        .findFirst();
-  }
-
-  /**
-   * Downtime that the start of a term omits never counts. If a long downtime may count, the start
-   * therefore waits for every voter that can still bring an agreement. So it does while no majority
-   * has a recent sample, because no downtime at all would count.
-   */
-  private long getAgreementTimeoutMillis() {
-    if (!counters.isTimeUnconfirmed
-        && (findEndOfFailover().isEmpty() || session.getWallClockLowerBoundMillis() == 0)) {
-      return MAX_ROUND_TRIP_MILLIS;
+  private boolean tryAddDowntime(GroupClocks clocks, OptionalLong agreed, long expectedMillis) {
+    long measuredMillis = clocks.readings().stream().mapToLong(this::measureMillis).max().orElse(0);
+    long claimedMillis = agreed.orElse(clocks.getMajorityMillis(this::readBestClockMillis));
+    if (claimedMillis == 0) {
+      return !hasSlotTimes;
     }
-    return agreesWithOwnClock(counters.timeMillis) ? 0 : MAX_START_DELAY_MILLIS;
+    if (measuredMillis != 0) {
+      boolean isAgreed = agreed.isPresent() && claimedMillis <= measuredMillis + TOLERANCE_MILLIS;
+      endDowntime(
+          isAgreed ? claimedMillis : Math.min(claimedMillis, measuredMillis), expectedMillis);
+    } else if (claimedMillis > expectedMillis + TOLERANCE_MILLIS) {
+      long verifiedMillis = clocks.getWallClockBoundMillis(ClockTrust.CLOCK_VERIFIED);
+      if (hasSlotTimes && verifiedMillis < claimedMillis - TOLERANCE_MILLIS) {
+        setUnverifiedMillis(claimedMillis - expectedMillis);
+        return false;
+      }
+      addUnmeasuredDowntime(claimedMillis, expectedMillis);
+    }
+    return true;
+  }
+
+  /** Returns 0 if the machine of {@code reading} has rebooted since the stored time. */
+  private long measureMillis(GroupClocks.Reading reading) {
+    return uptimeOffsets.measureMillis(reading, counters.timeMillis - TOLERANCE_MILLIS);
+  }
+
+  private long readBestClockMillis(GroupClocks.Reading reading) {
+    long measuredMillis = measureMillis(reading);
+    return measuredMillis == 0 ? reading.wallClockMillis() : measuredMillis;
+  }
+
+  private void endDowntime(long endMillis, long expectedMillis) {
+    if (endMillis > expectedMillis) {
+      counters.timeMillis = endMillis;
+      lastAdvanceMillis = lastUptimeMillis;
+      gapMillis = 0;
+    }
   }
 
   /**
-   * Counts the time up to {@code nowMillis} as time without a leader. A step that covers a whole
-   * offset returns from an earlier step back, so the slots that did not go back do not go forward.
+   * The wall clocks do not separate a downtime from a lag of the stored time. Nor from the return
+   * from an earlier step back, so a step that covers a slot's whole offset only removes that.
    */
-  private void addDowntime(long nowMillis) {
-    long uptimeMillis = readUptimeMillis();
-    long stepMillis = nowMillis - (counters.timeMillis + uptimeMillis - lastAdvanceMillis);
-    if (stepMillis <= TOLERANCE_MILLIS) {
+  private void addUnmeasuredDowntime(long endMillis, long expectedMillis) {
+    long stepMillis = endMillis - expectedMillis;
+    endDowntime(endMillis, expectedMillis);
+    if (counters.isTimeUnconfirmed) {
+      moveCalendarForward(endMillis, stepMillis);
       return;
     }
     if (hasSlotTimes) {
-      addUnverifiedDowntime(nowMillis, stepMillis);
+      setUnverifiedDowntime(counters.unverifiedDowntime.getTotalMillis() + stepMillis, endMillis);
     }
-    counters.timeMillis = nowMillis;
-    lastAdvanceMillis = uptimeMillis;
     TimeOffsets offsets = counters.timeOffsets;
     setOffsets(slot -> {
       TimeOffset offset = offsets.getOffset(slot);
@@ -328,21 +364,6 @@ public final class PartitionClock {
           ? addToOffset(offset, -Math.clamp(offset.getMillis(), 0, stepMillis))
           : offset;
     });
-  }
-
-  /** Returns the earliest clock that has run since the stored time. */
-  private OptionalLong findEarliestWitnessMillis() {
-    return session.findEarliestWallClockMillis(
-        counters.timeMillis - TOLERANCE_MILLIS, counters.timeTerm);
-  }
-
-  /** Records the part of a step to {@code nowMillis} that no clock has run through. */
-  private void addUnverifiedDowntime(long nowMillis, long stepMillis) {
-    long unverifiedMillis = Math.min(stepMillis, nowMillis - findEarliestWitnessMillis().orElse(0));
-    if (unverifiedMillis > TOLERANCE_MILLIS) {
-      setUnverifiedDowntime(
-          counters.unverifiedDowntime.getTotalMillis() + unverifiedMillis, nowMillis);
-    }
   }
 
   private void mergeUnverifiedDowntime(UnverifiedDowntime source) {

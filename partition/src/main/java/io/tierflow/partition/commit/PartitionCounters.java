@@ -19,9 +19,6 @@ public final class PartitionCounters {
   /** Calendar time. Only {@link PartitionClock} changes it and the offsets. */
   public long timeMillis;
 
-  /** The term whose leader set {@link #timeMillis}. */
-  long timeTerm;
-
   public TimeOffsets timeOffsets = TimeOffsets.NONE;
 
   /** The calendar time may lack a period in which the partition had no leader. */
@@ -43,7 +40,6 @@ public final class PartitionCounters {
 
   public void loadTime(PartitionHeader stored) {
     timeMillis = stored.getTimeMillis();
-    timeTerm = stored.getTimeTerm();
     timeOffsets = new TimeOffsets(stored.getTimeOffsetsList());
     isTimeUnconfirmed = stored.getIsTimeUnconfirmed();
     unverifiedDowntime = stored.getUnverifiedDowntime();
@@ -64,7 +60,6 @@ public final class PartitionCounters {
     return header
         .setNextKeyCounter(nextKeyCounter)
         .setTimeMillis(timeMillis)
-        .setTimeTerm(timeTerm)
         .addAllTimeOffsets(timeOffsets.ranges())
         .setIsTimeUnconfirmed(isTimeUnconfirmed)
         .setDeploymentSequence(deploymentSequence)

@@ -46,24 +46,8 @@ public interface LeaderSession {
    */
   OptionalLong getAgreedWallClockMillis();
 
-  /** Returns the latest time that a majority of the voters' wall clocks has reached, or 0. */
-  long getWallClockLowerBoundMillis();
-
-  /**
-   * Returns the same bound without the demoted voters. The others can be a minority of the group,
-   * so it may only limit a duration that this node has measured.
-   */
-  long getRemainingClocksLowerBoundMillis();
-
-  /** Returns for how long this replica has run since its last data change, less any pause. */
-  long getDataAgeMillis();
-
-  /**
-   * Returns the earliest of the voters' wall clocks that have reached {@code minMillis}. It
-   * considers only the voters whose processes knew a leader up to {@code storedTerm}, and have
-   * answered in this election.
-   */
-  OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm);
+  /** Returns the same clocks one by one. */
+  GroupClocks readClocks();
 
   /** Receives the events of one session. */
   interface Listener {

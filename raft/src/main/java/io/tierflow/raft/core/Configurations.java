@@ -143,6 +143,12 @@ public final class Configurations {
         : configuration.getVotersList();
   }
 
+  /** Whether half of all members, demoted ones included, can be a quorum. */
+  public static boolean hasMinorityQuorum(Configuration configuration) {
+    List<ReplicaId> members = getAllMembers(configuration);
+    return hasQuorum(configuration, members.subList(0, members.size() / 2)::contains);
+  }
+
   /** Whether every quorum contains {@code replica}. */
   static boolean isInEveryQuorum(Configuration configuration, ReplicaId replica) {
     return isVoter(configuration, replica) && blocksEveryQuorum(configuration, replica::equals);

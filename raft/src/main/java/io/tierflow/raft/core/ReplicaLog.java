@@ -38,8 +38,6 @@ public final class ReplicaLog {
   /** A sync that began before a truncation does not cover the entries that replaced it. */
   private long truncationCount;
 
-  private long dataChangeCount;
-
   /** Counts the calls of {@link #revokePeerTokens}, also those that found no token. */
   private long revocationCount;
 
@@ -81,7 +79,6 @@ public final class ReplicaLog {
       durableIndex = index;
       syncRequired = true;
     }
-    dataChangeCount++;
     setAppliedIndex(index);
     durableIndex = Math.max(durableIndex, index);
     commitIndex = Math.max(commitIndex, index);
@@ -162,11 +159,6 @@ public final class ReplicaLog {
     return log.getLastIndex();
   }
 
-  /** Counts the appended mutations, and the stores that the log has continued from. */
-  public long getDataChangeCount() {
-    return dataChangeCount;
-  }
-
   LogPosition getLastPosition() {
     return new LogPosition(log.getTerm(log.getLastIndex()), log.getLastIndex());
   }
@@ -241,9 +233,6 @@ public final class ReplicaLog {
     log.appendEntry(entry);
     cache.appendEntry(entry);
     configurations.onAppended(entry);
-    if (entry.hasMutations()) {
-      dataChangeCount++;
-    }
 
     syncRequired = true;
   }

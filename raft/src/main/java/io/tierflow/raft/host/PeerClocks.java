@@ -1,12 +1,16 @@
 package io.tierflow.raft.host;
 
 import io.tierflow.protocol.schema.ClockSample;
+import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.runtime.LoopContext;
+import io.tierflow.runtime.WallClock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wall clocks of other nodes. A sample is extrapolated from its receipt, so it never overstates
@@ -22,19 +26,25 @@ final class PeerClocks {
   private final Map<Integer, Long> uptimeMillisByNodeId = new HashMap<>();
 
   /** The peer read its clock between this node's two uptimes. */
-  private record Sample(long wallClockMillis, long requestedMillis, long receivedMillis) {}
+  private record Sample(ClockSample clocks, long requestedMillis, long receivedMillis) {}
 
   PeerClocks(LoopContext context) {
     this.context = context;
   }
 
   ClockSample.Builder createSample(int receiverNodeId) {
-    ClockSample.Builder sample =
-        ClockSample.newBuilder()
-            .setWallClockMillis(context.loop().getWallClockMillis())
-            .setUptimeMillis(getUptimeMillis());
+    ClockSample.Builder sample = sampleOwnClocks();
     Long echoedMillis = uptimeMillisByNodeId.get(receiverNodeId);
     return echoedMillis == null ? sample : sample.setEchoedUptimeMillis(echoedMillis);
+  }
+
+  private ClockSample.Builder sampleOwnClocks() {
+    WallClock wallClock = context.loop().getWallClock();
+    return ClockSample.newBuilder()
+        .setWallClockMillis(wallClock.getMillis())
+        .setUptimeMillis(wallClock.getUptimeMillis())
+        .setBootId(wallClock.getBootId())
+        .setTrust(wallClock.getTrust());
   }
 
   void recordSample(int nodeId, ClockSample sample) {
@@ -44,7 +54,7 @@ final class PeerClocks {
     if (sample.hasEchoedUptimeMillis() && sample.getEchoedUptimeMillis() <= nowMillis) {
       samplesByNodeId.merge(
           nodeId,
-          new Sample(sample.getWallClockMillis(), sample.getEchoedUptimeMillis(), nowMillis),
+          new Sample(sample, sample.getEchoedUptimeMillis(), nowMillis),
           (stored, added) -> added.requestedMillis() >= stored.requestedMillis() ? added : stored);
     }
   }
@@ -74,18 +84,35 @@ final class PeerClocks {
     return OptionalLong.empty();
   }
 
-  /**
-   * Returns the latest time that the clocks of a majority of {@code nodeIds} have reached, or 0.
-   */
-  long getLowerBoundMillis(List<Integer> nodeIds) {
-    long[] clocks = readSortedClocks(nodeIds);
-    int index = clocks.length - getMajority(nodeIds);
-    return index < 0 ? 0 : clocks[index];
+  GroupClocks readClocks(List<Integer> nodeIds) {
+    ClockSample own = sampleOwnClocks().build();
+    long nowMillis = own.getUptimeMillis();
+    List<GroupClocks.Reading> readings = new ArrayList<>();
+    for (int nodeId : nodeIds) {
+      Sample sample =
+          nodeId == context.nodeId()
+              ? new Sample(own, nowMillis, nowMillis)
+              : findRecentSample(nodeId, nowMillis);
+      if (sample != null) {
+        long ageMillis = nowMillis - sample.receivedMillis();
+        readings.add(
+            new GroupClocks.Reading(
+                nodeId,
+                sample.clocks().getWallClockMillis() + ageMillis,
+                sample.clocks().getTrust(),
+                sample.clocks().getBootId(),
+                sample.clocks().getUptimeMillis() + ageMillis,
+                sample.receivedMillis() - sample.requestedMillis()));
+      }
+    }
+    return new GroupClocks(nodeIds, readings);
   }
 
-  /** Returns the earliest clock of {@code nodeIds} that has reached {@code minMillis}. */
-  OptionalLong findEarliestMillis(List<Integer> nodeIds, long minMillis) {
-    return Arrays.stream(readSortedClocks(nodeIds)).filter(clock -> clock >= minMillis).findFirst();
+  private @Nullable Sample findRecentSample(int nodeId, long nowMillis) {
+    Sample sample = samplesByNodeId.get(nodeId);
+    return sample != null && nowMillis - sample.requestedMillis() <= MAX_SAMPLE_AGE_MILLIS
+        ? sample
+        : null;
   }
 
   private static int getMajority(List<Integer> nodeIds) {
@@ -98,12 +125,12 @@ final class PeerClocks {
     long[] clocks = new long[nodeIds.size()];
     int count = 0;
     for (int nodeId : nodeIds) {
-      Sample sample =
-          nodeId == context.nodeId()
-              ? new Sample(context.loop().getWallClockMillis(), nowMillis, nowMillis)
-              : samplesByNodeId.get(nodeId);
-      if (sample != null && nowMillis - sample.requestedMillis() <= MAX_SAMPLE_AGE_MILLIS) {
-        clocks[count++] = sample.wallClockMillis() + nowMillis - sample.receivedMillis();
+      Sample sample = findRecentSample(nodeId, nowMillis);
+      if (nodeId == context.nodeId()) {
+        clocks[count++] = context.loop().getWallClockMillis();
+      } else if (sample != null) {
+        clocks[count++] =
+            sample.clocks().getWallClockMillis() + nowMillis - sample.receivedMillis();
       }
     }
     Arrays.sort(clocks, 0, count);

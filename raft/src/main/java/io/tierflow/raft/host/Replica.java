@@ -44,7 +44,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   private final ReplayReader replayReader;
   private final SnapshotReceiver snapshotReceiver;
   private final Map<Long, SnapshotSender> snapshotSendersByTransferId = new TreeMap<>();
-  private final ClockContinuityTracker clockContinuityTracker;
   private @Nullable TermSession session;
   private EventLoop.@Nullable Timer timer;
   private boolean flushScheduled;
@@ -62,8 +61,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
     this.host = host;
     this.groupId = groupId;
     this.groupLog = groupLog;
-    clockContinuityTracker =
-        new ClockContinuityTracker(host.context.nodeId(), host.context.loop().getWallClock());
     log = new ReplicaLog(groupLog, applied);
     core =
         new RaftCore(
@@ -103,7 +100,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   void onTick() {
-    clockContinuityTracker.onTick();
     snapshotReceiver.onTick();
     snapshotSendersByTransferId.forEach((transferId, sender) -> {
       if (!sender.onTick()) {
@@ -128,10 +124,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   void onMessage(RaftMessage message) {
     if (message.hasClockSample()) {
       host.peerClocks.recordSample(message.getSender().getNodeId(), message.getClockSample());
-    }
-    if (message.hasVoteResponse()) {
-      clockContinuityTracker.recordResponse(
-          message.getSender().getNodeId(), message.getVoteResponse());
     }
     core.onMessage(message);
     executeEffects();
@@ -198,7 +190,6 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
   }
 
   private void executeEffects() {
-    clockContinuityTracker.recordDataChanges(log.getDataChangeCount());
     for (Effect effect = core.pollEffect(); effect != null; effect = core.pollEffect()) {
       executeEffect(effect);
     }
@@ -207,14 +198,7 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
 
   private void executeEffect(Effect effect) {
     switch (effect) {
-      case Effect.SendMessage(RaftMessage.Builder message) -> {
-        if (message.hasVoteResponse()) {
-          message
-              .getVoteResponseBuilder()
-              .setFirstLeaderTerm(clockContinuityTracker.getFirstLeaderTerm());
-        }
-        host.sendMessage(message);
-      }
+      case Effect.SendMessage(RaftMessage.Builder message) -> host.sendMessage(message);
       case Effect.Signal signal -> executeSignal(signal);
       case Effect.QueueHeartbeat(RaftMessage.Builder message) ->
           host.heartbeatOutbox.addMessage(message);
@@ -231,23 +215,13 @@ final class Replica implements SnapshotEndpoint, SyncBatcher.Participant {
       }
       case Effect.CancelSnapshot(long transferId) ->
           requireNonNull(snapshotSendersByTransferId.remove(transferId)).close();
-      case Effect.ReportLeader(long term, int nodeId) -> {
-        clockContinuityTracker.recordLeader(term);
-        host.observer.onLeaderLearned(
-            LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
-      }
+      case Effect.ReportLeader(long term, int nodeId) ->
+          host.observer.onLeaderLearned(
+              LeaderHint.newBuilder().setGroupId(groupId).setTerm(term).setNodeId(nodeId).build());
       case Effect.StartSession(Leadership leadership) -> {
-        clockContinuityTracker.recordLeader(core.getTerm());
         session =
             new TermSession(
-                groupId,
-                leadership,
-                core,
-                log,
-                applier.getStore(),
-                host,
-                clockContinuityTracker,
-                this::scheduleFlush);
+                groupId, leadership, core, log, applier.getStore(), host, this::scheduleFlush);
         session.beginSession();
       }
       case Effect.EndSession(String reason) -> {

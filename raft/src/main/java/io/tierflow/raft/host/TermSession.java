@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tierflow.protocol.schema.Assignment;
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.MutationBatch;
+import io.tierflow.raft.api.GroupClocks;
 import io.tierflow.raft.api.LeaderSession;
 import io.tierflow.raft.core.Configurations;
 import io.tierflow.raft.core.Leadership;
@@ -24,7 +25,6 @@ final class TermSession implements LeaderSession {
   private final RaftCore core;
   private final ReplicaLog log;
   private final HostServices host;
-  private final ClockContinuityTracker clockContinuityTracker;
   private final Runnable requestFlush;
   private final KeyValueStore store;
 
@@ -47,7 +47,6 @@ final class TermSession implements LeaderSession {
       ReplicaLog log,
       KeyValueStore store,
       HostServices host,
-      ClockContinuityTracker clockContinuityTracker,
       Runnable requestFlush) {
     this.groupId = groupId;
     this.leader = leader;
@@ -55,7 +54,6 @@ final class TermSession implements LeaderSession {
     this.log = log;
     this.store = store;
     this.host = host;
-    this.clockContinuityTracker = clockContinuityTracker;
     this.requestFlush = requestFlush;
   }
 
@@ -143,35 +141,20 @@ final class TermSession implements LeaderSession {
   }
 
   @Override
-  public long getWallClockLowerBoundMillis() {
-    return host.peerClocks.getLowerBoundMillis(getClockNodeIds());
+  public GroupClocks readClocks() {
+    return host.peerClocks.readClocks(getClockNodeIds());
   }
 
-  @Override
-  public long getRemainingClocksLowerBoundMillis() {
-    return host.peerClocks.getLowerBoundMillis(
-        Configurations.getNodeIds(Configurations.getAllVoters(core.getConfiguration())));
-  }
-
-  @Override
-  public long getDataAgeMillis() {
-    return clockContinuityTracker.getDataAgeMillis();
-  }
-
-  @Override
-  public OptionalLong findEarliestWallClockMillis(long minMillis, long storedTerm) {
-    return host.peerClocks.findEarliestMillis(
-        getClockNodeIds().stream()
-            .filter(nodeId -> clockContinuityTracker.isWitness(nodeId, getTerm(), storedTerm))
-            .toList(),
-        minMillis);
-  }
-
+  /** Demoted replicas count, unless the group can serve without a majority of all replicas. */
   private List<Integer> getClockNodeIds() {
     Configuration configuration = core.getConfiguration();
     if (!configuration.equals(cachedConfiguration)) {
       cachedConfiguration = configuration;
-      voterNodeIds = Configurations.getNodeIds(Configurations.getAllMembers(configuration));
+      voterNodeIds =
+          Configurations.getNodeIds(
+              Configurations.hasMinorityQuorum(configuration)
+                  ? Configurations.getAllVoters(configuration)
+                  : Configurations.getAllMembers(configuration));
     }
     return voterNodeIds;
   }

@@ -13,6 +13,8 @@ public final class SimulatedClock implements WallClock.Source {
   private double rate = 1;
   private long wallOffsetMillis;
   private long errorMillis;
+  private long bootId = 1;
+  private boolean isSynchronized = true;
   private final WallClock processClock;
 
   public SimulatedClock(Scheduler scheduler) {
@@ -48,6 +50,26 @@ public final class SimulatedClock implements WallClock.Source {
    */
   public void stepSystemClock(long newErrorMillis) {
     errorMillis = newErrorMillis;
+  }
+
+  /** By default the kernel reports a synchronized clock, even while that is wrong. */
+  public void setSynchronized(boolean isReported) {
+    isSynchronized = isReported;
+  }
+
+  /** The uptime continues, but nothing may compare it with that of an earlier boot. */
+  public void reboot() {
+    bootId++;
+  }
+
+  @Override
+  public long getBootId() {
+    return bootId;
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return isSynchronized;
   }
 
   void trustSystemClock() {

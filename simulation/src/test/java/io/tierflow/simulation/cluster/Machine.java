@@ -128,7 +128,7 @@ public final class Machine {
     if (process != null) {
       process.terminateProcess(termination);
     } else {
-      disk.applyTermination(termination);
+      applyTermination(termination);
     }
     cancelRestart();
   }
@@ -203,9 +203,16 @@ public final class Machine {
     LOG.info("Node {} ends by {}", nodeId, termination);
     process = null;
     node = null;
-    disk.applyTermination(termination);
+    applyTermination(termination);
     restartTimer =
         scheduler.schedule(RESTART_DELAY.sampleNanos(scheduler.getRandom()), this::start);
+  }
+
+  private void applyTermination(Termination termination) {
+    disk.applyTermination(termination);
+    if (termination == Termination.POWER_LOSS) {
+      clock.reboot();
+    }
   }
 
   private void cancelRestart() {

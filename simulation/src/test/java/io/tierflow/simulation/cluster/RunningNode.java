@@ -48,6 +48,11 @@ public record RunningNode(
         .orElse(null);
   }
 
+  /** Runs this node's part of {@code tierflow cluster confirm --time}. */
+  public void confirmTime() {
+    loop.execute(() -> loop.getWallClock().confirmSystemClock());
+  }
+
   /** Sends one of the requests that {@code tierflow cluster init} repeats. */
   public List<InitClusterResponse> initCluster() {
     List<InitClusterResponse> responses = new ArrayList<>();

@@ -107,7 +107,7 @@ public final class SimulatedCluster {
     isInitAutomatic = false;
   }
 
-  boolean isInitAutomatic() {
+  public boolean isInitAutomatic() {
     return isInitAutomatic;
   }
 
@@ -213,6 +213,11 @@ public final class SimulatedCluster {
   /** Declares that a majority of clocks may be ahead by {@code error}, and be believed. */
   public void tolerateClockError(Duration error) {
     timeInvariant.setMajorityErrorMillis(error.toMillis());
+  }
+
+  /** Declares that a majority of clocks may be ahead, but is not to be believed. */
+  public void expectUnverifiedClocks() {
+    timeInvariant.ignoreRefusals();
   }
 
   public void addObserver(ClusterObserver observer) {

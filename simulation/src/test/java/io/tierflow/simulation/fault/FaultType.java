@@ -31,6 +31,7 @@ public enum FaultType {
   COLD_RESTART(ProcessFaults::restartCold),
   CLOCK_SKEW(ProcessFaults::skewClock),
   CLOCK_STEP(ProcessFaults::stepClocks),
+  START_AHEAD(ProcessFaults::restartAhead),
   CLOCK_DRIFT(ProcessFaults::driftClock),
   TIME_LEAP(ProcessFaults::leapTime),
   SLOW_DISK(DiskFaults::slowDisk),

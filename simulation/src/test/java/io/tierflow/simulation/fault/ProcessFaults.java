@@ -211,6 +211,31 @@ final class ProcessFaults {
         () -> machines.forEach(machine -> machine.getClock().stepSystemClock(0)));
   }
 
+  /** Restarts all nodes with clocks that are ahead until a time service corrects them. */
+  static void restartAhead(FaultInjector injector) {
+    if (injector.cluster.isInitAutomatic()) {
+      // The first time of a cluster has nothing to be verified against.
+      return;
+    }
+    injector.cluster.expectUnverifiedClocks();
+    long skewMillis =
+        injector.random.nextLong(3_000, 3_001 + injector.pickElement(MAX_SKEWS_MILLIS));
+    List<Machine> machines = injector.cluster.getMachines();
+    for (Machine machine : machines) {
+      stopMachine(injector, machine, injector.pickElement(List.of(Termination.values())));
+      machine.getClock().setSkewMillis(skewMillis);
+      machine.getClock().setSynchronized(false);
+    }
+    injector.scheduleUndo(
+        "clocks ahead by " + skewMillis + " ms",
+        LONG_DOWNTIME,
+        () ->
+            machines.forEach(machine -> {
+              machine.getClock().setSkewMillis(0);
+              machine.getClock().setSynchronized(true);
+            }));
+  }
+
   /** Lets request records and messages expire while calls and commands are still in flight. */
   static void leapTime(FaultInjector injector) {
     Scheduler scheduler = injector.cluster.getScheduler();

@@ -1,6 +1,7 @@
 package io.tierflow.simulation.invariant;
 
 import io.tierflow.protocol.schema.Envelope;
+import io.tierflow.protocol.schema.Response;
 import io.tierflow.protocol.schema.ResponseBatch;
 import io.tierflow.runtime.testing.Scheduler;
 import io.tierflow.runtime.testing.SimulatedClock;
@@ -16,6 +17,7 @@ public final class PartitionTimeInvariant implements ClusterObserver {
 
   private final Scheduler scheduler;
   private long majorityErrorMillis;
+  private boolean checksRefusals = true;
 
   public PartitionTimeInvariant(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -25,9 +27,19 @@ public final class PartitionTimeInvariant implements ClusterObserver {
     majorityErrorMillis = errorMillis;
   }
 
+  /** A partition without slots, which only refuses, takes its first time from unverified clocks. */
+  public void ignoreRefusals() {
+    checksRefusals = false;
+  }
+
+  private static boolean hasFinalAnswer(ResponseBatch batch) {
+    return batch.getResponsesList().stream()
+        .anyMatch(response -> response.getStatusValue() < Response.Status.NOT_LEADER_VALUE);
+  }
+
   @Override
   public void onMessageSent(int fromNodeId, int toNodeId, Envelope envelope) {
-    if (envelope.hasResponses()) {
+    if (envelope.hasResponses() && (checksRefusals || hasFinalAnswer(envelope.getResponses()))) {
       ResponseBatch batch = envelope.getResponses();
       long aheadMillis =
           batch.getPartitionTimeMillis() - SimulatedClock.getTrueWallClockMillis(scheduler);
