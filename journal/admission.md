@@ -46,6 +46,7 @@ These details were added by reasoning about races; none was first seen in a fail
   synced, so after a crash it could collect a vote meant for its earlier run.
 - **Two rounds.** With five voters and two damaged disks, C can answer, then vote for B, and B can
   lead and lose its disk before it answers. The second round asks C again after B's first answer.
+- **The same incarnations in both rounds**, and a new admission if a restarted voter reports less. [A model found the loss](bugs/entry-escapes-admission-rounds.md) without them.
 - **Answers are refreshed while no candidate reaches the best one.** That log may have lost an
   unsynced tail since. Every answer given after the start is valid, so the newest replaces the others.
 - **A learner reports no log position**, since it could not campaign with it.

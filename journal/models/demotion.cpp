@@ -27,8 +27,8 @@
   /* Fewer interleavings: an admission is one action, and an append carries the whole log and commits at once. */ \
   X(coarse_actions, 0)                                                                                           \
   /* The rules. 0 removes one. */                                                                                \
-  X(enlarged_quorum, 1) X(enlarged_outgoing_quorum, 1) X(voter_minimum, 1) X(announcement, 1) X(second_round, 1) \
-  X(log_floor, 1) X(resumption, 1) X(damage_limit, 1)
+  X(enlarged_quorum, 1) X(enlarged_outgoing_quorum, 1) X(voter_minimum, 1) X(announcement, 1)                    \
+  X(log_floor, 1) X(resumption, 1) X(damage_limit, 1) X(stable_rounds, 1) X(readmission, 1)
 #define DECLARE_OPTION(name, value) int name = value;
 struct { OPTIONS(DECLARE_OPTION) } options;
 
@@ -111,12 +111,15 @@ struct Node {
   uint8_t match_length[MAX_NODES], reported_version[MAX_NODES];
   uint8_t term, role, commit_length;
   NodeSet votes, answers, absent_answers;
-  uint16_t has_voted : 1, is_admitted : 1, is_in_last_round : 1, is_damaged : 1, is_absent : 1, padding : 11;
+  // The peers whose running process has answered in the previous round, and in this one. A confirmed answer of this round
+  // came from the same process as that of the previous one.
+  NodeSet previous_processes, current_processes, confirmed_answers, unused;
+  uint16_t has_voted : 1, is_admitted : 1, is_damaged : 1, is_absent : 1, padding : 12;
 };
 struct State {
   LogId acknowledged_log;
   uint16_t elected_terms;
-  uint8_t last_term, changes, writes, restarts, rollbacks, wipes, violation, padding[3];
+  uint8_t last_term, changes, writes, restarts, rollbacks, wipes, violation, padding[7];
   Node nodes[MAX_NODES];
 };
 static_assert(sizeof(State) % 8 == 0 && std::has_unique_object_representations_v<State>);
@@ -149,14 +152,13 @@ NodeSet get_required_nodes(const Node &node) {
 void finish_round(Node &node, int index) {
   NodeSet required = get_required_nodes(node), present = ~node.absent_answers;
   if (required & ~(node.answers | 1 << index) || !has_quorum(node.log, present) || !has_quorum(node.committed_log, present)) return;
-  node.answers = node.absent_answers = 0;
-  if (!node.is_in_last_round) {
-    node.is_in_last_round = 1;
-    return;
-  }
+  bool is_stable = !(required & ~(node.confirmed_answers | 1 << index));
+  node.previous_processes = node.current_processes;
+  node.answers = node.absent_answers = node.current_processes = node.confirmed_answers = 0;
+  if (!is_stable) return clear_floor(node);
   for (int peer = 0; peer < options.nodes; peer++)
     if (!contains_node(required, peer)) node.reported_position[peer] = 0;
-  node.is_admitted = node.has_voted = 1, node.is_in_last_round = 0;
+  node.is_admitted = node.has_voted = 1;
   memset(node.reported_version, 0, sizeof node.reported_version);
 }
 
@@ -166,10 +168,16 @@ bool query_peer(State &state, int index, int peer_index) {
   peer.match_length[index] = 0;
   adopt_term(node, peer.term);
   // The floor only forbids votes, so a safety run omits it on an intact disk.
-  bool has_floor = options.log_floor && (node.is_damaged || options.check_availability) && (node.is_admitted || node.is_in_last_round);
-  node.reported_position[peer_index] = has_floor && is_voter(peer.log, peer_index) ? get_position(peer.log) : 0;
+  bool has_floor = options.log_floor && (node.is_damaged || options.check_availability);
+  bool is_same_process = contains_node(node.previous_processes, peer_index);
+  int position = has_floor && is_voter(peer.log, peer_index) ? get_position(peer.log) : 0;
+  // A restarted peer may have lost its disk after it had passed its entries to one that reported none.
+  if (node.is_admitted && !is_same_process && position < node.reported_position[peer_index] && options.readmission)
+    return node.is_admitted = node.previous_processes = 0, clear_floor(node), become_follower(node), true;
+  node.reported_position[peer_index] = node.is_admitted || is_same_process ? position : 0;
   if (node.is_admitted) return true;
-  node.answers |= 1 << peer_index;
+  node.answers |= 1 << peer_index, node.current_processes |= 1 << peer_index;
+  node.confirmed_answers = (node.confirmed_answers & ~(1 << peer_index)) | is_same_process << peer_index;
   node.absent_answers = (node.absent_answers & ~(1 << peer_index)) | peer.is_absent << peer_index;
   record_commit(node, peer.committed_log);
   for (int other = 0; other < options.nodes; other++)
@@ -181,7 +189,7 @@ bool query_peer(State &state, int index, int peer_index) {
 bool query_required_peers(State &state, int index) {
   Node &node = state.nodes[index];
   if (node.is_admitted) return false;
-  for (int step = 0; step < 4 * options.nodes && !node.is_admitted; step++)
+  for (int step = 0; step < 5 * options.nodes && !node.is_admitted; step++)
     if (int peer = step % options.nodes; peer != index && contains_node(get_required_nodes(node), peer)) query_peer(state, index, peer);
   return node.is_admitted;
 }
@@ -293,10 +301,13 @@ bool simplify_configuration(State &state, int index) {
 
 // ---- Faults ----
 
-void restart_node(Node &node, LogId log, int term, LogId committed_log) {
+void restart_node(State &state, int index, LogId log, int term, LogId committed_log) {
+  for (Node &peer : state.nodes)
+    if (options.stable_rounds || peer.is_admitted) peer.previous_processes &= ~(1 << index), peer.current_processes &= ~(1 << index);
+  Node &node = state.nodes[index];
   const Node previous = node;
   node = Node{};
-  node.log = log, node.term = term, node.committed_log = committed_log, node.is_in_last_round = !options.second_round;
+  node.log = log, node.term = term, node.committed_log = committed_log;
   node.overwritten_log = previous.overwritten_log, node.is_damaged = previous.is_damaged;
 }
 
@@ -308,7 +319,7 @@ bool damage_disk(State &state, int index, LogId log) {
   Node &node = state.nodes[index];
   LogId committed_log = log;
   while (!is_prefix(committed_log, node.committed_log)) committed_log = logs[committed_log].parent;
-  restart_node(node, log, logs[log].term, logs[committed_log].configuration_log);
+  restart_node(state, index, log, logs[log].term, logs[committed_log].configuration_log);
   node.is_damaged = 1;
   return true;
 }
@@ -344,7 +355,7 @@ bool execute_action(State &state, Action action) {
     case WRITE: return node.role == LEADER && consume_budget(state.writes) && (node.log = append_entry(node.log, node.term));
     case CHANGE: return (action.peers == current.announced || consume_budget(state.changes)) && change_voters(state, index, action.peers);
     case SIMPLIFY: return (current.outgoing || consume_budget(state.changes)) && simplify_configuration(state, index);
-    case RESTART: return consume_budget(state.restarts) && (restart_node(node, node.log, node.term, node.committed_log), true);
+    case RESTART: return consume_budget(state.restarts) && (restart_node(state, index, node.log, node.term, node.committed_log), true);
     case ROLL_BACK:
       return consume_budget(state.rollbacks) && damage_disk(state, index, get_prefix(action.peers ? node.overwritten_log : node.log, action.length));
     case WIPE: return consume_budget(state.wipes) && damage_disk(state, index, 0) && (node.overwritten_log = 0, node.is_absent = 1);
@@ -357,7 +368,7 @@ void normalize_state(State &state) {
   for (int index = 0; index < options.nodes; index++) {
     Node &node = state.nodes[index];
     if (node.is_admitted && get_position(node.log) >= get_floor(node)) {
-      clear_floor(node);
+      clear_floor(node), node.previous_processes = 0;
       if (is_prefix(state.acknowledged_log, node.log) || !(state.rollbacks || state.wipes || state.restarts)) node.is_damaged = 0;
     }
     for (uint8_t &version : node.reported_version)
@@ -426,7 +437,7 @@ bool run_fair_schedule(State &state, NodeSet live_nodes) {
         if (index != peer && contains_node(live_nodes, index) && contains_node(live_nodes, peer)) action(index, peer);
   };
   state.last_term = MAX_TERM;
-  for (int round = 0; round < 8; round++) {
+  for (int round = 0; round < 10; round++) {
     for_each_pair([&](int index, int peer) { resume_identity(state, index, peer), query_peer(state, index, peer); });
     for_each_pair([&](int index, int peer) { adopt_term(state.nodes[index], state.nodes[index].is_absent ? 0 : state.nodes[peer].term); });
     normalize_state(state);

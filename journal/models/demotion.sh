@@ -16,6 +16,7 @@ for group in ${@:-removals exhaustive walks}; do
       run_case demoted=2 "${walks[@]}" voter_minimum=0
       run_case demoted=2 "${walks[@]}" log_floor=0
       run_case demoted=2 "${walks[@]}" damage_limit=0
+      run_case demoted=2 "${walks[@]}" changes=0 writes=1 restarts=0 wipes=2 readmission=0
       run_case demoted=2 wipes=1 terms=0 check_availability=1 resumption=0
       run_case demoted=1 nodes=3 changes=1 rollbacks=2 announcement=0 ;;
     exhaustive) # Every case of this and the next group must pass.

@@ -1,13 +1,17 @@
 package io.tierflow.raft.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tierflow.protocol.schema.Configuration;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionAnswer;
 import io.tierflow.protocol.schema.RaftMessage.AdmissionQuery;
 import io.tierflow.protocol.schema.ReplicaId;
 import io.tierflow.raft.api.MetadataConfirmation;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,9 +20,9 @@ import org.slf4j.LoggerFactory;
  * Keeps a replica out of elections and quorums until it has recovered the terms and entries that it
  * may have acknowledged before a rollback of its disk. See journal/admission.md.
  *
- * <p>The replica queries all other voters and all announced learners in two consecutive rounds. It
- * then votes only in terms above the highest reported one, and only for a log that is as up to date
- * as the best reported one.
+ * <p>The replica queries all other voters and all announced learners in rounds, until the same
+ * incarnations have answered in two consecutive ones. It then votes only in terms above the highest
+ * reported one, and only for a log that is as up to date as the best reported one.
  *
  * <p>A quorum of {@link Vouchers} for the node's freshness token replaces those rounds.
  *
@@ -27,9 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class VoterRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(VoterRecovery.class);
-
-  /** The second round collects what a voter sent before it lost its own state in the first. */
-  private static final int LAST_ROUND = 2;
 
   private static final long FIRST_WARNING_MILLIS = 2_000;
   private static final long WARNING_INTERVAL_MILLIS = 30_000;
@@ -45,6 +46,13 @@ final class VoterRecovery {
    * its own log is as up to date as all of them.
    */
   private final Map<ReplicaId, AdmissionAnswer> answers = new LinkedHashMap<>();
+
+  /**
+   * The incarnations that answered in the previous round. If they answer again, no disk was damaged
+   * in between, so the answers cover one instant. Otherwise an entry could have moved from a voter
+   * that answers after its rollback to one that has answered before its catch-up.
+   */
+  private final Map<ReplicaId, Long> previousIncarnations = new HashMap<>();
 
   private Configuration reportedCommitted;
 
@@ -92,11 +100,13 @@ final class VoterRecovery {
 
   private List<ReplicaId> getVotersAheadOf(LogPosition position) {
     return answers.entrySet().stream()
-        .filter(entry ->
-            position.isBehind(
-                new LogPosition(entry.getValue().getLastTerm(), entry.getValue().getLastIndex())))
+        .filter(entry -> position.isBehind(getPosition(entry.getValue())))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private static LogPosition getPosition(AdmissionAnswer answer) {
+    return new LogPosition(answer.getLastTerm(), answer.getLastIndex());
   }
 
   /**
@@ -378,6 +388,7 @@ final class VoterRecovery {
     AdmissionAnswer.Builder answer =
         AdmissionAnswer.newBuilder()
             .setCommitted(getNewestCommitted())
+            .setIncarnation(replica.incarnation)
             .setEmpty(isEmpty(replica.id))
             .addAllKnownTokens(peerTokens.listKnownTokens())
             .setIsCorroborated(admitted || vouchers.hasQuorum(getPossibleConfigurations()))
@@ -396,7 +407,7 @@ final class VoterRecovery {
       return;
     }
     if (admitted) {
-      answers.replace(voter, answer);
+      refreshAnswer(voter, answer);
       return;
     }
     boolean wasAwaiting = !getAwaitedReplicas().isEmpty();
@@ -412,17 +423,45 @@ final class VoterRecovery {
     }
   }
 
+  /** A restarted voter may have lost its entries after it had passed them to another one. */
+  private void refreshAnswer(ReplicaId voter, AdmissionAnswer answer) {
+    AdmissionAnswer earlier = answers.get(voter);
+    if (earlier != null
+        && !isFromPreviousIncarnation(voter, answer)
+        && getPosition(answer).isBehind(getPosition(earlier))
+        && isBehindAnswers(log.getLastPosition())) {
+      LOG.info("{} repeats its admission: node {} has lost entries", replica, voter.getNodeId());
+      admitted = false;
+      answers.clear();
+      startRound();
+    } else {
+      answers.replace(voter, answer);
+    }
+  }
+
+  private boolean isFromPreviousIncarnation(ReplicaId voter, AdmissionAnswer answer) {
+    return Objects.equals(previousIncarnations.get(voter), answer.getIncarnation());
+  }
+
+  private void startRound() {
+    round++;
+    previousIncarnations.clear();
+    answers.forEach((voter, answer) -> previousIncarnations.put(voter, answer.getIncarnation()));
+    answers.clear();
+  }
+
   private void advanceRound() {
     while (!admitted && isPossibleVoter() && !awaitsRecord() && getAwaitedReplicas().isEmpty()) {
-      if (round == LAST_ROUND) {
+      if (getRequiredReplicas().stream()
+          .allMatch(
+              voter -> isFromPreviousIncarnation(voter, requireNonNull(answers.get(voter))))) {
         if (!isIntactByToken()) {
           revokeUnverifiedTokens();
         }
         answers.keySet().retainAll(getRequiredReplicas());
         completeAdmission("all other voters answered");
       } else {
-        round++;
-        answers.clear();
+        startRound();
       }
     }
   }

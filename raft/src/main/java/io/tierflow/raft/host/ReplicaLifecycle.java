@@ -351,11 +351,8 @@ final class ReplicaLifecycle {
       deleteIfSuperseded(replica, message);
     } else if (message.hasVoteRequest()
         && mayResume(message.getReceiver(), message.getVoteRequest().getConfiguration())) {
-      if (resumptionNonce == 0) {
-        resumptionNonce = host.context.random().nextLong() | 1;
-      }
       host.sendMessage(
-          createReply(message).setAbsence(Absence.newBuilder().setNonce(resumptionNonce)));
+          createReply(message).setAbsence(Absence.newBuilder().setNonce(getOrCreateNonce())));
     } else if (message.hasResumption()
         && message.getResumption().getNonce() == resumptionNonce
         && mayResume(message.getReceiver(), message.getResumption().getConfiguration())) {
@@ -451,7 +448,12 @@ final class ReplicaLifecycle {
         return;
       }
     } else {
-      answer.clearLastIndex().clearLastTerm().clearKnownTokens().setAbsent(true);
+      answer
+          .clearLastIndex()
+          .clearLastTerm()
+          .clearKnownTokens()
+          .setAbsent(true)
+          .setIncarnation(getOrCreateNonce());
     }
     host.sendMessage(
         createReply(query)
@@ -461,6 +463,13 @@ final class ReplicaLifecycle {
                     .setRetired(isRetired())
                     .setRound(query.getAdmissionQuery().getRound())
                     .setAskerIncarnation(query.getIncarnation())));
+  }
+
+  private long getOrCreateNonce() {
+    if (resumptionNonce == 0) {
+      resumptionNonce = host.context.random().nextLong() | 1;
+    }
+    return resumptionNonce;
   }
 
   private boolean isRetired() {
