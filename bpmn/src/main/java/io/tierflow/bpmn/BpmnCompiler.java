@@ -145,7 +145,7 @@ public final class BpmnCompiler {
     if (validating) {
       processes.forEach(process -> StartEventNames.checkNames(process, definitions, report));
     }
-    return new CompiledResource(List.copyOf(processes), sizeBytes, report.getWarnings());
+    return new CompiledResource(List.copyOf(processes), sizeBytes, report);
   }
 
   private static long estimateSizeBytes(List<XmlElement> processes, boolean isLimited)

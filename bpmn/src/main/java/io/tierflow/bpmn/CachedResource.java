@@ -1,6 +1,8 @@
 package io.tierflow.bpmn;
 
+import io.tierflow.bpmn.xml.ModelReport;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The compiled form of one resource. Only {@link ProcessCache} and work in progress may reference
@@ -9,12 +11,14 @@ import java.util.List;
 public abstract class CachedResource {
   private final long sizeBytes;
   private final List<String> warnings;
+  private final Map<String, Integer> levelByFeature;
   private volatile boolean isUsed;
 
-  CachedResource(long sizeBytes, List<String> warnings) {
+  CachedResource(long sizeBytes, ModelReport report) {
+    warnings = report.getWarnings();
+    levelByFeature = report.getLevelByFeature();
     this.sizeBytes =
         sizeBytes + (long) Character.BYTES * warnings.stream().mapToInt(String::length).sum();
-    this.warnings = warnings;
   }
 
   /** Returns an estimate of the heap that the resource occupies. */
@@ -25,6 +29,11 @@ public abstract class CachedResource {
   /** Returns the parts of a new resource that have no effect. Each names its element. */
   public List<String> getWarnings() {
     return warnings;
+  }
+
+  /** Returns the features of the resource that need a feature level, and those levels. */
+  public Map<String, Integer> getLevelByFeature() {
+    return levelByFeature;
   }
 
   /** Defers the eviction of a resource that instances or evaluations use. */

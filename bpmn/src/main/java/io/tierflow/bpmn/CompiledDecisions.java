@@ -1,14 +1,14 @@
 package io.tierflow.bpmn;
 
 import io.tierflow.bpmn.decision.DecisionGraph;
-import java.util.List;
+import io.tierflow.bpmn.xml.ModelReport;
 
 /** The decisions of one resource. */
 public final class CompiledDecisions extends CachedResource {
   private final DecisionGraph graph;
 
-  CompiledDecisions(DecisionGraph graph, List<String> warnings) {
-    super(graph.sizeBytes(), warnings);
+  CompiledDecisions(DecisionGraph graph, ModelReport report) {
+    super(graph.sizeBytes(), report);
     this.graph = graph;
   }
 

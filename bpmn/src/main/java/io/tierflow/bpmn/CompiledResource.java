@@ -1,14 +1,15 @@
 package io.tierflow.bpmn;
 
 import io.tierflow.bpmn.model.ExecutableProcess;
+import io.tierflow.bpmn.xml.ModelReport;
 import java.util.List;
 
 /** The processes of one resource. */
 public final class CompiledResource extends CachedResource {
   private final List<ExecutableProcess> processes;
 
-  CompiledResource(List<ExecutableProcess> processes, long sizeBytes, List<String> warnings) {
-    super(sizeBytes, warnings);
+  CompiledResource(List<ExecutableProcess> processes, long sizeBytes, ModelReport report) {
+    super(sizeBytes, report);
     this.processes = processes;
   }
 

@@ -37,7 +37,7 @@ public final class DmnCompiler {
           DecisionGraph graph =
               GraphCompiler.compileGraph(
                   PARSER.parseDefinitions(xml, report), BpmnCompiler.MAX_COMPILED_BYTES, report);
-          return new CompiledDecisions(graph, report.getWarnings());
+          return new CompiledDecisions(graph, report);
         });
   }
 }

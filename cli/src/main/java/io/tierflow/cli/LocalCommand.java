@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tierflow.node.config.NodeConfig;
 import io.tierflow.node.config.Setting;
+import io.tierflow.protocol.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -96,6 +97,25 @@ final class LocalCommand {
         .commandLine()
         .getOut()
         .println("The cluster serves gRPC at " + String.join(",", cluster.getAddresses()));
+  }
+
+  @Command(
+      name = "restart",
+      description =
+          "Restarts the nodes with this command's release while the cluster serves, one zone or one node at a time.")
+  void restartCluster(
+      @Option(
+              names = "--dir",
+              paramLabel = "D",
+              required = true,
+              description = "The cluster's directory.")
+          Path directory)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = LocalCluster.open(directory);
+    try (AdminClient client = new AdminClient(cluster.getAddresses(), cluster.readCredentials())) {
+      new RollingRestart(cluster, client, command.commandLine().getErr()).restartNodes();
+    }
+    command.commandLine().getOut().println("All nodes run release " + Release.getVersion());
   }
 
   @Command(name = "stop", description = "Stops the nodes and keeps their data.")

@@ -20,7 +20,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "tierflow",
     description = "A replicated BPMN workflow cluster for Zeebe clients.",
-    version = "Tierflow " + Release.VERSION,
+    versionProvider = Main.VersionProvider.class,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
@@ -41,6 +41,13 @@ import picocli.CommandLine.ScopeType;
       AutoComplete.GenerateCompletion.class
     })
 public final class Main {
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Tierflow " + Release.getVersion()};
+    }
+  }
+
   private Main() {}
 
   public static void main(String[] arguments) {

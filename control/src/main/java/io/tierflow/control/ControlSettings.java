@@ -63,7 +63,7 @@ public record ControlSettings(
             .setGrpcAddress(grpcAddress)
             .setHttpAddress(httpAddress)
             .setFeatureLevels(FeatureLevels.SUPPORTED)
-            .setRelease(Release.VERSION)
+            .setRelease(Release.getVersion())
             .build();
     return new ControlSettings(
         localMember,

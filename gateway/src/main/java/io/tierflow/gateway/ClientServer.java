@@ -127,7 +127,11 @@ public final class ClientServer {
         new ResourceReads(api, placement.getCatalog(), deployments, context.compilerPool());
     ResourceApi resources =
         new ResourceApi(
-            new Deployer(processCache, context.deploymentPool(), createSubmitter(bridge, control)),
+            new Deployer(
+                processCache,
+                core::getFeatureLevel,
+                context.deploymentPool(),
+                createSubmitter(bridge, control)),
             new DecisionCalls(reads, processCache),
             new FormQueries(reads, processCache));
     feed = new FeedService(bridge);

@@ -3,10 +3,13 @@ package io.tierflow.bpmn.xml;
 import static java.util.Objects.requireNonNull;
 
 import io.tierflow.bpmn.json.UnicodeText;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Collects the problems that refuse one resource, and the warnings that do not. */
 public final class ModelReport {
@@ -24,6 +27,7 @@ public final class ModelReport {
   private final Set<String> problems = new LinkedHashSet<>();
   private final Set<String> warnings = new LinkedHashSet<>();
   private final Set<String> invalidOwners = new HashSet<>();
+  private final Map<String, Integer> levelByFeature = new TreeMap<>();
 
   public void addProblem(ModelException problem) {
     boolean isOwnerReported = problem.owner != null && !invalidOwners.add(problem.owner);
@@ -38,6 +42,14 @@ public final class ModelReport {
 
   public void addWarning(XmlElement element, String warning) {
     addEntry(warnings, element.describeOwner() + ": " + warning);
+  }
+
+  /**
+   * Records the use of a {@code feature} that feature level {@code level} has introduced. The
+   * gateway refuses the resource below that level, so a result never depends on the cluster.
+   */
+  public void requireFeatureLevel(int level, String feature) {
+    levelByFeature.put(feature, level);
   }
 
   /** Runs {@code step}, records its problem, and returns whether it had none. */
@@ -65,6 +77,10 @@ public final class ModelReport {
 
   public List<String> getWarnings() {
     return List.copyOf(warnings);
+  }
+
+  public Map<String, Integer> getLevelByFeature() {
+    return Collections.unmodifiableMap(levelByFeature);
   }
 
   private static void addEntry(Set<String> entries, String text) {

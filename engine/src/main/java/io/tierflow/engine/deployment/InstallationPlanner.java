@@ -100,7 +100,7 @@ public final class InstallationPlanner {
     } catch (InvalidModelException e) {
       throw new InstallationException(
           "the leader's release %s cannot compile it; run the release that accepted it. %s"
-              .formatted(Release.VERSION, e.getMessage()));
+              .formatted(Release.getVersion(), e.getMessage()));
     }
   }
 }

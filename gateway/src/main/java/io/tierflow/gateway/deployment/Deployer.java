@@ -22,6 +22,7 @@ import io.tierflow.protocol.schema.Response;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ public final class Deployer {
   }
 
   private final ProcessCache processCache;
+  private final IntSupplier featureLevel;
 
   /** Runs one validation at a time, which bounds their memory and leaves threads for installing. */
   private final Executor validator;
@@ -59,7 +61,12 @@ public final class Deployer {
   private final Submitter control;
   private final Semaphore freeBytes = new Semaphore(MAX_PENDING_BYTES);
 
-  public Deployer(ProcessCache processCache, Executor deploymentPool, Submitter control) {
+  public Deployer(
+      ProcessCache processCache,
+      IntSupplier featureLevel,
+      Executor deploymentPool,
+      Submitter control) {
+    this.featureLevel = featureLevel;
     this.processCache = processCache;
     this.validator = MoreExecutors.newSequentialExecutor(deploymentPool);
     this.control = control;
@@ -103,7 +110,7 @@ public final class Deployer {
         System.nanoTime()
             + MILLISECONDS.toNanos(Math.min(options.timeoutMillis(), Limits.MAX_RETRY_MILLIS));
     validator.execute(() -> {
-      DeploymentCompiler compiler = new DeploymentCompiler(processCache);
+      DeploymentCompiler compiler = new DeploymentCompiler(processCache, featureLevel.getAsInt());
       Result failure = compileResources(request, compiler, deadlineNanos);
       if (failure == null) {
         submitRequest(

@@ -22,6 +22,7 @@ import io.tierflow.bpmn.model.StartEvent;
 import io.tierflow.bpmn.model.StartTrigger;
 import io.tierflow.gateway.deployment.DeploymentReport.ResourceReport;
 import io.tierflow.protocol.Deployments;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.Limits;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
@@ -50,6 +51,7 @@ public final class DeploymentCompiler {
   private record BoundForm(String formId, ResourceReport report) {}
 
   private final ProcessCache processCache;
+  private final int featureLevel;
   private final Deployment.Builder deployment = Deployment.newBuilder();
   private final List<ResourceReport> reports = new ArrayList<>();
   private final Map<DefinitionName, String> resourceNamesByDefinition = new HashMap<>();
@@ -60,13 +62,15 @@ public final class DeploymentCompiler {
   private int otherDefinitionCount;
   private int startNameCount;
 
-  DeploymentCompiler(ProcessCache processCache) {
+  DeploymentCompiler(ProcessCache processCache, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.processCache = processCache;
   }
 
   /** Checks {@code resources} as one deployment, without a cluster. Blocks. */
   public static DeploymentReport checkResources(List<GatewayOuterClass.Resource> resources) {
-    DeploymentCompiler compiler = new DeploymentCompiler(new ProcessCache());
+    DeploymentCompiler compiler =
+        new DeploymentCompiler(new ProcessCache(), FeatureLevels.SUPPORTED.getMax());
     long contentBytes = 0;
     for (GatewayOuterClass.Resource resource : resources) {
       compiler.addResource(resource);
@@ -178,6 +182,18 @@ public final class DeploymentCompiler {
   private void addCompiled(CachedResource compiled) {
     compiledBytes += compiled.getSizeBytes();
     reports.getLast().warnings().addAll(compiled.getWarnings());
+    compiled
+        .getLevelByFeature()
+        .forEach((feature, level) -> {
+          if (level > featureLevel) {
+            reports
+                .getLast()
+                .problems()
+                .add(
+                    "%s needs feature level %d, and the cluster has level %d until 'tierflow upgrade finalize'"
+                        .formatted(feature, level, featureLevel));
+          }
+        });
   }
 
   private void addStartNames(Resource.Builder resource, ExecutableProcess process) {

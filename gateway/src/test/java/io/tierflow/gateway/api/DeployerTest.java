@@ -7,6 +7,7 @@ import io.camunda.zeebe.gateway.protocol.GatewayOuterClass.DeployResourceRequest
 import io.tierflow.bpmn.ProcessCache;
 import io.tierflow.gateway.call.Outcome;
 import io.tierflow.gateway.deployment.Deployer;
+import io.tierflow.protocol.FeatureLevels;
 import io.tierflow.protocol.schema.ControlResponse;
 import io.tierflow.protocol.schema.Deployment;
 import io.tierflow.protocol.schema.Resource;
@@ -24,6 +25,7 @@ class DeployerTest {
   private final Deployer deployer =
       new Deployer(
           ProcessCache.createTrusting(),
+          FeatureLevels.SUPPORTED::getMax,
           Runnable::run,
           (request, _, callback) -> {
             submitted.add(request.getDeploy());
